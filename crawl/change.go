@@ -1,0 +1,51 @@
+// Package crawl defines the page change, the unit of input of the link index.
+// Its subpackages read changes from files and generate synthetic ones.
+package crawl
+
+import "time"
+
+// Kind says what a fetch found. Among changes to one URL with the same fetch
+// time, the greater Kind wins. The values are part of the stored format.
+type Kind uint8
+
+// The kinds of page change.
+const (
+	KindDeleted  Kind = 1
+	KindRedirect Kind = 2
+	KindLive     Kind = 3
+)
+
+// Rel is a set of link flags. The values are part of the stored format.
+type Rel uint8
+
+// The link flags.
+const (
+	RelNofollow Rel = 1 << iota
+	RelUGC
+	RelSponsored
+)
+
+// Link is one outgoing link of a live page.
+type Link struct {
+	// URL is the normalized target.
+	URL    string
+	Anchor string
+	Rel    Rel
+}
+
+// Change is one version of a page, in canonical form: every URL is normalized
+// and every limit is applied.
+type Change struct {
+	URL       string
+	FetchedAt time.Time
+	Kind      Kind
+	// RedirectTo is set only for KindRedirect.
+	RedirectTo string
+	// ContentHash is empty for a page that belongs to no cluster.
+	ContentHash string
+	// Links is sorted bytewise by URL and has no duplicate target and no
+	// self-link. It is empty unless Kind is KindLive.
+	Links []Link
+	// Truncated reports that links past the per-page limit were dropped.
+	Truncated bool
+}

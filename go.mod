@@ -1,0 +1,3 @@
+module github.com/cutwater/cutwater
+
+go 1.26.0
