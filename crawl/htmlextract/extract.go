@@ -1,0 +1,242 @@
+// Package htmlextract finds the links and the content hash of an HTML page.
+//
+// It runs on a tokenizer and builds no tree, so its memory does not grow with
+// the number of elements. docs/input.md states the rules.
+package htmlextract
+
+import (
+	"bytes"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+	"golang.org/x/text/encoding"
+
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
+)
+
+// Options holds what is known about a page from outside its text.
+type Options struct {
+	// QueryCharset is the charset in which the page was served, as returned by
+	// DecodeDocument. nil means UTF-8.
+	QueryCharset encoding.Encoding
+	// Nofollow marks every link nofollow, as an X-Robots-Tag header can.
+	Nofollow bool
+	// XHTML makes a self-closing tag such as <script/> an empty element.
+	XHTML bool
+}
+
+// ExtractPage sets change.Links, change.Truncated and change.ContentHash from
+// document, the UTF-8 text of the page at change.URL. Any text is a valid
+// document. The results do not alias document.
+func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.LinkStats {
+	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
+	page := &extractor{options: options, base: urlnorm.NewBase(change.URL, options.QueryCharset)}
+	page.scanDocument(change.URL, document)
+	if page.needsRescan {
+		page = &extractor{options: options, base: page.base, hasBase: true}
+		page.scanDocument(change.URL, document)
+	}
+	stats := page.builder.Build(change)
+	if page.options.Nofollow {
+		for index := range change.Links {
+			change.Links[index].Rel |= crawl.RelNofollow
+		}
+	}
+	change.ContentHash = page.text.computeHash()
+	return stats
+}
+
+// extractor is the state of one pass over a document.
+type extractor struct {
+	options   Options
+	tokenizer *html.Tokenizer
+	builder   crawl.LinkBuilder
+	text      textHasher
+	foreign   foreignStack
+
+	base    *urlnorm.Base
+	hasBase bool
+	hasLink bool
+	// needsRescan is set by a base element that follows a link.
+	needsRescan bool
+
+	// isInHiddenText is set if the next text token is the content of an element
+	// such as script.
+	isInHiddenText bool
+	templateDepth  int
+	isInNoscript   bool
+
+	link openLink
+}
+
+// openLink is an a element whose end has not been reached.
+type openLink struct {
+	isOpen bool
+	href   string
+	rel    crawl.Rel
+	anchor collapsedText
+	// blockDepth counts the open block elements inside the link.
+	blockDepth int
+}
+
+func (e *extractor) scanDocument(pageURL string, document []byte) {
+	e.builder.Reset(pageURL)
+	e.tokenizer = html.NewTokenizer(bytes.NewReader(document))
+	for !e.needsRescan {
+		e.tokenizer.AllowCDATA(e.options.XHTML || e.foreign.isInForeignContent())
+		tokenType := e.tokenizer.Next()
+		isHidden := e.isInHiddenText
+		e.isInHiddenText = false
+		switch tokenType {
+		case html.ErrorToken: // A bytes.Reader fails only with io.EOF.
+			e.closeLink()
+			return
+		case html.TextToken:
+			if !isHidden && !e.foreign.isHidden() {
+				e.addText(e.tokenizer.Text())
+			}
+		case html.StartTagToken, html.SelfClosingTagToken:
+			e.handleStartTag(tokenType == html.SelfClosingTagToken)
+		case html.EndTagToken:
+			e.handleEndTag()
+		case html.CommentToken, html.DoctypeToken:
+		}
+	}
+}
+
+func (e *extractor) addText(text []byte) {
+	if e.link.isOpen && len(e.link.anchor.text) <= crawl.MaxAnchorBytes {
+		e.link.anchor.addText(text, crawl.MaxAnchorBytes+1)
+	}
+	if e.templateDepth == 0 && !e.isInNoscript {
+		e.text.addText(text)
+	}
+}
+
+func (e *extractor) handleStartTag(isSelfClosing bool) {
+	name, _ := e.tokenizer.TagName()
+	element := atom.Lookup(name)
+	isForeign := e.foreign.pushElement(element, name, isSelfClosing)
+	isEmpty := isSelfClosing && (isForeign || e.options.XHTML)
+	if isForeign || isEmpty || element == atom.Noscript {
+		e.tokenizer.NextIsNotRawText()
+	}
+	if element == atom.A {
+		e.openLink()
+		if isEmpty {
+			e.closeLink()
+		}
+	}
+	if isForeign {
+		return
+	}
+	switch element {
+	case atom.Area:
+		if values, hasHref := readAttributes(e.tokenizer, "href", "rel", "alt"); hasHref {
+			var anchor collapsedText
+			anchor.addText(values[2], crawl.MaxAnchorBytes+1)
+			e.addLink(string(values[0]), anchor.text, crawl.ParseRel(string(values[1])))
+		}
+	case atom.Base:
+		e.handleBase()
+	case atom.Meta:
+		values, _ := readAttributes(e.tokenizer, "name", "content")
+		if e.templateDepth == 0 && ForbidsFollowing(string(values[0]), string(values[1])) {
+			e.options.Nofollow = true
+		}
+	case atom.Script, atom.Style, atom.Title, atom.Iframe, atom.Noembed, atom.Noframes:
+		e.isInHiddenText = !isEmpty
+	case atom.Noscript:
+		e.isInNoscript = !isEmpty
+	case atom.Template:
+		if !isEmpty {
+			e.templateDepth++
+		}
+	default:
+		if isBlock(element) {
+			e.handleBlockStart(element)
+		}
+	}
+}
+
+func (e *extractor) handleBlockStart(element atom.Atom) {
+	isTablePart := element == atom.Td || element == atom.Th || element == atom.Tr
+	if isTablePart && e.link.blockDepth == 0 {
+		e.closeLink()
+	}
+	if element != atom.Br && element != atom.Hr {
+		e.link.blockDepth++
+	}
+	e.addText(space)
+}
+
+func (e *extractor) handleEndTag() {
+	name, _ := e.tokenizer.TagName()
+	element := atom.Lookup(name)
+	e.foreign.popElement(element, name)
+	switch {
+	case element == atom.A:
+		e.closeLink()
+	case element == atom.Noscript:
+		e.isInNoscript = false
+	case element == atom.Template:
+		e.templateDepth = max(0, e.templateDepth-1)
+	case element == atom.Br:
+		e.addText(space)
+	case isBlock(element):
+		// The end of an enclosing block ends a link that has no end tag.
+		if e.link.blockDepth--; e.link.blockDepth < 0 {
+			e.closeLink()
+		}
+		e.addText(space)
+	}
+}
+
+func (e *extractor) handleBase() {
+	values, hasHref := readAttributes(e.tokenizer, "href")
+	if hasHref && !e.hasBase && e.templateDepth == 0 {
+		e.base, e.hasBase, e.needsRescan = e.base.Rebase(string(values[0])), true, e.hasLink
+	}
+}
+
+func (e *extractor) openLink() {
+	e.closeLink()
+	if values, hasHref := readAttributes(e.tokenizer, "href", "rel"); hasHref {
+		e.link = openLink{
+			isOpen: true,
+			href:   string(values[0]),
+			rel:    crawl.ParseRel(string(values[1])),
+			anchor: collapsedText{text: e.link.anchor.text[:0]},
+		}
+	}
+}
+
+func (e *extractor) closeLink() {
+	if e.link.isOpen {
+		e.link.isOpen = false
+		e.addLink(e.link.href, e.link.anchor.text, e.link.rel)
+	}
+}
+
+func (e *extractor) addLink(href string, anchor []byte, rel crawl.Rel) {
+	e.hasLink = true
+	e.builder.AddReference(e.base, href, string(anchor), rel)
+}
+
+// readAttributes returns the values of up to three attributes of the current
+// tag, valid until the next token, and whether the first of them is present. Of
+// duplicate attributes the first counts.
+func readAttributes(tokenizer *html.Tokenizer, names ...string) (values [3][]byte, hasFirst bool) {
+	var isPresent [3]bool
+	for hasMore := true; hasMore; {
+		var name, value []byte
+		name, value, hasMore = tokenizer.TagAttr()
+		for index := range names {
+			if !isPresent[index] && string(name) == names[index] {
+				values[index], isPresent[index] = value, true
+			}
+		}
+	}
+	return values, isPresent[0]
+}

@@ -1,0 +1,70 @@
+package htmlextract
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"math"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/net/html/atom"
+)
+
+var space = []byte{' '}
+
+// collapsedText is valid UTF-8 in which each run of Unicode whitespace is one
+// space, with no space at either end and no U+0000.
+type collapsedText struct {
+	text            []byte
+	hasPendingSpace bool
+}
+
+// addText appends text, stopping once the result has at least byteLimit bytes.
+func (c *collapsedText) addText(text []byte, byteLimit int) {
+	for len(text) > 0 && len(c.text) < byteLimit {
+		character, size := utf8.DecodeRune(text)
+		text = text[size:]
+		switch {
+		case character == 0:
+		case unicode.IsSpace(character):
+			c.hasPendingSpace = len(c.text) > 0
+		default:
+			if c.hasPendingSpace {
+				c.text, c.hasPendingSpace = append(c.text, ' '), false
+			}
+			c.text = utf8.AppendRune(c.text, character)
+		}
+	}
+}
+
+// textHasher computes the content hash from the visible text of a page.
+type textHasher struct {
+	visible collapsedText
+}
+
+func (h *textHasher) addText(text []byte) { h.visible.addText(text, math.MaxInt) }
+
+// computeHash returns the first 128 bits of the SHA-256 of the text in
+// lower-case hexadecimal, or "" if there is no text. The rule is part of the
+// stored format.
+func (h *textHasher) computeHash() string {
+	if len(h.visible.text) == 0 {
+		return ""
+	}
+	digest := sha256.Sum256(h.visible.text)
+	return hex.EncodeToString(digest[:16])
+}
+
+// isBlock reports whether the tags of element separate words.
+func isBlock(element atom.Atom) bool {
+	switch element {
+	case atom.Address, atom.Article, atom.Aside, atom.Blockquote, atom.Br, atom.Caption, atom.Center, atom.Dd,
+		atom.Details, atom.Dialog, atom.Div, atom.Dl, atom.Dt, atom.Fieldset, atom.Figcaption, atom.Figure,
+		atom.Footer, atom.Form, atom.H1, atom.H2, atom.H3, atom.H4, atom.H5, atom.H6, atom.Header, atom.Hr,
+		atom.Legend, atom.Li, atom.Main, atom.Menu, atom.Nav, atom.Ol, atom.Option, atom.P, atom.Pre,
+		atom.Section, atom.Summary, atom.Table, atom.Td, atom.Th, atom.Tr, atom.Ul:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,52 @@
+// Package input reads page changes from a stream in any supported format: JSON
+// Lines, WARC or WAT, plain or compressed with gzip or zstd.
+package input
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"time"
+)
+
+// Options configures ReadRecords. The zero value is valid.
+type Options struct {
+	// Parallelism bounds the goroutines that parse at once. Zero means GOMAXPROCS.
+	Parallelism int
+	// Now returns the current time, which bounds fetch times. It is called from
+	// several goroutines. nil means time.Now.
+	Now func() time.Time
+}
+
+// ReadRecords reads reader to its end and calls handle for each record, in input
+// order, on the calling goroutine. It detects the compression and the format
+// from the bytes. A complete record is never held back while reader blocks.
+//
+// Invalid input is not an error of ReadRecords: it arrives as a Record with Err
+// set, and reading continues. If the stream is cut short or its compression is
+// corrupt, that Record is the last. The error of ReadRecords is the first error
+// of reader or handle, or ctx.Err(). The records that precede an error of reader
+// are delivered first.
+//
+// After an error of handle or ctx, ReadRecords does not wait for a call of
+// reader.Read that is in progress. That call is the last; close reader to end it.
+func ReadRecords(ctx context.Context, reader io.Reader, options Options, handle func(Record) error) error {
+	if options.Parallelism <= 0 {
+		options.Parallelism = runtime.GOMAXPROCS(0)
+	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pipeline := newPipeline(options)
+	splitResult := make(chan error, 1)
+	go func() {
+		defer close(pipeline.batches)
+		splitResult <- splitStream(ctx, reader, pipeline)
+	}()
+	if err := pipeline.deliverRecords(ctx, handle); err != nil {
+		return err
+	}
+	return <-splitResult
+}

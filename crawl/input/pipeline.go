@@ -1,0 +1,158 @@
+package input
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+const (
+	// batchBytes is the input size at which a batch is dispatched.
+	batchBytes = 64 << 10
+	// maxBatchTaskCount bounds a batch of tasks that have little or no input.
+	maxBatchTaskCount = 512
+	// maxInFlightBytes bounds the input of the batches not yet delivered.
+	maxInFlightBytes = 2 * crawl.MaxRecordBytes
+	// maxResultBytes is the output size at which a parser waits for delivery. A
+	// short relative link can resolve to a URL a thousand times its size, so the
+	// bound on input does not bound output.
+	maxResultBytes = 1 << 20
+)
+
+// task parses one record.
+type task func(now time.Time) Record
+
+// batch is a run of consecutive records that one goroutine parses.
+type batch struct {
+	tasks     []task
+	byteCount int64
+	// results carries the records in order and is closed after the last.
+	results chan []Record
+}
+
+// pipeline parses batches concurrently and delivers their records in order. One
+// goroutine adds tasks and another delivers.
+type pipeline struct {
+	options       Options
+	pending       batch
+	batches       chan *batch
+	parserSlots   *semaphore.Weighted
+	inFlightBytes *semaphore.Weighted
+}
+
+func newPipeline(options Options) *pipeline {
+	return &pipeline{
+		options:       options,
+		batches:       make(chan *batch, 2*options.Parallelism),
+		parserSlots:   semaphore.NewWeighted(int64(options.Parallelism)),
+		inFlightBytes: semaphore.NewWeighted(maxInFlightBytes),
+	}
+}
+
+// addTask queues parse, which holds byteCount bytes of input.
+func (p *pipeline) addTask(ctx context.Context, byteCount int, parse task) error {
+	p.pending.tasks = append(p.pending.tasks, parse)
+	p.pending.byteCount = min(p.pending.byteCount+int64(byteCount), maxInFlightBytes)
+	if p.pending.byteCount < batchBytes && len(p.pending.tasks) < maxBatchTaskCount {
+		return nil
+	}
+	return p.dispatchBatch(ctx)
+}
+
+// addRejection queues a record that is already known to be invalid.
+func (p *pipeline) addRejection(ctx context.Context, position Position, err error) error {
+	return p.addTask(ctx, 0, func(time.Time) Record { return Record{Position: position, Err: err} })
+}
+
+// dispatchBatch starts parsing the pending tasks. Batches acquire their
+// resources in input order, so the oldest one can always finish. The only error
+// is ctx.Err().
+func (p *pipeline) dispatchBatch(ctx context.Context) error {
+	if len(p.pending.tasks) == 0 {
+		return ctx.Err()
+	}
+	next := &batch{tasks: p.pending.tasks, byteCount: p.pending.byteCount, results: make(chan []Record)}
+	p.pending = batch{}
+	if err := p.inFlightBytes.Acquire(ctx, next.byteCount); err != nil {
+		return err
+	}
+	if err := p.parserSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	go p.parseBatch(ctx, next)
+	select {
+	case p.batches <- next:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *pipeline) parseBatch(ctx context.Context, current *batch) {
+	defer close(current.results)
+	sendRecords := func(records []Record) {
+		select {
+		case current.results <- records:
+		case <-ctx.Done():
+		}
+	}
+	now := p.options.Now()
+	records := make([]Record, 0, len(current.tasks))
+	resultBytes := 0
+	for index := 0; index < len(current.tasks) && ctx.Err() == nil; index++ {
+		record := current.tasks[index](now)
+		current.tasks[index] = nil
+		records = append(records, record)
+		if resultBytes += countLinkBytes(record.Change); resultBytes > maxResultBytes {
+			sendRecords(records)
+			records, resultBytes = nil, 0
+		}
+	}
+	p.parserSlots.Release(1)
+	sendRecords(records)
+}
+
+func countLinkBytes(change *crawl.Change) (byteCount int) {
+	if change != nil {
+		for index := range change.Links {
+			byteCount += len(change.Links[index].URL) + len(change.Links[index].Anchor)
+		}
+	}
+	return byteCount
+}
+
+// deliverRecords calls handle for every record until p.batches is closed.
+func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case current, isOpen := <-p.batches:
+			if !isOpen {
+				return ctx.Err()
+			}
+			if err := deliverBatch(ctx, current, handle); err != nil {
+				return err
+			}
+			p.inFlightBytes.Release(current.byteCount)
+		}
+	}
+}
+
+func deliverBatch(ctx context.Context, current *batch, handle func(Record) error) error {
+	for records := range current.results {
+		for _, record := range records {
+			// A cancelled parser drops records, so none may be delivered after it.
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := handle(record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

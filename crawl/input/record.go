@@ -1,0 +1,41 @@
+package input
+
+import (
+	"fmt"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// Position locates a record in its input. Either Line or RecordNumber is set.
+type Position struct {
+	// Line is the 1-based line number in JSON Lines input.
+	Line int64
+	// RecordNumber is the 1-based record number in WARC or WAT input.
+	RecordNumber int64
+	// Offset is the byte offset of a WARC record in the decompressed stream.
+	Offset int64
+}
+
+// String returns "line 3" or "record 2 at offset 512".
+func (p Position) String() string {
+	if p.RecordNumber > 0 {
+		return fmt.Sprintf("record %d at offset %d", p.RecordNumber, p.Offset)
+	}
+	return fmt.Sprintf("line %d", p.Line)
+}
+
+// Record is the outcome of one line or WARC record. Exactly one of Change,
+// SkipReason and Err is set.
+type Record struct {
+	Position Position
+	// Change is the page change. The handler may keep it.
+	Change *crawl.Change
+	// SkipReason is the stable code of a valid record that describes no page
+	// change: one of the Skip constants of package warc.
+	SkipReason string
+	// Err is the *crawl.RejectionError of an invalid record. crawl.GetReason
+	// returns its stable reason code.
+	Err error
+	// LinkStats counts the links that were left out of Change.
+	LinkStats crawl.LinkStats
+}

@@ -1,0 +1,121 @@
+package input
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/jsonl"
+)
+
+const readBufferBytes = 128 << 10
+
+var readBufferPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferBytes) }}
+
+func acquireReadBuffer(reader io.Reader) *bufio.Reader {
+	buffered, _ := readBufferPool.Get().(*bufio.Reader)
+	buffered.Reset(reader)
+	return buffered
+}
+
+func releaseReadBuffer(buffered *bufio.Reader) {
+	buffered.Reset(nil)
+	readBufferPool.Put(buffered)
+}
+
+// stickyReader repeats the first error of reader. bufio.Reader reports an error
+// only once, so one met while detecting the format would otherwise be lost.
+type stickyReader struct {
+	reader io.Reader
+	// beforeRead, if not nil, runs before each read and can fail it.
+	beforeRead func() error
+	err        error
+}
+
+func (r *stickyReader) Read(buffer []byte) (byteCount int, err error) {
+	if r.err == nil && r.beforeRead != nil {
+		r.err = r.beforeRead()
+	}
+	if r.err == nil {
+		byteCount, r.err = r.reader.Read(buffer)
+	}
+	return byteCount, r.err
+}
+
+// splitStream adds a task to pipeline for each record of reader.
+func splitStream(ctx context.Context, reader io.Reader, pipeline *pipeline) error {
+	// Any read may block, so the pending records are dispatched before each.
+	source := &stickyReader{reader: reader, beforeRead: func() error { return pipeline.dispatchBatch(ctx) }}
+	position, err := splitSource(ctx, source, pipeline)
+	switch {
+	case errors.Is(err, io.EOF) && source.err == io.EOF: //nolint:errorlint // A wrapped EOF is a failure.
+		err = nil
+	case source.err != nil && errors.Is(err, source.err):
+		err = source.err
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonTruncatedInput,
+			"input ends before the end of the record or of the compressed stream"))
+	default:
+		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
+			"compressed stream is corrupt, so the rest of the input is not read: %w", err))
+	}
+	return cmp.Or(pipeline.dispatchBatch(ctx), err)
+}
+
+// splitSource returns the error that ended the stream, io.EOF if it ended
+// cleanly, and the position at which it did.
+func splitSource(ctx context.Context, source io.Reader, pipeline *pipeline) (Position, error) {
+	stream := acquireReadBuffer(source)
+	defer releaseReadBuffer(stream)
+	decompressor, err := openDecompressor(stream)
+	if err != nil {
+		return Position{Line: 1}, err
+	}
+	if decompressor != nil {
+		defer func() { _ = decompressor.Close() }()
+		stream = acquireReadBuffer(&stickyReader{reader: decompressor})
+		defer releaseReadBuffer(stream)
+	}
+	if hasPrefix(stream, "\xFF\xFE") || hasPrefix(stream, "\xFE\xFF") {
+		// Windows PowerShell redirects output as UTF-16 with a byte order mark.
+		decoder := unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder()
+		return splitLines(ctx, decoder.Reader(stream), pipeline)
+	}
+	return splitLines(ctx, stream, pipeline)
+}
+
+func splitLines(ctx context.Context, stream io.Reader, pipeline *pipeline) (Position, error) {
+	lines := jsonl.NewLineReader(stream)
+	for {
+		line, err := lines.ReadLine()
+		position := Position{Line: lines.GetLineNumber()}
+		if err == nil {
+			line := bytes.Clone(line)
+			err = pipeline.addTask(ctx, len(line), func(now time.Time) Record {
+				change, stats, err := jsonl.ParseLine(line, now)
+				if err != nil {
+					return Record{Position: position, Err: err}
+				}
+				return Record{Position: position, Change: &change, LinkStats: stats}
+			})
+		} else if isRejection(err) {
+			err = pipeline.addRejection(ctx, position, err)
+		}
+		if err != nil {
+			return position, err
+		}
+	}
+}
+
+func isRejection(err error) bool {
+	_, ok := errors.AsType[*crawl.RejectionError](err)
+	return ok
+}

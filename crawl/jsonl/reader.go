@@ -1,0 +1,86 @@
+package jsonl
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+const byteOrderMark = "\xEF\xBB\xBF"
+
+// LineReader splits a stream into lines. It is not safe for concurrent use.
+type LineReader struct {
+	reader     *bufio.Reader
+	lineNumber int64
+}
+
+// NewLineReader returns a LineReader for reader, whose buffer it uses if reader
+// is a *bufio.Reader.
+func NewLineReader(reader io.Reader) *LineReader {
+	return &LineReader{reader: bufio.NewReader(reader)}
+}
+
+// GetLineNumber returns the 1-based number of the line that the last ReadLine
+// call returned or failed on. Blank lines count.
+func (r *LineReader) GetLineNumber() int64 { return r.lineNumber }
+
+// ReadLine returns the next line that is not blank, without surrounding
+// whitespace or a byte order mark. The line is valid until the next call. The
+// last line needs no terminator; after it, the error is io.EOF.
+//
+// For a line longer than crawl.MaxRecordBytes, of which it buffers no more than
+// that, the error is a *crawl.RejectionError and the next call reads the next
+// line. Any other error is the stream's, and the partial line is discarded.
+func (r *LineReader) ReadLine() ([]byte, error) {
+	for {
+		r.lineNumber++
+		line, err := r.reader.ReadSlice('\n')
+		if errors.Is(err, bufio.ErrBufferFull) {
+			line, err = r.readLongLine(line)
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		// Concatenated files have a byte order mark on later lines too.
+		line = bytes.Trim(bytes.TrimPrefix(line, []byte(byteOrderMark)), " \t\r\n")
+		if len(line) > crawl.MaxRecordBytes {
+			return nil, newLineLengthRejection(int64(len(line)))
+		}
+		if len(line) > 0 {
+			return line, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readLongLine reads the rest of a line whose first chunk filled the buffer.
+func (r *LineReader) readLongLine(chunk []byte) ([]byte, error) {
+	const maxRawLineBytes = int64(len(byteOrderMark) + crawl.MaxRecordBytes + len("\r\n"))
+	var chunks [][]byte
+	var byteCount int64
+	for err := bufio.ErrBufferFull; ; chunk, err = r.reader.ReadSlice('\n') {
+		byteCount += int64(len(chunk))
+		if byteCount <= maxRawLineBytes {
+			chunks = append(chunks, bytes.Clone(chunk))
+		} else {
+			chunks = nil
+		}
+		switch {
+		case errors.Is(err, bufio.ErrBufferFull):
+		case byteCount > maxRawLineBytes && (err == nil || errors.Is(err, io.EOF)):
+			return nil, newLineLengthRejection(byteCount)
+		default:
+			return bytes.Join(chunks, nil), err
+		}
+	}
+}
+
+func newLineLengthRejection(byteCount int64) error {
+	return crawl.NewRejection(crawl.ReasonRecordTooLarge,
+		"line has %d bytes, the limit is %d (32 MiB)", byteCount, crawl.MaxRecordBytes)
+}

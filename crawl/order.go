@@ -1,0 +1,41 @@
+package crawl
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// CompareVersions is the total order on the changes to one URL: it returns a
+// positive number if a wins over b, a negative one if b wins, and 0 only if the
+// two are identical. The order is part of the stored format.
+//
+// The first difference decides, and the greater value wins: FetchedAt at
+// nanosecond precision, Kind, RedirectTo, ContentHash, Links, Truncated (true
+// is greater), URL. Strings compare bytewise. Links compare element by element
+// on URL, Anchor and Rel, and a list is greater than its own prefix.
+func CompareVersions(a, b *Change) int {
+	if order := cmp.Or(
+		cmp.Compare(a.FetchedAt.Unix(), b.FetchedAt.Unix()),
+		cmp.Compare(a.FetchedAt.Nanosecond(), b.FetchedAt.Nanosecond()),
+		cmp.Compare(a.Kind, b.Kind),
+		strings.Compare(a.RedirectTo, b.RedirectTo),
+		strings.Compare(a.ContentHash, b.ContentHash),
+	); order != 0 {
+		return order
+	}
+	if order := slices.CompareFunc(a.Links, b.Links, compareLinks); order != 0 {
+		return order
+	}
+	if a.Truncated != b.Truncated {
+		if a.Truncated {
+			return 1
+		}
+		return -1
+	}
+	return strings.Compare(a.URL, b.URL)
+}
+
+func compareLinks(a, b Link) int {
+	return cmp.Or(strings.Compare(a.URL, b.URL), strings.Compare(a.Anchor, b.Anchor), cmp.Compare(a.Rel, b.Rel))
+}

@@ -1,0 +1,145 @@
+package urlnorm
+
+import (
+	"fmt"
+	"strings"
+
+	whatwg "github.com/nlnwa/whatwg-url/url"
+	"golang.org/x/text/encoding"
+)
+
+// maxReferenceBytes bounds the input of the full parser, which needs memory
+// several times the input's size. It leaves room for a URL of MaxURLBytes with
+// every byte escaped.
+const maxReferenceBytes = 4 * MaxURLBytes
+
+// Base resolves references against one URL. It is not safe for concurrent use.
+type Base struct {
+	// url is the normalized base. It is empty if the base has no normal form.
+	url string
+	// parsed is set on first use if url is not empty.
+	parsed       *whatwg.Url
+	queryCharset encoding.Encoding
+}
+
+// NewBase returns the Base for normalizedURL. queryCharset is the charset of
+// the document, in which non-ASCII characters of queries are encoded; nil means
+// UTF-8. Paths are always encoded in UTF-8.
+func NewBase(normalizedURL string, queryCharset encoding.Encoding) *Base {
+	return &Base{url: normalizedURL, queryCharset: queryCharset}
+}
+
+// Resolve returns the normal form of reference, an absolute or relative URL.
+// The result may share memory with reference.
+func (b *Base) Resolve(reference string) (string, error) {
+	if isNormal(reference) {
+		return reference, nil
+	}
+	return b.resolveNonNormal(reference)
+}
+
+// Rebase returns the Base that an HTML base element with the given href sets.
+// It returns b if href does not parse or is a data: or javascript: URL.
+func (b *Base) Rebase(href string) *Base {
+	if normalizedURL, err := b.Resolve(href); err == nil {
+		return NewBase(normalizedURL, b.queryCharset)
+	}
+	parsed, err := b.parseReference(trimReference(href))
+	if err != nil || parsed.Scheme() == "data" || parsed.Scheme() == "javascript" {
+		return b
+	}
+	return &Base{parsed: parsed, queryCharset: b.queryCharset}
+}
+
+func (b *Base) resolveNonNormal(reference string) (string, error) {
+	reference = trimReference(reference)
+	scheme := getScheme(reference)
+	if scheme != "" && !strings.EqualFold(scheme, "http") && !strings.EqualFold(scheme, "https") {
+		return "", ErrUnsupportedScheme
+	}
+	if len(reference) <= MaxURLBytes {
+		if candidate := b.joinReference(reference, scheme != ""); isNormal(candidate) {
+			return candidate, nil
+		}
+	}
+	parsed, err := b.parseReference(reference)
+	if err != nil {
+		return "", err
+	}
+	return formatNormalURL(parsed)
+}
+
+// joinReference resolves reference by concatenation. The result is right if it
+// is normal: every input for which concatenation is wrong leaves in it a byte
+// or a dot segment that a normal URL cannot have.
+func (b *Base) joinReference(reference string, hasScheme bool) string {
+	if hasScheme {
+		if strings.Count(reference, "/") == 2 && !strings.Contains(reference, "?") {
+			return reference + "/"
+		}
+		return reference
+	}
+	if b.url == "" || reference == "" {
+		return b.url
+	}
+	path, _, _ := strings.Cut(b.url, "?")
+	authorityStart := strings.IndexByte(path, '/') + len("//")
+	switch {
+	case strings.HasPrefix(reference, "//"):
+		return path[:authorityStart-len("//")] + reference
+	case reference[0] == '/':
+		return path[:authorityStart+strings.IndexByte(path[authorityStart:], '/')] + reference
+	case reference[0] == '?':
+		return path + reference
+	}
+	return path[:strings.LastIndexByte(path, '/')+1] + reference
+}
+
+// parseReference runs the WHATWG parser on a trimmed reference.
+func (b *Base) parseReference(reference string) (parsed *whatwg.Url, err error) {
+	if len(reference) > maxReferenceBytes {
+		return nil, ErrTooLong
+	}
+	if b.queryCharset != nil {
+		reference = encodeQuery(reference, b.queryCharset)
+	}
+	if b.parsed == nil && b.url != "" {
+		if b.parsed, err = parser.Parse(b.url); err != nil {
+			return nil, fmt.Errorf("%w: base %q: %s", ErrInvalid, b.url, describeParseError(err))
+		}
+	}
+	if parsed, err = parser.BasicParser(reference, b.parsed, nil, whatwg.NoState); err != nil {
+		return nil, fmt.Errorf("%w: %s", ErrInvalid, describeParseError(err))
+	}
+	return parsed, nil
+}
+
+// trimReference removes surrounding spaces and control characters, and the
+// fragment. Spaces before a fragment belong to the URL, so an empty fragment is
+// kept after them to stop the parser from trimming them.
+func trimReference(reference string) string {
+	reference = strings.TrimFunc(reference, func(character rune) bool { return character <= ' ' })
+	index := strings.IndexByte(reference, '#')
+	switch {
+	case index < 0:
+		return reference
+	case index > 0 && reference[index-1] <= ' ':
+		return reference[:index+1]
+	}
+	return reference[:index]
+}
+
+// getScheme returns the scheme that reference starts with, or "".
+func getScheme(reference string) string {
+	for index := range len(reference) {
+		character := reference[index]
+		switch {
+		case 'a' <= character|0x20 && character|0x20 <= 'z':
+		case character == ':':
+			return reference[:index]
+		case index == 0 || !strings.ContainsRune("0123456789+-.", rune(character)):
+			return ""
+		}
+	}
+	return ""
+}

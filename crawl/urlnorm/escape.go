@@ -1,0 +1,120 @@
+package urlnorm
+
+import (
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+)
+
+// decodeEscape decodes the percent escape at the start of text, if there is one.
+func decodeEscape(text string) (value byte, ok bool) {
+	if len(text) < 3 || text[0] != '%' {
+		return 0, false
+	}
+	high, low := decodeHexDigit(text[1]), decodeHexDigit(text[2])
+	return high<<4 | low, high|low < 16
+}
+
+// decodeHexDigit returns 16 for a byte that is not a hexadecimal digit.
+func decodeHexDigit(digit byte) byte {
+	switch {
+	case '0' <= digit && digit <= '9':
+		return digit - '0'
+	case 'A' <= digit && digit <= 'F':
+		return digit - 'A' + 10
+	case 'a' <= digit && digit <= 'f':
+		return digit - 'a' + 10
+	}
+	return 16
+}
+
+func appendEscape(buffer []byte, value byte) []byte {
+	return append(buffer, '%', upperHex[value>>4], upperHex[value&15])
+}
+
+// appendNormalEscapes appends text with unreserved escapes decoded, the other
+// escapes upper-cased and each lone "%" escaped.
+func appendNormalEscapes(buffer []byte, text string) []byte {
+	for index := 0; index < len(text); index++ {
+		value, isEscape := decodeEscape(text[index:])
+		switch {
+		case isEscape && byteClasses[value]&classUnreserved != 0:
+			buffer = append(buffer, value)
+			index += 2
+		case isEscape:
+			buffer = appendEscape(buffer, value)
+			index += 2
+		case text[index] == '%':
+			buffer = appendEscape(buffer, '%')
+		default:
+			buffer = append(buffer, text[index])
+		}
+	}
+	return buffer
+}
+
+// EscapeInvalidUTF8 percent-encodes the bytes of rawURL that are not valid
+// UTF-8. Use it for a URL from a protocol header, which has no declared charset:
+// the parser would otherwise replace all such bytes with U+FFFD.
+func EscapeInvalidUTF8(rawURL string) string {
+	if utf8.ValidString(rawURL) {
+		return rawURL
+	}
+	var buffer []byte
+	for rawURL != "" {
+		character, size := utf8.DecodeRuneInString(rawURL)
+		if character == utf8.RuneError && size == 1 {
+			buffer = appendEscape(buffer, rawURL[0])
+		} else {
+			buffer = append(buffer, rawURL[:size]...)
+		}
+		rawURL = rawURL[size:]
+	}
+	return string(buffer)
+}
+
+// encodeQuery percent-encodes the non-ASCII characters in the query of
+// reference, which has no fragment, in charset. As in a browser, a character
+// that charset lacks becomes an escaped numeric character reference.
+func encodeQuery(reference string, charset encoding.Encoding) string {
+	path, query, _ := strings.Cut(reference, "?")
+	if !strings.ContainsFunc(query, isNonASCII) {
+		return reference
+	}
+	encoder := charset.NewEncoder()
+	buffer := []byte(path + "?")
+	for query != "" {
+		if query[0] < utf8.RuneSelf {
+			buffer, query = append(buffer, query[0]), query[1:]
+			continue
+		}
+		// A stateful charset shifts once for a run of characters, not for each.
+		end := strings.IndexFunc(query, func(character rune) bool {
+			_, err := encoder.String(string(character))
+			return !isNonASCII(character) || err != nil
+		})
+		if end == 0 {
+			character, size := utf8.DecodeRuneInString(query)
+			buffer = append(buffer, "%26%23"+strconv.Itoa(int(character))+"%3B"...)
+			query = query[size:]
+			continue
+		}
+		if end < 0 {
+			end = len(query)
+		}
+		encoded, _ := encoder.String(query[:end]) // Each character was checked above.
+		for _, value := range []byte(encoded) {
+			if byteClasses[value]&classQuery != 0 {
+				buffer = append(buffer, value)
+			} else {
+				buffer = appendEscape(buffer, value)
+			}
+		}
+		query = query[end:]
+	}
+	return string(buffer)
+}
+
+func isNonASCII(character rune) bool { return character >= utf8.RuneSelf }

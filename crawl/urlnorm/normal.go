@@ -1,0 +1,120 @@
+package urlnorm
+
+import "strings"
+
+// Byte classes. A byte of a class stands for itself in that URL component.
+const (
+	classHost = 1 << iota
+	classSegment
+	classQuery
+	classUnreserved
+)
+
+const (
+	maxLabelBytes = 63
+	maxHostBytes  = 253
+	upperHex      = "0123456789ABCDEF"
+)
+
+var byteClasses = buildByteClasses()
+
+func buildByteClasses() (classes [256]uint8) {
+	addClass := func(class uint8, members string) {
+		for index := range len(members) {
+			classes[members[index]] |= class
+		}
+	}
+	addClass(classHost|classSegment|classQuery|classUnreserved, "abcdefghijklmnopqrstuvwxyz0123456789-_")
+	addClass(classSegment|classQuery|classUnreserved, "ABCDEFGHIJKLMNOPQRSTUVWXYZ.~")
+	addClass(classSegment|classQuery, "!$&()*+,:;=@[]|")
+	addClass(classSegment, "'")
+	addClass(classQuery, "/?\\^`{}")
+	return classes
+}
+
+// isNormal reports whether normalization provably leaves url unchanged. False
+// proves nothing: IP addresses and Punycode labels are left to the full parser.
+func isNormal(url string) bool {
+	if len(url) > MaxURLBytes {
+		return false
+	}
+	var rest, defaultPort string
+	switch {
+	case strings.HasPrefix(url, "https://"):
+		rest, defaultPort = url[len("https://"):], "443"
+	case strings.HasPrefix(url, "http://"):
+		rest, defaultPort = url[len("http://"):], "80"
+	default:
+		return false
+	}
+	rest, ok := skipNormalHost(rest)
+	if ok && strings.HasPrefix(rest, ":") {
+		rest, ok = skipNormalPort(rest[1:], defaultPort)
+	}
+	return ok && isNormalPathAndQuery(rest)
+}
+
+// skipClass returns the index of the first byte of text, at or after index,
+// that is not of class.
+func skipClass(text string, index int, class uint8) int {
+	for index < len(text) && byteClasses[text[index]]&class != 0 {
+		index++
+	}
+	return index
+}
+
+func skipNormalHost(text string) (rest string, ok bool) {
+	for start := 0; ; {
+		end := skipClass(text, start, classHost)
+		label := text[start:end]
+		if label == "" || len(label) > maxLabelBytes || strings.HasPrefix(label, "xn--") {
+			return "", false
+		}
+		if end == len(text) || text[end] != '.' {
+			// A last label that starts with a letter cannot be an IPv4 number.
+			return text[end:], end <= maxHostBytes && label[0] >= 'a'
+		}
+		start = end + 1
+	}
+}
+
+func skipNormalPort(text, defaultPort string) (rest string, ok bool) {
+	end := 0
+	for end < len(text) && '0' <= text[end] && text[end] <= '9' {
+		end++
+	}
+	port := text[:end]
+	inRange := end < 5 || end == 5 && port <= "65535"
+	return text[end:], port != "" && port[0] != '0' && port != defaultPort && inRange
+}
+
+func isNormalPathAndQuery(text string) bool {
+	if !strings.HasPrefix(text, "/") {
+		return false
+	}
+	index := 0
+	for index < len(text) && text[index] == '/' {
+		start := index + 1
+		index = skipNormalComponent(text, start, classSegment)
+		if segment := text[start:index]; segment == "." || segment == ".." {
+			return false
+		}
+	}
+	if index < len(text) && text[index] == '?' {
+		index = skipNormalComponent(text, index, classQuery)
+	}
+	return index == len(text)
+}
+
+// skipNormalComponent skips bytes of class and escapes that are in normal form.
+func skipNormalComponent(text string, index int, class uint8) int {
+	for {
+		index = skipClass(text, index, class)
+		value, ok := decodeEscape(text[index:])
+		if !ok || byteClasses[value]&classUnreserved != 0 ||
+			text[index+1] != upperHex[value>>4] || text[index+2] != upperHex[value&15] {
+			return index
+		}
+		index += 3
+	}
+}
