@@ -1,0 +1,218 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+const (
+	maxIdleConnections = 1024
+	maxErrorBodyBytes  = 1 << 20
+)
+
+// Client calls one gateway. It is safe for concurrent use and never retries:
+// see IsRetryable. A call fails with *Error, *ConnectionError or ctx.Err().
+type Client struct {
+	endpoint   string
+	httpClient *http.Client
+}
+
+// NewClient returns a Client for endpoint, such as "http://127.0.0.1:7400". It
+// does not connect.
+func NewClient(endpoint string) (*Client, error) {
+	parsed, err := url.Parse(endpoint)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+		return nil, fmt.Errorf("endpoint %q is not an http or https URL", endpoint)
+	}
+	transport := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}
+	return &Client{endpoint: strings.TrimRight(endpoint, "/"), httpClient: &http.Client{Transport: transport}}, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// CheckReady returns nil once the gateway has opened the index.
+func (c *Client) CheckReady(ctx context.Context) error {
+	_, err := call[struct{}](ctx, c, http.MethodGet, "/v1/ready", nil, nil)
+	return err
+}
+
+// Ingest submits body, which holds JSON Lines, and returns once every valid
+// record is committed. Invalid records are reported in the response, not as an
+// error. After an error any subset of the records may be committed.
+func (c *Client) Ingest(ctx context.Context, body io.Reader) (*IngestResponse, error) {
+	return call[IngestResponse](ctx, c, http.MethodPost, "/v1/ingest", nil, body)
+}
+
+// Wait returns once default queries on this gateway show every change committed
+// at or below through; zero means before the call. Only ctx bounds the wait. It
+// fails with CodeBlocked if a quarantined page holds the watermark back.
+func (c *Client) Wait(ctx context.Context, through client.Timestamp) (*WaitResponse, error) {
+	query := url.Values{}
+	setTimestamp(query, "through", through)
+	return call[WaitResponse](ctx, c, http.MethodPost, "/v1/wait", query, nil)
+}
+
+// Count returns the number of links to target.
+func (c *Client) Count(ctx context.Context, target string, options ReadOptions) (*CountResponse, error) {
+	return call[CountResponse](ctx, c, http.MethodGet, "/v1/count", options.encodeQuery(url.Values{"url": {target}}), nil)
+}
+
+// Inlinks returns one page of the links to target.
+func (c *Client) Inlinks(ctx context.Context, target string, options ListOptions) (*InlinksResponse, error) {
+	return call[InlinksResponse](ctx, c, http.MethodGet, "/v1/inlinks", options.encodeQuery(url.Values{"url": {target}}), nil)
+}
+
+// Duplicates returns the cluster of pageURL with one page of its members.
+func (c *Client) Duplicates(ctx context.Context, pageURL string, options ListOptions) (*DuplicatesResponse, error) {
+	return call[DuplicatesResponse](ctx, c, http.MethodGet, "/v1/duplicates", options.encodeQuery(url.Values{"url": {pageURL}}), nil)
+}
+
+// Domain returns the summary of the registrable domain of name, a host or URL.
+func (c *Client) Domain(ctx context.Context, name string, options ReadOptions) (*DomainResponse, error) {
+	return call[DomainResponse](ctx, c, http.MethodGet, "/v1/domain", options.encodeQuery(url.Values{"name": {name}}), nil)
+}
+
+// Page returns the indexed version of pageURL.
+func (c *Client) Page(ctx context.Context, pageURL string, options ReadOptions) (*PageResponse, error) {
+	return call[PageResponse](ctx, c, http.MethodGet, "/v1/page", options.encodeQuery(url.Values{"url": {pageURL}}), nil)
+}
+
+// Lookup returns several views of several URLs at one snapshot.
+func (c *Client) Lookup(ctx context.Context, request LookupRequest, options ReadOptions) (*LookupResponse, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, fmt.Errorf("encode lookup request: %w", err)
+	}
+	return call[LookupResponse](ctx, c, http.MethodPost, "/v1/lookup", options.encodeQuery(url.Values{}), bytes.NewReader(body))
+}
+
+// Verify recomputes the views at one snapshot. Differing rows are reported in
+// the response, not as an error.
+func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResponse, error) {
+	query := url.Values{"replicas": {strconv.FormatBool(options.CompareReplicas)}}
+	return call[VerifyResponse](ctx, c, http.MethodPost, "/v1/verify", query, nil)
+}
+
+// Status describes the cluster, the index and the gateway.
+func (c *Client) Status(ctx context.Context) (*StatusResponse, error) {
+	return call[StatusResponse](ctx, c, http.MethodGet, "/v1/status", nil, nil)
+}
+
+// Drain returns once the store storeName holds no replica.
+func (c *Client) Drain(ctx context.Context, storeName string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/drain", url.Values{"store": {storeName}}, nil)
+	return err
+}
+
+// DeclareLost tells the cluster that the disk of storeName is permanently lost.
+func (c *Client) DeclareLost(ctx context.Context, storeName string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/declare-lost", url.Values{"store": {storeName}}, nil)
+	return err
+}
+
+func (o ReadOptions) encodeQuery(query url.Values) url.Values {
+	if o.Fresh {
+		query.Set("fresh", "true")
+	}
+	setTimestamp(query, "min_snapshot", o.Minimum)
+	setTimestamp(query, "snapshot", o.Exact)
+	setTimestamp(query, "indexed_through", o.IndexedThrough)
+	return query
+}
+
+func (o ListOptions) encodeQuery(query url.Values) url.Values {
+	if o.Limit != 0 {
+		query.Set("limit", strconv.Itoa(o.Limit))
+	}
+	if o.Cursor != "" {
+		query.Set("cursor", o.Cursor)
+		return query
+	}
+	return o.ReadOptions.encodeQuery(query)
+}
+
+func setTimestamp(query url.Values, name string, timestamp client.Timestamp) {
+	if timestamp != 0 {
+		query.Set(name, timestamp.String())
+	}
+}
+
+func call[Response any](ctx context.Context, c *Client, method, path string, query url.Values, body io.Reader) (*Response, error) {
+	response, err := c.sendRequest(ctx, method, path, query, body)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, c.wrapConnectionError(ctx, err)
+	}
+	result := new(Response)
+	if err := json.Unmarshal(content, result); err != nil {
+		return nil, &Error{StatusCode: response.StatusCode, Code: CodeInternal,
+			Message: fmt.Sprintf("response of %s%s is not the expected JSON: %v", c.endpoint, path, err)}
+	}
+	return result, nil
+}
+
+// sendRequest returns a response only if its status is 200.
+func (c *Client) sendRequest(ctx context.Context, method, path string, query url.Values, body io.Reader) (*http.Response, error) {
+	address := c.endpoint + path
+	if len(query) > 0 {
+		address += "?" + query.Encode()
+	}
+	request, err := http.NewRequestWithContext(ctx, method, address, body)
+	if err != nil {
+		return nil, fmt.Errorf("build request for %s: %w", path, err)
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, c.wrapConnectionError(ctx, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	return nil, decodeError(response)
+}
+
+func decodeError(response *http.Response) *Error {
+	// The status alone classifies a response whose body is incomplete.
+	content, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	var body ErrorResponse
+	if json.Unmarshal(content, &body) != nil || body.Error == nil {
+		body.Error = &Error{Message: fmt.Sprintf("unexpected response %.200q", bytes.TrimSpace(content))}
+	}
+	body.Error.StatusCode = response.StatusCode
+	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
+		body.Error.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return body.Error
+}
+
+func (c *Client) wrapConnectionError(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		err = urlError.Err
+	}
+	return &ConnectionError{Endpoint: c.endpoint, Cause: err}
+}

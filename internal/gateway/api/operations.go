@@ -1,0 +1,90 @@
+package api
+
+import "github.com/cutwater/cutwater/client"
+
+// VerifyOptions configures Client.Verify.
+type VerifyOptions struct {
+	// CompareReplicas also compares the replicas of every shard.
+	CompareReplicas bool
+}
+
+// RowCounts holds the number of rows of each export file.
+type RowCounts struct {
+	Pages        int64 `json:"pages"`
+	Inlinks      int64 `json:"inlinks"`
+	InlinkCounts int64 `json:"inlink_counts"`
+	Clusters     int64 `json:"clusters"`
+	Domains      int64 `json:"domains"`
+}
+
+// Difference is one row whose stored value is not the recomputed one.
+type Difference struct {
+	// View is pages, inlinks, inlink_counts, cluster_members, cluster_sizes or domains.
+	View string `json:"view"`
+	Row  string `json:"row"`
+	// Expected is empty for an extra row.
+	Expected string `json:"expected"`
+	// Actual is empty for a missing row.
+	Actual string `json:"actual"`
+}
+
+// VerifyResponse is the result of a verification that ran to its end.
+type VerifyResponse struct {
+	// OK reports that no row and no replica differs.
+	OK bool `json:"ok"`
+	// Processed is the watermark: every source version committed at or below it
+	// must be indexed.
+	Processed client.Timestamp `json:"processed"`
+	RowCounts RowCounts        `json:"row_counts"`
+	// PendingPages counts the pages whose source version is above the watermark
+	// and not yet indexed, which is no error.
+	PendingPages int64        `json:"pending_pages"`
+	Differences  []Difference `json:"differences"`
+	// DifferencesTruncated reports that more rows differ than are listed.
+	DifferencesTruncated bool                     `json:"differences_truncated"`
+	ReplicaMismatches    []client.ReplicaMismatch `json:"replica_mismatches,omitempty"`
+	Snapshot
+}
+
+// BlockedRow is a page that holds the watermark back.
+type BlockedRow struct {
+	URL   string `json:"url"`
+	Cause string `json:"cause"`
+	// Quarantined is true if the observer fails on the page, and false if the
+	// page waits for an unavailable shard.
+	Quarantined bool `json:"quarantined"`
+}
+
+// IndexStatus reports the progress of the link index's observer.
+type IndexStatus struct {
+	// Processed is the watermark: the views reflect every change at or below it.
+	Processed client.Timestamp `json:"processed"`
+	// LagMilliseconds is how far Processed is behind the oracle.
+	LagMilliseconds int64 `json:"lag_ms"`
+	// Backlog counts the pages that wait to be indexed.
+	Backlog     int          `json:"backlog"`
+	BlockedRows []BlockedRow `json:"blocked_rows"`
+}
+
+// IngestStatus holds the ingest counters of one gateway since it started.
+type IngestStatus struct {
+	Committed    int64 `json:"committed"`
+	Unchanged    int64 `json:"unchanged"`
+	Skipped      int64 `json:"skipped"`
+	Rejected     int64 `json:"rejected"`
+	DroppedLinks int64 `json:"dropped_links"`
+	Transactions int64 `json:"transactions"`
+	// RefusedRequests counts the requests answered with status 429.
+	RefusedRequests int64 `json:"refused_requests"`
+	// QueuedBytes is the current size of the changes accepted and not committed.
+	QueuedBytes int64 `json:"queued_bytes"`
+}
+
+// StatusResponse describes the cluster, the index and the answering gateway.
+type StatusResponse struct {
+	Cluster *client.Status `json:"cluster"`
+	// Index is nil if the watermark could not be read; IndexError then says why.
+	Index      *IndexStatus `json:"index"`
+	IndexError string       `json:"index_error,omitempty"`
+	Ingest     IngestStatus `json:"ingest"`
+}
