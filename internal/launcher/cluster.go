@@ -1,0 +1,203 @@
+// Package launcher runs a local cluster as child processes on loopback ports:
+// three coordinators, the stores, the workers and one gateway. It restarts a node
+// that exits. No node outlives the launching process, however that process ends.
+package launcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// Cluster is a running local cluster. Its methods are safe for concurrent use.
+type Cluster struct {
+	config    Config
+	directory *dataDirectory
+	nodes     []*node
+	// abortStart makes Start fail with the given cause. It has no effect after
+	// Start has returned.
+	abortStart context.CancelCauseFunc
+	stopOnce   func() error
+
+	mutex sync.Mutex
+	// serving is true while cluster.json is maintained.
+	serving bool
+}
+
+// Start starts a cluster in config.DataDirectory, or reopens the one that is there.
+// It returns once the cluster serves and cluster.json is written. ctx bounds only
+// the start; the cluster runs until Stop. After an error no node is running.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	if err := config.resolvePaths(); err != nil {
+		return nil, err
+	}
+	directory, err := openDataDirectory(ctx, config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if err := prepareLayout(ctx, &config, directory); err != nil {
+		directory.unlock()
+		return nil, err
+	}
+
+	ctx, abortStart := context.WithCancelCause(ctx)
+	defer abortStart(nil)
+	cluster := &Cluster{config: config, directory: directory, nodes: planNodes(&config), abortStart: abortStart}
+	cluster.stopOnce = sync.OnceValue(cluster.stopNodes)
+	for _, supervised := range cluster.nodes {
+		nodeContext, stop := context.WithCancel(context.Background())
+		supervised.stop, supervised.stopped = stop, make(chan struct{})
+		go cluster.superviseNode(nodeContext, supervised)
+	}
+	if err = cluster.waitUntilServing(ctx); err == nil {
+		err = cluster.publishManifest()
+	}
+	if err != nil {
+		return nil, errors.Join(err, cluster.Stop())
+	}
+	return cluster, nil
+}
+
+// prepareLayout completes and checks config, and records its layout in directory.
+func prepareLayout(ctx context.Context, config *Config, directory *dataDirectory) error {
+	previous, err := directory.readLayout()
+	if err != nil {
+		return err
+	}
+	config.applyDefaults(previous)
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if config.StoreCount < previous.StoreCount {
+		config.Logger.Warn("starting fewer stores than the last run; replicas on the others are unavailable unless those were drained",
+			"stores", config.StoreCount, "previous_stores", previous.StoreCount)
+	}
+	err = retryUntilTimeout(ctx, releaseTimeout, func() error { return checkPortsFree(config.BasePort, config.countPorts()) })
+	if err != nil {
+		return err
+	}
+	return directory.writeJSON(layoutFileName, layout{BasePort: config.BasePort, StoreCount: config.StoreCount, ReplicaCount: config.ReplicaCount})
+}
+
+// waitUntilServing returns once every node has started and the gateway is ready.
+func (c *Cluster) waitUntilServing(ctx context.Context) error {
+	const probeTimeout = 2 * time.Second
+	err := retryUntilTimeout(ctx, c.config.StartTimeout, func() error {
+		for _, process := range c.ListProcesses() {
+			if process.PID == 0 {
+				return fmt.Errorf("%s has not started", process.Name)
+			}
+		}
+		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		return c.checkServing(probeContext)
+	})
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	err = fmt.Errorf("the cluster did not serve within %s (logs: %s/%s): %w", c.config.StartTimeout, c.directory.path, logDirectoryName, err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, supervised := range c.nodes {
+		err = errors.Join(err, supervised.lastExit)
+	}
+	return err
+}
+
+// Endpoint returns the base URL of the gateway.
+func (c *Cluster) Endpoint() string {
+	return "http://" + formatAddress(c.config.BasePort)
+}
+
+// Coordinators returns the addresses of the coordinators.
+func (c *Cluster) Coordinators() []string {
+	return listCoordinatorAddresses(&c.config)
+}
+
+// ListProcesses returns the current state of every node: coordinators, stores,
+// workers, and the gateway last.
+func (c *Cluster) ListProcesses() []Process {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.listProcessesLocked()
+}
+
+func (c *Cluster) listProcessesLocked() []Process {
+	processes := make([]Process, len(c.nodes))
+	for index, supervised := range c.nodes {
+		processes[index] = supervised.process
+	}
+	return processes
+}
+
+// KillProcess sends SIGKILL to the node with the given Process.Name. The node is
+// restarted, as after any exit.
+func (c *Cluster) KillProcess(name string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, supervised := range c.nodes {
+		if supervised.process.Name == name {
+			if err := supervised.handle.Kill(); err != nil {
+				return fmt.Errorf("kill %s: %w", name, err)
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("the cluster has no node named %q", name)
+}
+
+// Stop removes cluster.json, stops every node, waits for their exits and unlocks
+// the data directory. The data stays. Further calls return the first one's result.
+func (c *Cluster) Stop() error {
+	return c.stopOnce()
+}
+
+func (c *Cluster) stopNodes() error {
+	c.mutex.Lock()
+	c.serving = false
+	err := c.directory.removeManifest()
+	c.mutex.Unlock()
+
+	// Clients stop first, so that they can finish their transactions.
+	for _, stopsStorage := range []bool{false, true} {
+		var stopping []*node
+		for _, supervised := range c.nodes {
+			if isStorage := supervised.process.DataDirectory != ""; isStorage == stopsStorage {
+				supervised.stop()
+				stopping = append(stopping, supervised)
+			}
+		}
+		for _, supervised := range stopping {
+			<-supervised.stopped
+			c.updateNode(func() { supervised.process.Running = false })
+		}
+	}
+	c.directory.unlock()
+	return err
+}
+
+// publishManifest writes cluster.json, which updateNode keeps current from then on.
+func (c *Cluster) publishManifest() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.serving = true
+	return c.writeManifestLocked()
+}
+
+// updateNode runs update under the mutex and rewrites cluster.json.
+func (c *Cluster) updateNode(update func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update()
+	if c.serving {
+		if err := c.writeManifestLocked(); err != nil {
+			c.config.Logger.Error("cluster.json is out of date", "error", err)
+		}
+	}
+}
+
+func (c *Cluster) writeManifestLocked() error {
+	return c.directory.writeJSON(manifestFileName, Manifest{Endpoint: c.Endpoint(), Coordinators: c.Coordinators(), Processes: c.listProcessesLocked()})
+}

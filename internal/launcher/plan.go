@@ -1,0 +1,111 @@
+package launcher
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+)
+
+// Role is the command that a node runs.
+type Role string
+
+// The roles of the nodes.
+const (
+	RoleCoordinator Role = "coordinator"
+	RoleStore       Role = "store"
+	RoleWorker      Role = "worker"
+	RoleGateway     Role = "gateway"
+)
+
+// Process describes one node of a local cluster.
+type Process struct {
+	// Name is the role and a 1-based number, such as "store-1".
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// PID identifies the most recent process of the node.
+	PID int `json:"pid"`
+	// Running is false from the exit of that process until the restart.
+	Running      bool `json:"running"`
+	RestartCount int  `json:"restarts"`
+	// DataDirectory is absolute, and empty for a worker or a gateway.
+	DataDirectory string `json:"data_dir"`
+	// Address is the listen address, and empty for a worker.
+	Address string `json:"address,omitempty"`
+	// DebugAddress serves /debug/pprof/ if Config.EnableDebug is set.
+	DebugAddress string `json:"debug_address,omitempty"`
+	// LogFile receives the stdout and stderr of the node.
+	LogFile string `json:"log_file"`
+}
+
+// listCoordinatorAddresses returns the addresses of the coordinators. The gateway
+// has the base port, the coordinators the next ones, and then the stores.
+func listCoordinatorAddresses(config *Config) []string {
+	addresses := make([]string, coordinatorCount)
+	for index := range addresses {
+		addresses[index] = formatAddress(config.BasePort + 1 + index)
+	}
+	return addresses
+}
+
+// planNodes returns the nodes of config in start order, none of them started.
+func planNodes(config *Config) []*node {
+	coordinators := listCoordinatorAddresses(config)
+	firstStorePort := config.BasePort + 1 + coordinatorCount
+	firstDebugPort := firstStorePort + config.StoreCount
+
+	var nodes []*node
+	addNode := func(role Role, index int, address string) {
+		name := fmt.Sprintf("%s-%d", role, index+1)
+		process := Process{Name: name, Role: role, Address: address, LogFile: filepath.Join(config.DataDirectory, logDirectoryName, name+".log")}
+		if role == RoleCoordinator || role == RoleStore {
+			process.DataDirectory = filepath.Join(config.DataDirectory, name)
+		}
+		if config.EnableDebug {
+			process.DebugAddress = formatAddress(firstDebugPort + len(nodes))
+		}
+		nodes = append(nodes, &node{process: process, arguments: buildArguments(config, process, coordinators)})
+	}
+	for index, address := range coordinators {
+		addNode(RoleCoordinator, index, address)
+	}
+	for index := range config.StoreCount {
+		addNode(RoleStore, index, formatAddress(firstStorePort+index))
+	}
+	for index := range config.WorkerCount {
+		addNode(RoleWorker, index, "")
+	}
+	addNode(RoleGateway, 0, formatAddress(config.BasePort))
+	return nodes
+}
+
+// buildArguments returns the command line of process, without the executable.
+func buildArguments(config *Config, process Process, coordinators []string) []string {
+	arguments := []string{string(process.Role), "--name=" + process.Name, "--coordinators=" + strings.Join(coordinators, ","), "--exit-on-stdin-close"}
+	arguments = appendFlag(arguments, "data-dir", process.DataDirectory)
+	arguments = appendFlag(arguments, "listen", process.Address)
+	arguments = appendFlag(arguments, "debug-listen", process.DebugAddress)
+	arguments = appendFlag(arguments, "log-level", config.LogLevel)
+	switch process.Role {
+	case RoleCoordinator:
+		arguments = appendFlag(arguments, "replicas", config.ReplicaCount)
+		arguments = appendFlag(arguments, "gc-retention", config.Retention)
+		arguments = appendFlag(arguments, "dead-store-timeout", config.DeadStoreTimeout)
+	case RoleStore:
+		arguments = appendFlag(arguments, "memory", config.StoreMemoryBytes)
+		arguments = appendFlag(arguments, "split-bytes", config.SplitBytes)
+		arguments = appendFlag(arguments, "log-retention-bytes", config.LogRetentionBytes)
+		arguments = appendFlag(arguments, "max-backlog", config.MaxBacklog)
+	case RoleWorker:
+		arguments = appendFlag(arguments, "concurrency", config.WorkerConcurrency)
+	}
+	return arguments
+}
+
+// appendFlag appends --name=value unless value is zero.
+func appendFlag[Value comparable](arguments []string, name string, value Value) []string {
+	var zero Value
+	if value == zero {
+		return arguments
+	}
+	return append(arguments, fmt.Sprintf("--%s=%v", name, value))
+}

@@ -1,0 +1,17 @@
+package launcher
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// checkServing returns nil if the gateway has opened the index.
+func (c *Cluster) checkServing(ctx context.Context) error {
+	gateway, err := api.NewClient(c.Endpoint())
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+	return gateway.CheckReady(ctx)
+}
