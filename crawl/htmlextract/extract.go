@@ -134,9 +134,8 @@ func (e *extractor) handleStartTag(isSelfClosing bool) {
 	switch element {
 	case atom.Area:
 		if values, hasHref := readAttributes(e.tokenizer, "href", "rel", "alt"); hasHref {
-			var anchor collapsedText
-			anchor.addText(values[2], crawl.MaxAnchorBytes+1)
-			e.addLink(string(values[0]), anchor.text, crawl.ParseRel(string(values[1])))
+			e.closeLink() // An enclosing link comes first in document order.
+			e.addLink(string(values[0]), CollapseAnchor(values[2]), crawl.ParseRel(string(values[1])))
 		}
 	case atom.Base:
 		e.handleBase()
@@ -215,13 +214,13 @@ func (e *extractor) openLink() {
 func (e *extractor) closeLink() {
 	if e.link.isOpen {
 		e.link.isOpen = false
-		e.addLink(e.link.href, e.link.anchor.text, e.link.rel)
+		e.addLink(e.link.href, string(e.link.anchor.text), e.link.rel)
 	}
 }
 
-func (e *extractor) addLink(href string, anchor []byte, rel crawl.Rel) {
+func (e *extractor) addLink(href, anchor string, rel crawl.Rel) {
 	e.hasLink = true
-	e.builder.AddReference(e.base, href, string(anchor), rel)
+	e.builder.AddReference(e.base, href, anchor, rel)
 }
 
 // readAttributes returns the values of up to three attributes of the current

@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/net/html/atom"
+
+	"github.com/cutwater/cutwater/crawl"
 )
 
 var space = []byte{' '}
@@ -35,6 +37,15 @@ func (c *collapsedText) addText(text []byte, byteLimit int) {
 			c.text = utf8.AppendRune(c.text, character)
 		}
 	}
+}
+
+// CollapseAnchor returns the anchor for the decoded text of a link, by the rule
+// that ExtractPage uses. The result is a few bytes past crawl.MaxAnchorBytes at
+// most; crawl.LinkBuilder cuts it.
+func CollapseAnchor(text []byte) string {
+	var anchor collapsedText
+	anchor.addText(text, crawl.MaxAnchorBytes+1)
+	return string(anchor.text)
 }
 
 // textHasher computes the content hash from the visible text of a page.

@@ -110,6 +110,10 @@ func (r *gzipMemberReader) Read(buffer []byte) (int, error) {
 		if errors.Is(err, io.EOF) {
 			r.isInMember, err = false, nil
 		}
+		if errors.Is(err, gzip.ErrChecksum) {
+			// Withholding the end of the member leaves its last record incomplete.
+			return 0, err
+		}
 		if byteCount > 0 || err != nil {
 			return byteCount, err
 		}

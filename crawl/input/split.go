@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 const readBufferBytes = 128 << 10
@@ -56,10 +58,10 @@ func splitStream(ctx context.Context, reader io.Reader, pipeline *pipeline) erro
 	source := &stickyReader{reader: reader, beforeRead: func() error { return pipeline.dispatchBatch(ctx) }}
 	position, err := splitSource(ctx, source, pipeline)
 	switch {
-	case errors.Is(err, io.EOF) && source.err == io.EOF: //nolint:errorlint // A wrapped EOF is a failure.
-		err = nil
-	case source.err != nil && errors.Is(err, source.err):
+	case source.err != nil && source.err != io.EOF: //nolint:errorlint // A wrapped EOF is a failure.
 		err = source.err
+	case errors.Is(err, io.EOF):
+		err = nil
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonTruncatedInput,
 			"input ends before the end of the record or of the compressed stream"))
@@ -89,7 +91,51 @@ func splitSource(ctx context.Context, source io.Reader, pipeline *pipeline) (Pos
 		decoder := unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder()
 		return splitLines(ctx, decoder.Reader(stream), pipeline)
 	}
+	if isWARC(stream) {
+		return splitWARC(ctx, stream, pipeline)
+	}
 	return splitLines(ctx, stream, pipeline)
+}
+
+// isWARC reports whether stream starts with "WARC/", after a byte order mark or
+// a few blank lines. It waits for no more bytes than it needs to decide.
+func isWARC(stream *bufio.Reader) bool {
+	const magic, maxPeekBytes = "WARC/", 32
+	for length := 1; length <= maxPeekBytes; length++ {
+		head, err := stream.Peek(length)
+		for len(head) > 0 && strings.IndexByte("\xEF\xBB\xBF\r\n", head[0]) >= 0 {
+			head = head[1:]
+		}
+		if err != nil || !strings.HasPrefix(magic, string(head)) {
+			return false
+		}
+		if len(head) == len(magic) {
+			return true
+		}
+	}
+	return false
+}
+
+func splitWARC(ctx context.Context, stream io.Reader, pipeline *pipeline) (Position, error) {
+	records, converter := warc.NewReader(stream), warc.NewConverter()
+	for {
+		record, err := records.ReadRecord()
+		var position Position
+		position.RecordNumber, position.Offset = records.GetPosition()
+		if err == nil {
+			err = pipeline.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
+				result, err := converter.ConvertRecord(record, now)
+				return Record{
+					Position: position, Change: result.Change, SkipReason: result.SkipReason, Err: err, LinkStats: result.LinkStats,
+				}
+			})
+		} else if isRejection(err) {
+			err = pipeline.addRejection(ctx, position, err)
+		}
+		if err != nil {
+			return position, err
+		}
+	}
 }
 
 func splitLines(ctx context.Context, stream io.Reader, pipeline *pipeline) (Position, error) {

@@ -33,7 +33,7 @@ func buildByteClasses() (classes [256]uint8) {
 }
 
 // isNormal reports whether normalization provably leaves url unchanged. False
-// proves nothing: IP addresses and Punycode labels are left to the full parser.
+// proves nothing: IP addresses are left to the full parser.
 func isNormal(url string) bool {
 	if len(url) > MaxURLBytes {
 		return false
@@ -67,7 +67,7 @@ func skipNormalHost(text string) (rest string, ok bool) {
 	for start := 0; ; {
 		end := skipClass(text, start, classHost)
 		label := text[start:end]
-		if label == "" || len(label) > maxLabelBytes || strings.HasPrefix(label, "xn--") {
+		if label == "" || len(label) > maxLabelBytes {
 			return "", false
 		}
 		if end == len(text) || text[end] != '.' {

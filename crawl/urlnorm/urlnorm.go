@@ -26,7 +26,7 @@ var (
 )
 
 // Normalize returns the normal form of the absolute URL rawURL. It does not
-// allocate for a URL that is already normal and has an ordinary ASCII host.
+// allocate for a URL that is already normal and whose host is not an IP address.
 func Normalize(rawURL string) (string, error) {
 	if isNormal(rawURL) {
 		return rawURL, nil

@@ -1,7 +1,6 @@
 package urlnorm
 
 import (
-	"fmt"
 	"strings"
 
 	whatwgerrors "github.com/nlnwa/whatwg-url/errors"
@@ -10,7 +9,11 @@ import (
 
 // parser follows the URL Standard in escaping "^" in paths, which the library's
 // default set predates.
-var parser = whatwg.NewParser(whatwg.WithPathPercentEncodeSet(whatwg.PathPercentEncodeSet.Set('^')))
+var parser = whatwg.NewParser(
+	whatwg.WithPathPercentEncodeSet(whatwg.PathPercentEncodeSet.Set('^')),
+	whatwg.WithPreParseHostFunc(encodeHost),
+	whatwg.WithPostParseHostFunc(decodeHost),
+)
 
 // formatNormalURL applies the rules that follow WHATWG parsing.
 func formatNormalURL(parsed *whatwg.Url) (string, error) {
@@ -35,23 +38,13 @@ func formatNormalURL(parsed *whatwg.Url) (string, error) {
 	return string(buffer), nil
 }
 
-// validateHost applies the DNS length rules, which WHATWG parsing does not.
-func validateHost(host string) error {
-	if len(host) > maxHostBytes {
-		return fmt.Errorf("%w: host has %d bytes, the limit is %d", ErrInvalid, len(host), maxHostBytes)
-	}
-	for label := range strings.SplitSeq(host, ".") {
-		if label == "" || len(label) > maxLabelBytes {
-			return fmt.Errorf("%w: host label has %d bytes, expected 1 to %d", ErrInvalid, len(label), maxLabelBytes)
-		}
-	}
-	return nil
-}
-
 // describeParseError omits the copy of the input in the library's error text.
 func describeParseError(err error) string {
 	if whatwgerrors.Type(err) == whatwgerrors.MissingSchemeNonRelativeURL {
 		return "expected an absolute URL that starts with http:// or https://"
+	}
+	if whatwgerrors.Type(err) == whatwgerrors.DomainInvalidCodePoint {
+		return "host is not a valid domain name or IP address"
 	}
 	return string(whatwgerrors.Type(err))
 }

@@ -1,0 +1,134 @@
+package htmlextract
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
+)
+
+const pageURL = "https://example.com/a/b"
+
+func extractBody(body, contentType string) crawl.Change {
+	change := crawl.Change{URL: pageURL}
+	document, queryCharset := DecodeDocument([]byte(body), contentType)
+	ExtractPage(&change, document, Options{QueryCharset: queryCharset, XHTML: contentType == "application/xhtml+xml"})
+	return change
+}
+
+// describeLinks returns "target|anchor|flags" for each link, joined by spaces.
+func describeLinks(change crawl.Change) string {
+	var links []string
+	for _, link := range change.Links {
+		target := strings.TrimPrefix(link.URL, "https://example.com")
+		links = append(links, strings.TrimRight(target+"|"+link.Anchor+"|"+strings.Join(link.Rel.ListNames(), ","), "|"))
+	}
+	return strings.Join(links, " ")
+}
+
+func TestExtractLinks(t *testing.T) {
+	for _, testCase := range [][2]string{
+		// Base.
+		{`<!-- <base href="/no/"> --><a href="p"><base href="//cdn.example.net/d/"><base href="/second/">`, "https://cdn.example.net/d/p"},
+		{`<a href=p></a><a href=q></a><base target=x><base href="/d/"><a href=r>`, "/d/p /d/q /d/r"},
+		{`<base href="http://["><a href=p>`, "/a/p"},
+		{`<template><base href=/t/></template><svg><base href=/s/></svg><script><base href=/j/></script><a href=p>`, "/a/p"},
+		{`<base href=/d/><a href="#top">`, "/d/"},
+		// Flags.
+		{`<a href=/1 rel="ugc  NoFollow"><a href=/2 rel=nofollowing><a href=/3 rel=sponsored>`, "/1||nofollow,ugc /2 /3||sponsored"},
+		{`<a href=/1 rel=ugc></a><meta name="ROBOTS" content="none"><a href=/2>`, "/1||nofollow,ugc /2||nofollow"},
+		{`<meta name=googlebot content=nofollow><meta name=robots content="max-image-preview:none"><a href=/1>`, "/1"},
+		{`<a href="/t#1" rel=nofollow>one</a><a href="/u/../t">two</a><a href="#top">`, "/t|one"},
+		// Attributes and elements.
+		{`<a href="/q?a=1&amp;b=2&copy=3">`, "/q?a=1&b=2&copy=3"},
+		{`<A HREF=' /1 ' href=/2><a name=x><a href><link href=/3><img src=/4><area href=/5 alt=" A  map">`, "/1 /5|A map"},
+		{`<a href="http://a..example.com/"><a href="http://my_site.example.com">`, "http://my_site.example.com/"},
+		// Raw text and foreign content.
+		{`<noscript><a href=/1>x</a></noscript>`, "/1|x"},
+		{`<svg><title/></svg><a href=/1>`, "/1"},
+		{`<svg><title/><a href=/1>`, "/1"},
+		{`<svg><style/><script/><a href=/1><text>x</text></a></svg><math><style/></math><a href=/2>`, "/1|x /2"},
+		{`<svg><![CDATA[ > <a href=/1> ]]></svg><a href=/2>`, "/2"},
+		{`<svg><foreignObject><style><a href=/1></style></foreignObject><p><script>"<a href=/2>"</script>`, ""},
+		{`<title><a href=/1></title><textarea><a href=/2></textarea><iframe><a href=/3></iframe><script/><a href=/4>`, ""},
+		// Anchors.
+		{"<a href=/1>\n <b>He</b>llo&nbsp;&amp;<br>bye<script>x</script><svg><title>icon</title></svg> </a>after", "/1|Hello & bye"},
+		{`<a href=/1><div>a</div><div>b</div></a>c`, "/1|a b"},
+		{`<p><a href=/1>a</p>b<table><tr><td><a href=/2>c<td>d</table><a href=/3>e<a href=/4>f`, "/1|a /2|c /3|e /4|f"},
+		{`<a href=/1>` + strings.Repeat("中", 200), "/1|" + strings.Repeat("中", 85)},
+	} {
+		require.Equal(t, testCase[1], describeLinks(extractBody(testCase[0], "text/html")), testCase[0])
+	}
+	require.Equal(t, "/1 /2|y", describeLinks(extractBody(`<script/><title/><a href="/1"/>x<a href="/2">y</a>`, "application/xhtml+xml")))
+}
+
+func TestCharsets(t *testing.T) {
+	const gbkLink, gbkResult = "<a href=\"/\xD6\xD0?q=\xD6\xD0\">\xD6\xD0", "/%E4%B8%AD?q=%D6%D0|中"
+	padding := strings.Repeat(" ", 1100)
+	for _, testCase := range []struct{ body, contentType, expected string }{
+		{gbkLink, `text/html; Charset="GBK"`, gbkResult},
+		{"<meta charset=utf-8>" + gbkLink, "text/html;charset=gb2312", gbkResult},
+		{"<!-- <meta charset=utf-8> -->" + padding + "<meta charset=gbk>" + gbkLink, "text/html; charset=unknown", gbkResult},
+		{`<meta content="text/html; charset=gbk" http-equiv=Content-Type>` + gbkLink, "text/html", gbkResult},
+		{`<?xml version="1.0" encoding="GBK"?>` + gbkLink, "text/html", gbkResult},
+		{padding + `<a href="/é">`, "text/html", "/%C3%A9"},
+		{padding + "<a href=/é></a>\xE4\xB8", "text/html", "/%C3%A9"},
+		{padding + "<a href=/\xE9?\xE9>", "text/html", "/%C3%A9?%E9"},
+		{"\uFEFF<a href=?é>", "text/html; charset=iso-8859-1", "/a/b?%C3%A9"},
+		{"<meta charset=utf-16><a href=?é>", "text/html", "/a/b?%C3%A9"},
+		{"\xFF\xFE<\x00a\x00 \x00h\x00r\x00e\x00f\x00=\x00?\x00\xE9\x00>\x00", "text/html", "/a/b?%C3%A9"},
+		{"<a href=/1>\xFFx", "text/html; charset=utf-8", "/1|\uFFFDx"},
+	} {
+		require.Equal(t, testCase.expected, describeLinks(extractBody(testCase.body, testCase.contentType)), "%q", testCase.body)
+	}
+}
+
+func TestContentHash(t *testing.T) {
+	// The first half of the SHA-256 of "a b". Hashes are stored, so it may not change.
+	const expected = "c8687a08aa5d6ed2044328fa6a697ab8"
+	for _, body := range []string{
+		"a b",
+		"\uFEFF<!DOCTYPE html><title>t</title><style>s</style>\n a&nbsp;\t<!-- c --><i>&#98;</i> <script>s</script>",
+		"<p>a</p><p>b</p><noscript>n</noscript><template>t</template><svg><desc>d</desc></svg>",
+		"<a href=x>a</a><br>b<base href=/d/>",
+	} {
+		require.Equal(t, expected, extractBody(body, "").ContentHash, body)
+	}
+	require.NotEqual(t, expected, extractBody("<b>a</b>b", "").ContentHash)
+	require.Empty(t, extractBody("<title>t</title> <img alt=x> <script>s</script>", "").ContentHash)
+}
+
+func TestHasNofollowDirective(t *testing.T) {
+	for directives, expected := range map[string]bool{
+		"NOFOLLOW":                 true,
+		"noindex,nofollow":         true,
+		"noindex nofollow":         true,
+		"max-snippet: -1, none":    true,
+		"noindex, follow":          false,
+		"max-image-preview: none":  false,
+		"googlebot: noindex, none": false,
+		"unavailable_after: Friday, 25 Jun 2027 15:00:00 GMT, nofollow": true,
+	} {
+		require.Equal(t, expected, HasNofollowDirective(directives), directives)
+	}
+}
+
+func FuzzExtractPage(f *testing.F) {
+	f.Add(`<meta charset=gbk><a href="?é" rel=ugc>x<svg><title/><a href=y></svg><base href=//example.org><area href=z alt=&amp;>`)
+	f.Fuzz(func(t *testing.T, body string) {
+		change := extractBody(body, "")
+		require.True(t, slices.IsSortedFunc(change.Links, func(a, b crawl.Link) int { return strings.Compare(a.URL, b.URL) }))
+		for _, link := range change.Links {
+			normalizedURL, err := urlnorm.Normalize(link.URL)
+			require.NoError(t, err)
+			require.Equal(t, link.URL, normalizedURL)
+			require.True(t, utf8.ValidString(link.Anchor))
+			require.LessOrEqual(t, len(link.Anchor), crawl.MaxAnchorBytes)
+		}
+	})
+}

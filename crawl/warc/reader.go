@@ -1,0 +1,314 @@
+// Package warc turns the records of WARC and WAT files into page changes.
+//
+// A Reader frames the records of a decompressed stream, sequentially. A
+// Converter interprets them, concurrently. docs/input.md states the rules.
+package warc
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+const (
+	// maxBlockBytes leaves room for an HTTP header and chunk framing around a
+	// body of crawl.MaxRecordBytes.
+	maxBlockBytes = crawl.MaxRecordBytes + 1<<20
+	terminator    = "\r\n\r\n"
+	// maxVersionLineBytes bounds a match of versionLinePattern.
+	maxVersionLineBytes = len("WARC/0.17\r\n")
+)
+
+var versionLinePattern = regexp.MustCompile(`WARC/[01]\.\d\d?\r?\n`)
+
+// Record is one framed WARC record.
+type Record struct {
+	header header
+	// block has only the first maxHeaderBytes if blockLength > maxBlockBytes.
+	block       []byte
+	blockLength int64
+}
+
+// CountBytes returns about how much memory the record holds.
+func (r *Record) CountBytes() int {
+	byteCount := len(r.block)
+	for _, entry := range r.header {
+		byteCount += len(entry.name) + len(entry.value) + 32
+	}
+	return byteCount
+}
+
+// Reader splits a decompressed WARC stream into records. It is not safe for
+// concurrent use.
+type Reader struct {
+	source *replayReader
+	stream *bufio.Reader
+
+	recordNumber int64
+	recordOffset int64
+	// isResynchronizing is set after a damaged record, whose remains are not
+	// reported a second time.
+	isResynchronizing bool
+	// replayEndOffset is the end of the bytes that were last pushed back.
+	replayEndOffset int64
+}
+
+// NewReader returns a Reader for stream.
+func NewReader(stream io.Reader) *Reader {
+	source := &replayReader{reader: stream}
+	return &Reader{source: source, stream: bufio.NewReaderSize(source, 16<<10)}
+}
+
+// GetPosition returns the 1-based number and the byte offset of the record that
+// the last ReadRecord call returned or failed on.
+func (r *Reader) GetPosition() (recordNumber, offset int64) { return r.recordNumber, r.recordOffset }
+
+// ReadRecord returns the next record, or io.EOF after the last.
+//
+// For a damaged record the error is a *crawl.RejectionError, and the next call
+// continues at the next version line. If the stream ends inside a record, the
+// error is io.ErrUnexpectedEOF. Any other error is the stream's.
+func (r *Reader) ReadRecord() (*Record, error) {
+	r.recordNumber++
+	record, err := r.readFrame()
+	r.isResynchronizing = err != nil
+	return record, err
+}
+
+func (r *Reader) readFrame() (*Record, error) {
+	if err := r.findVersionLine(); err != nil {
+		return nil, err
+	}
+	fields, err := r.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	lengthText := fields.getValue("Content-Length")
+	blockLength, err := strconv.ParseInt(lengthText, 10, 64)
+	if err != nil || blockLength < 0 {
+		return nil, crawl.NewRejection(crawl.ReasonInvalidWARC, "record has Content-Length %.40q, expected a byte count", lengthText)
+	}
+	record := &Record{header: fields, blockLength: blockLength}
+	if err := r.readBlock(record); err != nil {
+		return nil, err
+	}
+	return record, nil
+}
+
+func (r *Reader) getOffset() int64 { return r.source.offset - int64(r.stream.Buffered()) }
+
+// findVersionLine consumes input up to the end of the next version line.
+func (r *Reader) findVersionLine() error {
+	for {
+		r.recordOffset = r.getOffset()
+		line, err := r.stream.ReadSlice('\n')
+		if errors.Is(err, bufio.ErrBufferFull) {
+			// A version line may straddle the end of the buffer.
+			r.pushBack(line[len(line)-maxVersionLineBytes:])
+		} else if err != nil && (!errors.Is(err, io.EOF) || r.isResynchronizing || isBlankLine(line)) {
+			return err
+		} else if err != nil && startsLikeVersionLine(line) {
+			return io.ErrUnexpectedEOF
+		}
+		start := findVersionLineSuffix(line)
+		junk := line
+		if start >= 0 {
+			junk = line[:start]
+		}
+		if !r.isResynchronizing && !isBlankLine(bytes.TrimPrefix(junk, []byte("\uFEFF"))) {
+			rejection := crawl.NewRejection(crawl.ReasonInvalidWARC, "expected a version line such as WARC/1.0, found %.40q", junk)
+			if start >= 0 {
+				r.pushBack(line[start:])
+			}
+			return rejection
+		}
+		if start >= 0 {
+			r.recordOffset += int64(start)
+			return nil
+		}
+	}
+}
+
+// findVersionLineSuffix returns the index of the version line that ends line, or -1.
+func findVersionLineSuffix(line []byte) int {
+	tailStart := max(0, len(line)-maxVersionLineBytes)
+	if match := versionLinePattern.FindIndex(line[tailStart:]); match != nil {
+		return tailStart + match[0]
+	}
+	return -1
+}
+
+func startsLikeVersionLine(text []byte) bool {
+	const prefix = "WARC/"
+	length := min(len(text), len(prefix))
+	return string(text[:length]) == prefix[:length]
+}
+
+func (r *Reader) readHeader() (header, error) {
+	text := make([]byte, 0, 1024)
+	nextRecordStart := -1
+	for lineStart := 0; len(text) <= maxHeaderBytes; {
+		chunk, err := r.stream.ReadSlice('\n')
+		text = append(text, chunk...)
+		if errors.Is(err, bufio.ErrBufferFull) {
+			continue
+		}
+		if err != nil {
+			return nil, convertEOF(err)
+		}
+		line := text[lineStart:]
+		if start := findVersionLineSuffix(line); start >= 0 {
+			nextRecordStart = lineStart + start
+			if !bytes.Contains(line, []byte(":")) {
+				return nil, r.rejectInterruptedHeader(text[nextRecordStart:])
+			}
+		}
+		if isBlankLine(line) {
+			// A field value may end like a version line. It is the start of the next
+			// record only if fields repeat.
+			fields := parseHeader(string(text[:lineStart]))
+			if nextRecordStart >= 0 && hasRepeatedField(fields) {
+				return nil, r.rejectInterruptedHeader(text[nextRecordStart:])
+			}
+			return fields, nil
+		}
+		lineStart = len(text)
+	}
+	return nil, crawl.NewRejection(crawl.ReasonInvalidWARC, "record header is longer than %d bytes", maxHeaderBytes)
+}
+
+func (r *Reader) rejectInterruptedHeader(nextRecord []byte) error {
+	r.pushBack(nextRecord)
+	return crawl.NewRejection(crawl.ReasonInvalidWARC, "record header is interrupted by the next record")
+}
+
+func hasRepeatedField(fields header) bool {
+	return slices.ContainsFunc([]string{"WARC-Type", "WARC-Record-ID", "WARC-Date", "WARC-Target-URI", "Content-Length"},
+		func(name string) bool { return len(fields.listValues(name)) > 1 })
+}
+
+// readBlock reads the block of record and checks that the record ends after it.
+func (r *Reader) readBlock(record *Record) error {
+	blockOffset := r.getOffset()
+	keptLength := record.blockLength
+	if keptLength > maxBlockBytes {
+		keptLength = maxHeaderBytes
+	}
+	block, err := readBytes(r.stream, int(keptLength))
+	if err == nil && keptLength < record.blockLength {
+		_, err = io.CopyN(io.Discard, r.stream, record.blockLength-keptLength)
+	}
+	isTerminated := false
+	if err == nil {
+		isTerminated, err = r.peekTerminator()
+	}
+	if isTerminated {
+		record.block = block
+		return nil
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	// A length that is too great swallows later records. They are read again, but
+	// no byte more than twice, which keeps the total time linear.
+	isBlockBuffered := r.getOffset() == blockOffset+int64(len(block))
+	if isBlockBuffered && blockOffset >= r.replayEndOffset && (err == nil || versionLinePattern.Match(block)) {
+		r.replayEndOffset = r.getOffset()
+		r.pushBack(block)
+	} else if err != nil {
+		return io.ErrUnexpectedEOF
+	}
+	return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q does not end after its Content-Length of %d bytes",
+		record.header.getValue("WARC-Target-URI"), record.blockLength)
+}
+
+// peekTerminator reports whether a record can end here. Some writers leave a
+// shorter terminator, which is accepted if a record or the end follows it.
+func (r *Reader) peekTerminator() (bool, error) {
+	const maxPeekBytes = 32
+	for length := 1; length <= maxPeekBytes; length++ {
+		text, err := r.stream.Peek(length)
+		rest := bytes.TrimLeft(text, "\r\n")
+		switch {
+		case string(text) == terminator, string(rest) == "WARC/":
+			return true, nil
+		case !startsLikeVersionLine(rest):
+			return false, nil
+		case errors.Is(err, io.EOF):
+			return true, nil
+		case err != nil:
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// pushBack makes text, the bytes just consumed, the next bytes of the stream.
+func (r *Reader) pushBack(text []byte) {
+	buffered, _ := r.stream.Peek(r.stream.Buffered())
+	r.source.pushBack(slices.Concat(text, buffered))
+	r.stream.Reset(r.source)
+}
+
+// readBytes reads length bytes. It returns the bytes it has with io.EOF if the
+// stream ends early, and allocates for a large length only as data arrives.
+func readBytes(stream io.Reader, length int) ([]byte, error) {
+	data := make([]byte, 0, min(length, 1<<20))
+	for len(data) < length {
+		if len(data) == cap(data) {
+			data = append(make([]byte, 0, min(length, 4*len(data))), data...)
+		}
+		byteCount, err := stream.Read(data[len(data):cap(data)])
+		data = data[:len(data)+byteCount]
+		if err != nil && len(data) < length {
+			return data, err
+		}
+	}
+	return data, nil
+}
+
+func convertEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// replayReader reads pushed-back bytes before those of reader, and repeats the
+// first error of reader.
+type replayReader struct {
+	reader io.Reader
+	// pending is a stack: its last element is read first.
+	pending [][]byte
+	offset  int64
+	err     error
+}
+
+func (r *replayReader) pushBack(text []byte) {
+	if len(text) > 0 {
+		r.pending = append(r.pending, text)
+		r.offset -= int64(len(text))
+	}
+}
+
+func (r *replayReader) Read(buffer []byte) (byteCount int, err error) {
+	if last := len(r.pending) - 1; last >= 0 {
+		byteCount = copy(buffer, r.pending[last])
+		if r.pending[last] = r.pending[last][byteCount:]; len(r.pending[last]) == 0 {
+			r.pending = slices.Delete(r.pending, last, last+1)
+		}
+	} else {
+		if r.err == nil {
+			byteCount, r.err = r.reader.Read(buffer)
+		}
+		err = r.err
+	}
+	r.offset += int64(byteCount)
+	return byteCount, err
+}
