@@ -1,0 +1,71 @@
+# "make help" lists the targets. "make build" and "make test" need only Go.
+
+GO ?= go
+PYTHON ?= python3
+# Extra arguments of go test, such as TEST_FLAGS='-run TestIngest -count=1'.
+TEST_FLAGS ?=
+PACKAGES ?= ./...
+
+# Each tool is installed under bin/tools/NAME@VERSION, so a new version is a new target.
+BUF := github.com/bufbuild/buf/cmd/buf@v1.75.0
+GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+PROTOC_PLUGINS := \
+	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
+	google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2 \
+	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
+
+TOOLS := $(BUF) $(GOLANGCI_LINT) $(PROTOC_PLUGINS)
+get_tool_directory = bin/tools/$(notdir $(1))
+get_tool_binary = $(call get_tool_directory,$(1))/$(firstword $(subst @, ,$(notdir $(1))))
+empty :=
+space := $(empty) $(empty)
+PLUGIN_PATH := $(subst $(space),:,$(foreach tool,$(PROTOC_PLUGINS),$(CURDIR)/$(call get_tool_directory,$(tool))))
+GENERATORS := $(foreach tool,$(BUF) $(PROTOC_PLUGINS),$(call get_tool_binary,$(tool)))
+LINTER := $(call get_tool_binary,$(GOLANGCI_LINT))
+
+export CGO_ENABLED := 0
+
+.PHONY: build test test-race lint format check-format vet generate check-generated tools clean help
+
+build: ## Build bin/cutwater.
+	$(GO) build -trimpath -o bin/cutwater ./cmd/cutwater
+
+test: ## Run the Go tests.
+	$(GO) test -timeout 20m $(TEST_FLAGS) $(PACKAGES)
+
+test-race: ## Run the Go tests with the race detector, which needs a C compiler.
+	CGO_ENABLED=1 $(GO) test -race -timeout 40m $(TEST_FLAGS) $(PACKAGES)
+
+lint: $(LINTER) ## Run golangci-lint on all code, tests included.
+	$(LINTER) run $(PACKAGES)
+
+vet: ## Run go vet.
+	$(GO) vet $(PACKAGES)
+
+format: $(LINTER) ## Format the Go code and its imports.
+	$(LINTER) fmt
+
+check-format: ## Fail if gofmt would change a file.
+	@files=$$(gofmt -l .) && test -z "$$files" || { echo "not formatted: $$files" >&2; exit 1; }
+
+generate: $(GENERATORS) ## Regenerate the Go code of proto/.
+	cd proto && PATH="$(PLUGIN_PATH):$$PATH" "$(CURDIR)/$(call get_tool_binary,$(BUF))" generate
+
+check-generated: ## Fail if "make generate" changes a file.
+	@before=$$(mktemp -d) && trap 'rm -rf "$$before"' EXIT && cp -R proto "$$before" && \
+		$(MAKE) --no-print-directory generate && \
+		{ diff -r "$$before/proto" proto || { echo "the generated code was stale: commit it" >&2; exit 1; }; }
+
+tools: $(GENERATORS) $(LINTER) ## Install the pinned tools under bin/tools.
+
+clean: ## Remove the binary and the tools.
+	rm -rf bin
+
+help: ## List the targets.
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-16s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
+
+define install_tool
+$(call get_tool_binary,$(1)):
+	GOBIN="$(CURDIR)/$(call get_tool_directory,$(1))" $(GO) install $(1)
+endef
+$(foreach tool,$(TOOLS),$(eval $(call install_tool,$(tool))))

@@ -1,0 +1,210 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+const (
+	endpointVariable = "CUTWATER_ENDPOINT"
+	defaultEndpoint  = "http://" + defaultGatewayAddress
+
+	// defaultConnectTimeout outlasts the restart of a gateway by "up".
+	defaultConnectTimeout = 3 * time.Second
+	// minProbeTimeout bounds a first request that gets neither a reply nor a refusal.
+	minProbeTimeout     = 10 * time.Second
+	defaultRetryTimeout = 5 * time.Minute
+	defaultQueryTimeout = 30 * time.Second
+
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+	// Retries are reported once they have lasted retryNoticeDelay, and then at most
+	// once per retryNoticeInterval.
+	retryNoticeDelay    = 2 * time.Second
+	retryNoticeInterval = 10 * time.Second
+)
+
+// errRequestTimeout marks an attempt that got no response in time. It is retried.
+var errRequestTimeout = errors.New("the gateway did not respond")
+
+// connectionOptions holds the flags of every command that calls a gateway.
+type connectionOptions struct {
+	endpoint       string
+	isJSON         bool
+	connectTimeout time.Duration
+	retryTimeout   time.Duration
+	// timeout bounds one call, retries included. Zero means no bound.
+	timeout time.Duration
+}
+
+// connection calls one gateway on behalf of one command. It is safe for concurrent use.
+type connection struct {
+	connectionOptions
+	gateway *api.Client
+	stdout  io.Writer
+	stderr  *console
+	// lastNoticeTime is when a retry was last reported, in Unix nanoseconds.
+	lastNoticeTime atomic.Int64
+}
+
+// clientAction is the body of a command that calls a gateway.
+type clientAction func(ctx context.Context, connection *connection, arguments []string) error
+
+// newClientCommand adds the connection flags to command and makes it run action.
+// The caller may add a --timeout flag for the returned options.
+func newClientCommand(command *cobra.Command, action clientAction) (*cobra.Command, *connectionOptions) {
+	options := &connectionOptions{connectTimeout: defaultConnectTimeout, retryTimeout: defaultRetryTimeout}
+	command.Flags().StringVar(&options.endpoint, "endpoint", "", "`URL` of the gateway (default $"+endpointVariable+", or "+defaultEndpoint+")")
+	command.Flags().BoolVar(&options.isJSON, "json", false, "print the result as JSON")
+	addDurationFlag(command, &options.connectTimeout, "connect-timeout", "how long to try for a first response from the gateway")
+	addDurationFlag(command, &options.retryTimeout, "retry-timeout", "how long to retry a failing request after that")
+	if command.ValidArgsFunction == nil {
+		command.ValidArgsFunction = cobra.NoFileCompletions
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		connection, err := openConnection(command.Context(), *options, command.OutOrStdout(), newConsole(command.ErrOrStderr()))
+		if err != nil {
+			return err
+		}
+		defer connection.gateway.Close()
+		return action(command.Context(), connection, arguments)
+	}
+	return command, options
+}
+
+// openConnection returns once the gateway has responded, ready or not.
+func openConnection(ctx context.Context, options connectionOptions, stdout io.Writer, stderr *console) (*connection, error) {
+	options.endpoint = cmp.Or(options.endpoint, os.Getenv(endpointVariable), defaultEndpoint)
+	if !strings.Contains(options.endpoint, "://") {
+		options.endpoint = "http://" + options.endpoint
+	}
+	gateway, err := api.NewClient(options.endpoint)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	result := &connection{connectionOptions: options, gateway: gateway, stdout: stdout, stderr: stderr}
+	if err := result.probeGateway(ctx); err != nil {
+		gateway.Close()
+		return nil, err
+	}
+	return result, nil
+}
+
+func (c *connection) probeGateway(ctx context.Context) error {
+	probeTimeout := max(c.connectTimeout, minProbeTimeout)
+	if c.timeout > 0 {
+		probeTimeout = min(probeTimeout, c.timeout)
+	}
+	deadline := time.Now().Add(min(c.connectTimeout, probeTimeout))
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	for {
+		err := c.gateway.CheckReady(probeContext)
+		if _, hasResponded := errors.AsType[*api.Error](err); hasResponded && !api.IsRetryable(err) {
+			return fmt.Errorf("%s is not a usable Cutwater gateway: %w", c.endpoint, err)
+		} else if hasResponded || err == nil {
+			return nil
+		}
+		if time.Now().Before(deadline) && sleepContext(probeContext, minRetryDelay) == nil {
+			continue
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		cause := fmt.Errorf("no response within %s", probeTimeout)
+		if failure, ok := errors.AsType[*api.ConnectionError](err); ok {
+			cause = failure.Cause
+		}
+		return fmt.Errorf("no gateway is reachable at %s: %w\nStart a cluster with 'cutwater up --data-dir D', or set --endpoint or %s", c.endpoint, cause, endpointVariable)
+	}
+}
+
+// callGateway repeats attempt until it succeeds, fails permanently, has failed for
+// c.retryTimeout, or c.timeout has passed. Backpressure does not count as a failure.
+func callGateway[Response any](ctx context.Context, c *connection, attempt func(context.Context) (Response, error)) (Response, error) {
+	callContext := ctx
+	if c.timeout > 0 {
+		var cancel context.CancelFunc
+		callContext, cancel = context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+	}
+	var lastErr error
+	var firstRetryTime, firstFailureTime time.Time
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		response, err := attempt(callContext)
+		switch {
+		case err == nil:
+			return response, nil
+		case ctx.Err() != nil:
+			return response, context.Cause(ctx)
+		case callContext.Err() != nil && lastErr != nil:
+			return response, fmt.Errorf("timed out after %s; last error: %w", c.timeout, lastErr)
+		case callContext.Err() != nil:
+			return response, fmt.Errorf("timed out after %s", c.timeout)
+		case !api.IsRetryable(err) && !hasErrorCode(err, api.CodeTimeout) && !errors.Is(err, errRequestTimeout):
+			return response, err
+		}
+
+		lastErr = err
+		now := time.Now()
+		if firstRetryTime.IsZero() {
+			firstRetryTime = now
+		}
+		if hasErrorCode(err, api.CodeOverloaded) {
+			firstFailureTime = time.Time{}
+		} else if firstFailureTime.IsZero() {
+			firstFailureTime = now
+		}
+		if !firstFailureTime.IsZero() && now.Sub(firstFailureTime) >= c.retryTimeout {
+			return response, fmt.Errorf("still failing after --retry-timeout %s: %w", c.retryTimeout, err)
+		}
+		if now.Sub(firstRetryTime) >= retryNoticeDelay {
+			c.reportRetry(now, err)
+		}
+		// The next attempt reports the end of callContext.
+		_ = sleepContext(callContext, max(delay, api.GetRetryAfter(err))/2+rand.N(delay))
+	}
+}
+
+func (c *connection) reportRetry(now time.Time, cause error) {
+	last := c.lastNoticeTime.Load()
+	if now.Sub(time.Unix(0, last)) >= retryNoticeInterval && c.lastNoticeTime.CompareAndSwap(last, now.UnixNano()) {
+		c.stderr.printLine("retrying: %s", escapeText(cause.Error()))
+	}
+}
+
+func hasErrorCode(err error, code string) bool {
+	failure, ok := errors.AsType[*api.Error](err)
+	return ok && failure.Code == code
+}
+
+// printResult prints result as JSON with --json, and otherwise the rows that addRows adds.
+func (c *connection) printResult(result any, addRows func(table)) error {
+	if c.isJSON {
+		return writeJSONLine(c.stdout, result)
+	}
+	rows := newTable(c.stdout)
+	addRows(rows)
+	return rows.flush()
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// stagingDirectoryName is the subdirectory of the output directory that holds the
+// files until all of them are complete.
+const stagingDirectoryName = ".cutwater-export"
+
+type exportResult struct {
+	OutputDirectory string           `json:"output_dir"`
+	RowCounts       map[string]int64 `json:"rows"`
+	api.Snapshot
+}
+
+func newExportCommand() *cobra.Command {
+	var outputDirectory string
+	var readOptions api.ReadOptions
+	command, options := newClientCommand(&cobra.Command{
+		Use:   "export --output-dir D",
+		Short: "Write the views and the pages at one snapshot as JSON Lines",
+		Long: `Write inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl and
+pages.jsonl at one snapshot. The files appear in D, replacing those of an earlier
+export, only after all five are complete.`,
+		Args: requireNoArguments,
+	}, func(ctx context.Context, connection *connection, _ []string) error {
+		result, err := exportFiles(ctx, connection, outputDirectory, readOptions)
+		if err != nil {
+			return fmt.Errorf("export to %s: %w", outputDirectory, err)
+		}
+		return connection.printResult(result, func(rows table) {
+			for _, fileName := range api.ListExportFiles() {
+				rows.addRow(filepath.Join(outputDirectory, fileName), formatCount(result.RowCounts[fileName], "row"))
+			}
+			rows.addRow("snapshot", result.Timestamp)
+		})
+	})
+	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the files; created if missing")
+	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
+	addSnapshotFlags(command, &readOptions)
+	return command
+}
+
+func exportFiles(ctx context.Context, connection *connection, outputDirectory string, options api.ReadOptions) (*exportResult, error) {
+	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	// Other errors come from filesystems that cannot lock a directory.
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, errors.New("another export is writing to this directory")
+	}
+	stagingDirectory := filepath.Join(outputDirectory, stagingDirectoryName)
+	if err := os.MkdirAll(stagingDirectory, 0o777); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(stagingDirectory)
+
+	var byteCount atomic.Int64
+	defer connection.stderr.showProgress(func() string { return "exported " + humanize.IBytes(uint64(byteCount.Load())) })()
+	result := &exportResult{OutputDirectory: outputDirectory, RowCounts: map[string]int64{}}
+	var resultMutex sync.Mutex
+	// A retry writes every file again, at a snapshot of its own.
+	result.Snapshot, err = callGateway(ctx, connection, func(ctx context.Context) (api.Snapshot, error) {
+		byteCount.Store(0)
+		return connection.gateway.Export(ctx, options, func(fileName string, stream *api.ExportStream) error {
+			err := writeSyncedFile(filepath.Join(stagingDirectory, fileName), countingReader{stream, &byteCount})
+			resultMutex.Lock()
+			defer resultMutex.Unlock()
+			result.RowCounts[fileName] = stream.GetRowCount()
+			return err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result, publishExport(stagingDirectory, directory)
+}
+
+func writeSyncedFile(path string, content io.Reader) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(file, content); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// publishExport moves the staged files into directory. It removes the earlier
+// export first, so a crash leaves files missing but never a mix of two snapshots.
+func publishExport(stagingDirectory string, directory *os.File) error {
+	for _, fileName := range api.ListExportFiles() {
+		if err := os.Remove(filepath.Join(directory.Name(), fileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := directory.Sync(); err != nil {
+		return err
+	}
+	for _, fileName := range api.ListExportFiles() {
+		if err := os.Rename(filepath.Join(stagingDirectory, fileName), filepath.Join(directory.Name(), fileName)); err != nil {
+			return err
+		}
+	}
+	return directory.Sync()
+}
+
+// countingReader adds the number of bytes that it reads to byteCount.
+type countingReader struct {
+	reader    io.Reader
+	byteCount *atomic.Int64
+}
+
+func (r countingReader) Read(buffer []byte) (int, error) {
+	readCount, err := r.reader.Read(buffer)
+	r.byteCount.Add(int64(readCount))
+	return readCount, err
+}

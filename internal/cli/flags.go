@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// parsedValue is a pflag.Value that validates its text with parse. A zero value
+// prints as empty, so that help shows no default for it.
+type parsedValue[Value comparable] struct {
+	target   *Value
+	typeName string
+	parse    func(string) (Value, error)
+}
+
+func (v parsedValue[Value]) Type() string { return v.typeName }
+
+func (v parsedValue[Value]) String() string {
+	var zero Value
+	if *v.target == zero {
+		return ""
+	}
+	return fmt.Sprint(*v.target)
+}
+
+func (v parsedValue[Value]) Set(text string) error {
+	value, err := v.parse(text)
+	if err == nil {
+		*v.target = value
+	}
+	return err
+}
+
+// Each of these functions adds a flag whose default is the current value of target.
+
+func addDurationFlag(command *cobra.Command, target *time.Duration, name, usage string) {
+	command.Flags().Var(parsedValue[time.Duration]{target, "duration", parseDuration}, name, usage)
+}
+
+func addSizeFlag(command *cobra.Command, target *int64, name, usage string) {
+	command.Flags().Var(parsedValue[int64]{target, "size", parseSize}, name, usage)
+}
+
+func addTimestampFlag(command *cobra.Command, target *client.Timestamp, name, usage string) {
+	command.Flags().Var(parsedValue[client.Timestamp]{target, "timestamp", client.ParseTimestamp}, name, usage)
+}
+
+func addIntegerFlag(command *cobra.Command, target *int, minimum int, name, usage string) {
+	command.Flags().Var(parsedValue[int]{target, "int", func(text string) (int, error) {
+		value, err := strconv.ParseInt(text, 10, 32)
+		if err != nil || int(value) < minimum {
+			return 0, fmt.Errorf("expected an integer from %d to %d", minimum, math.MaxInt32)
+		}
+		return int(value), nil
+	}}, name, usage)
+}
+
+func addLogLevelFlag(command *cobra.Command, target *slog.Level, usage string) {
+	command.Flags().Var(parsedValue[slog.Level]{target, "level", func(text string) (level slog.Level, err error) {
+		if level.UnmarshalText([]byte(text)) != nil {
+			return 0, errors.New("expected debug, info, warn or error")
+		}
+		return level, nil
+	}}, "log-level", usage+": debug, info, warn or error (default info)")
+}
+
+// addDirectoryFlag adds a required flag.
+func addDirectoryFlag(command *cobra.Command, target *string, name, usage string) {
+	command.Flags().Var(parsedValue[string]{target, "directory", func(text string) (string, error) {
+		if text == "" {
+			return "", errors.New("expected a path")
+		}
+		return text, nil
+	}}, name, usage+" (required)")
+	// Both calls fail only for a flag that does not exist.
+	_ = command.MarkFlagRequired(name)
+	_ = command.MarkFlagDirname(name)
+}
+
+// parseDuration accepts a Go duration or a number of seconds, neither negative.
+func parseDuration(text string) (time.Duration, error) {
+	if strings.Trim(text, "0123456789.") == "" {
+		text += "s"
+	}
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < 0 {
+		return 0, errors.New("expected a duration such as 500ms, 30s or 10m")
+	}
+	return duration, nil
+}
+
+// parseSize accepts a positive number of bytes with an optional unit.
+func parseSize(text string) (int64, error) {
+	byteCount, err := humanize.ParseBytes(text)
+	if err != nil || byteCount == 0 || byteCount > math.MaxInt64 {
+		return 0, errors.New("expected a positive size such as 1048576, 64MiB or 2GB")
+	}
+	return int64(byteCount), nil
+}

@@ -1,0 +1,281 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+const (
+	defaultIngestConcurrency = 16
+	// A batch is sent once it has batchBytes of lines or maxBatchRecords records,
+	// which is as many rejections as the gateway lists, and at the latest after
+	// flushInterval, so that a slow stream stays fresh.
+	batchBytes      = 1 << 20
+	maxBatchRecords = api.MaxReportedRejections
+	flushInterval   = 50 * time.Millisecond
+	// ingestRequestTimeout bounds one attempt, so that a dead connection is replaced.
+	ingestRequestTimeout = 2 * time.Minute
+	// maxUnsettledBatches bounds how far sending runs ahead of one slow batch.
+	maxUnsettledBatches = 1024
+)
+
+// recordSource locates a record in the input.
+type recordSource struct {
+	fileName string
+	position input.Position
+	// index is the number of records before it in its batch.
+	index int
+}
+
+// problem is a rejected record or, if reason is empty, an unreadable file.
+type problem struct {
+	source recordSource
+	reason string
+	cause  string
+}
+
+// ingestBatch is a run of consecutive records, of which the valid ones form one request.
+type ingestBatch struct {
+	recordCount int
+	body        []byte
+	// lineSources has one item per line of body.
+	lineSources     []recordSource
+	problems        []problem
+	skippedByReason map[string]int64
+	droppedLinks    int64
+	// readBytes is the input that had been read when the batch was sent.
+	readBytes int64
+
+	// done is closed once the request has ended; response is nil if it failed.
+	done     chan struct{}
+	response *api.IngestResponse
+}
+
+// ingestPipeline batches records, sends several batches at once, and reports their
+// outcomes in input order. Its memory is bounded whatever the size of the input.
+type ingestPipeline struct {
+	connection *connection
+	// inFlightBytes has a capacity of maxInFlightBytes.
+	inFlightBytes    *semaphore.Weighted
+	maxInFlightBytes int64
+	// unsettled carries the sent batches in input order, and nil after the last.
+	unsettled chan *ingestBatch
+	abort     context.CancelCauseFunc
+
+	// Progress: the input bytes read, those whose batches are settled, and the
+	// committed changes.
+	readBytes, settledBytes, committedCount atomic.Int64
+
+	mutex   sync.Mutex
+	pending *ingestBatch
+}
+
+func newIngestPipeline(connection *connection, concurrency int) *ingestPipeline {
+	maxInFlightBytes := int64(concurrency) * batchBytes
+	return &ingestPipeline{
+		connection:       connection,
+		inFlightBytes:    semaphore.NewWeighted(maxInFlightBytes),
+		maxInFlightBytes: maxInFlightBytes,
+		unsettled:        make(chan *ingestBatch, maxUnsettledBatches),
+		pending:          &ingestBatch{},
+	}
+}
+
+// run sends the records that produce adds. It returns once all are settled, or at
+// the first failure, without waiting for a produce that is blocked on its input.
+// The summary is valid in both cases.
+func (p *ingestPipeline) run(ctx context.Context, produce func(context.Context) error) (*ingestSummary, error) {
+	ctx, p.abort = context.WithCancelCause(ctx)
+	stopFlushing := runPeriodically(flushInterval, func() { p.flushIfIdle(ctx) })
+	defer stopFlushing()
+	defer p.abort(nil)
+	go func() {
+		err := produce(ctx)
+		if err == nil {
+			err = p.flush(ctx)
+		}
+		if err == nil {
+			err = p.enqueue(ctx, nil)
+		}
+		if err != nil {
+			p.abort(err)
+		}
+	}()
+
+	summary := &ingestSummary{SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}}
+	for {
+		select {
+		case <-ctx.Done():
+			return summary, context.Cause(ctx)
+		case batch := <-p.unsettled:
+			if batch == nil {
+				return summary, nil
+			}
+			if <-batch.done; batch.response == nil {
+				return summary, context.Cause(ctx)
+			}
+			p.settleBatch(batch, summary)
+		}
+	}
+}
+
+// addLine adds one JSON line, without its newline, from which the parser dropped
+// droppedLinks links. Like the other add methods, it fails only when ctx ends.
+func (p *ingestPipeline) addLine(ctx context.Context, source recordSource, line []byte, droppedLinks int) error {
+	return p.addRecord(ctx, func(batch *ingestBatch) {
+		source.index = batch.recordCount
+		batch.lineSources = append(batch.lineSources, source)
+		batch.body = append(append(batch.body, line...), '\n')
+		batch.droppedLinks += int64(droppedLinks)
+	})
+}
+
+func (p *ingestPipeline) addProblem(ctx context.Context, found problem) error {
+	return p.addRecord(ctx, func(batch *ingestBatch) {
+		found.source.index = batch.recordCount
+		batch.problems = append(batch.problems, found)
+	})
+}
+
+func (p *ingestPipeline) addSkip(ctx context.Context, reason string) error {
+	return p.addRecord(ctx, func(batch *ingestBatch) {
+		if batch.skippedByReason == nil {
+			batch.skippedByReason = map[string]int64{}
+		}
+		batch.skippedByReason[reason]++
+	})
+}
+
+func (p *ingestPipeline) addRecord(ctx context.Context, add func(*ingestBatch)) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	add(p.pending)
+	p.pending.recordCount++
+	if len(p.pending.body) < batchBytes && p.pending.recordCount < maxBatchRecords {
+		return nil
+	}
+	return p.flushLocked(ctx)
+}
+
+func (p *ingestPipeline) flush(ctx context.Context) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.flushLocked(ctx)
+}
+
+// flushIfIdle sends a partial batch, unless it would wait for room: the batch can
+// then grow in the meantime.
+func (p *ingestPipeline) flushIfIdle(ctx context.Context) {
+	if !p.mutex.TryLock() {
+		return
+	}
+	defer p.mutex.Unlock()
+	if p.inFlightBytes.TryAcquire(batchBytes) {
+		p.inFlightBytes.Release(batchBytes)
+		// The only error is the end of ctx, which run reports.
+		_ = p.flushLocked(ctx)
+	}
+}
+
+// flushLocked starts the request of the pending batch once there is room for it.
+func (p *ingestPipeline) flushLocked(ctx context.Context) error {
+	batch := p.pending
+	if batch.recordCount == 0 {
+		return context.Cause(ctx)
+	}
+	// A batch takes one slot, and a batch with a very long line takes several.
+	weight := min(max(int64(len(batch.body))/batchBytes, 1)*batchBytes, p.maxInFlightBytes)
+	if err := p.inFlightBytes.Acquire(ctx, weight); err != nil {
+		return context.Cause(ctx)
+	}
+	p.pending = &ingestBatch{body: make([]byte, 0, min(len(batch.body), batchBytes)*9/8)}
+	batch.readBytes, batch.done = p.readBytes.Load(), make(chan struct{})
+	go func() {
+		defer close(batch.done)
+		defer p.inFlightBytes.Release(weight)
+		response, err := p.sendBatch(ctx, batch)
+		if err != nil {
+			p.abort(err)
+			return
+		}
+		batch.body, batch.lineSources, batch.response = nil, nil, response
+	}()
+	return p.enqueue(ctx, batch)
+}
+
+func (p *ingestPipeline) enqueue(ctx context.Context, batch *ingestBatch) error {
+	select {
+	case p.unsettled <- batch:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// sendBatch commits batch and adds the gateway's rejections to its problems.
+func (p *ingestPipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*api.IngestResponse, error) {
+	lineCount := int64(len(batch.lineSources))
+	if lineCount == 0 {
+		return &api.IngestResponse{}, nil
+	}
+	response, err := callGateway(ctx, p.connection, func(ctx context.Context) (*api.IngestResponse, error) {
+		requestContext, cancel := context.WithTimeout(ctx, ingestRequestTimeout)
+		defer cancel()
+		response, err := p.connection.gateway.Ingest(requestContext, bytes.NewReader(batch.body))
+		if err != nil && requestContext.Err() != nil {
+			err = fmt.Errorf("%w within %s", errRequestTimeout, ingestRequestTimeout)
+		}
+		return response, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Exit code 0 promises that no record is lost, so every line must be accounted for.
+	if accountedCount := response.Committed + int64(len(response.Rejections)); accountedCount != lineCount {
+		return nil, fmt.Errorf("the gateway accounted for %d of the %d lines of a request", accountedCount, lineCount)
+	}
+	for _, rejection := range response.Rejections {
+		if rejection.Line < 1 || rejection.Line > lineCount {
+			return nil, fmt.Errorf("the gateway rejected line %d of a request of %d lines: %s", rejection.Line, lineCount, rejection.Cause)
+		}
+		batch.problems = append(batch.problems, problem{source: batch.lineSources[rejection.Line-1], reason: rejection.Reason, cause: rejection.Cause})
+	}
+	p.committedCount.Add(response.Committed)
+	return response, nil
+}
+
+// settleBatch prints the problems of a committed batch and adds it to summary.
+func (p *ingestPipeline) settleBatch(batch *ingestBatch, summary *ingestSummary) {
+	slices.SortFunc(batch.problems, func(left, right problem) int { return cmp.Compare(left.source.index, right.source.index) })
+	for _, found := range batch.problems {
+		message := fmt.Sprintf("%s: %s: %s (%s)", found.source.fileName, found.source.position, found.cause, found.reason)
+		if found.reason == "" {
+			message = found.source.fileName + ": " + found.cause
+			summary.UnreadableFiles++
+		} else {
+			summary.Rejected++
+			summary.RejectedByReason[found.reason]++
+		}
+		p.connection.stderr.printLine("%s", escapeText(message))
+	}
+	for reason, count := range batch.skippedByReason {
+		summary.Skipped += count
+		summary.SkippedByReason[reason] += count
+	}
+	summary.Committed += batch.response.Committed
+	summary.Unchanged += batch.response.Unchanged
+	summary.DroppedLinks += batch.droppedLinks + batch.response.DroppedLinks
+	summary.CommitTimestamp = max(summary.CommitTimestamp, batch.response.CommitTimestamp)
+	p.settledBytes.Store(batch.readBytes)
+}

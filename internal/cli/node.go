@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	coordinatorsVariable = "CUTWATER_COORDINATORS"
+	// orphanExitTimeout bounds the orderly stop of a node whose launcher has died.
+	orphanExitTimeout = 5 * time.Second
+)
+
+// nodeOptions holds the flags that all four roles have.
+type nodeOptions struct {
+	name         string
+	coordinators []string
+	logger       *slog.Logger
+}
+
+// newNodeCommand adds the flags of every role to command and makes it call run,
+// which blocks until ctx ends. Without --coordinators, coordinators is empty if
+// areCoordinatorsOptional is set, and the command fails otherwise.
+func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run func(ctx context.Context, options nodeOptions) error) *cobra.Command {
+	var (
+		options                    nodeOptions
+		logLevel                   slog.Level
+		debugAddress               string
+		logsJSON, exitOnStdinClose bool
+	)
+	flags := command.Flags()
+	flags.StringSliceVar(&options.coordinators, "coordinators", nil, "comma-separated `addresses` of all coordinators (default $"+coordinatorsVariable+")")
+	flags.StringVar(&options.name, "name", "", "`name` of the node in status and logs")
+	addAddressFlag(command, &debugAddress, "debug-listen", "serve /debug/pprof/ on this loopback address")
+	addLogLevelFlag(command, &logLevel, "level of the log on stderr")
+	flags.BoolVar(&logsJSON, "log-json", false, "write the log as JSON Lines")
+	flags.BoolVar(&exitOnStdinClose, "exit-on-stdin-close", false, "exit when stdin is closed, so as not to outlive a supervisor")
+	command.Args = requireNoArguments
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.coordinators, err = resolveCoordinators(options.coordinators, areCoordinatorsOptional); err != nil {
+			return err
+		}
+		options.logger = newNodeLogger(command.ErrOrStderr(), logLevel, logsJSON)
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		if exitOnStdinClose {
+			go exitAfterClose(command.InOrStdin(), cancel)
+		}
+		if debugAddress != "" {
+			server, err := startDebugServer(debugAddress, options.logger)
+			if err != nil {
+				return err
+			}
+			defer server.Close()
+		}
+		options.logger.Info("starting", "role", command.Name(), "name", options.name, "pid", os.Getpid(), "version", readBuildInfo().Version)
+		err = run(ctx, options)
+		if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+			return err
+		}
+		options.logger.Info("stopped")
+		return nil
+	}
+	return command
+}
+
+// resolveCoordinators validates addresses, or those of the environment if there are none.
+func resolveCoordinators(addresses []string, isOptional bool) ([]string, error) {
+	if text := os.Getenv(coordinatorsVariable); len(addresses) == 0 && text != "" {
+		addresses = strings.Split(text, ",")
+	}
+	if len(addresses) == 0 && !isOptional {
+		return nil, newUsageError("--coordinators or %s is required", coordinatorsVariable)
+	}
+	for index, text := range addresses {
+		address, err := parseAddress(strings.TrimSpace(text))
+		if err != nil {
+			return nil, newUsageError("coordinator address %q: %w", text, err)
+		}
+		addresses[index] = address
+	}
+	return addresses, nil
+}
+
+func addAddressFlag(command *cobra.Command, target *string, name, usage string) {
+	command.Flags().Var(parsedValue[string]{target, "host:port", parseAddress}, name, usage)
+}
+
+func parseAddress(text string) (string, error) {
+	_, port, err := net.SplitHostPort(text)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return "", errors.New("expected host:port, such as 127.0.0.1:7401")
+	}
+	return text, nil
+}
+
+func newNodeLogger(output io.Writer, level slog.Level, isJSON bool) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if isJSON {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+// exitAfterClose calls stop once stdin has ended, and ends the process if that
+// takes too long.
+func exitAfterClose(stdin io.Reader, stop func()) {
+	// A read error means the same as the end of the stream.
+	_, _ = io.Copy(io.Discard, stdin)
+	stop()
+	time.Sleep(orphanExitTimeout)
+	os.Exit(exitFailure)
+}
+
+// startDebugServer serves net/http/pprof on address. It must be a loopback address,
+// since profiles expose the process and have no authentication.
+func startDebugServer(address string, logger *slog.Logger) (*http.Server, error) {
+	const (
+		mutexProfileFraction = 100
+		readHeaderTimeout    = 10 * time.Second
+	)
+	if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return nil, newUsageError("--debug-listen %s is not a loopback address", address)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--debug-listen: %w", err)
+	}
+	runtime.SetMutexProfileFraction(mutexProfileFraction)
+	routes := http.NewServeMux()
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: readHeaderTimeout}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("the debug server failed", "error", err)
+		}
+	}()
+	logger.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
+	return server, nil
+}

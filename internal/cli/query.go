@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// addSnapshotFlags adds the flags that select the snapshot of a read.
+func addSnapshotFlags(command *cobra.Command, options *api.ReadOptions) {
+	command.Flags().BoolVar(&options.Fresh, "fresh", false, "read at a new snapshot, which may wait for locks")
+	addTimestampFlag(command, &options.Minimum, "min-snapshot", "read at this snapshot or a later one")
+	addTimestampFlag(command, &options.Exact, "snapshot", "read at exactly this snapshot")
+	command.MarkFlagsMutuallyExclusive("snapshot", "fresh")
+	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")
+}
+
+// newQueryCommand completes command, whose Use is a name and one argument.
+func newQueryCommand(command *cobra.Command, query func(ctx context.Context, connection *connection, argument string, options api.ReadOptions) error) *cobra.Command {
+	var readOptions api.ReadOptions
+	command.Args = requireOneArgument(strings.Fields(command.Use)[1])
+	command, options := newClientCommand(command, func(ctx context.Context, connection *connection, arguments []string) error {
+		err := query(ctx, connection, arguments[0], readOptions)
+		if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeInvalidRequest {
+			return newUsageError("%s", failure.Message)
+		}
+		return err
+	})
+	options.timeout = defaultQueryTimeout
+	addDurationFlag(command, &options.timeout, "timeout", "fail if a request takes longer; 0 means never")
+	addSnapshotFlags(command, &readOptions)
+	return command
+}
+
+func newCountCommand() *cobra.Command {
+	return newQueryCommand(&cobra.Command{
+		Use:     "count URL",
+		Short:   "Print the number of links to a URL",
+		Example: "  cutwater count https://example.com/",
+	}, printCount)
+}
+
+func printCount(ctx context.Context, connection *connection, target string, options api.ReadOptions) error {
+	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.CountResponse, error) {
+		return connection.gateway.Count(ctx, target, options)
+	})
+	if err != nil {
+		return err
+	}
+	return connection.printResult(response, func(rows table) { rows.addRow(response.Count) })
+}
+
+func newDomainCommand() *cobra.Command {
+	return newQueryCommand(&cobra.Command{
+		Use:     "domain NAME",
+		Short:   "Print the summary of a domain",
+		Long:    "Print the summary of the registrable domain of NAME, which is a host name or a URL.",
+		Example: "  cutwater domain example.com",
+	}, printDomain)
+}
+
+func printDomain(ctx context.Context, connection *connection, name string, options api.ReadOptions) error {
+	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.DomainResponse, error) {
+		return connection.gateway.Domain(ctx, name, options)
+	})
+	if err != nil {
+		return err
+	}
+	return connection.printResult(response, func(rows table) {
+		rows.addRow("domain", response.Domain)
+		rows.addRow("pages", response.Pages)
+		rows.addRow("outlinks", response.Outlinks)
+		rows.addRow("inlinks", response.Inlinks)
+		rows.addRow("external_inlinks", response.ExternalInlinks)
+	})
+}
+
+func newPageCommand() *cobra.Command {
+	return newQueryCommand(&cobra.Command{
+		Use:     "page URL",
+		Short:   "Print the indexed version of a page and its links",
+		Example: "  cutwater page https://example.com/",
+	}, printPage)
+}
+
+func printPage(ctx context.Context, connection *connection, pageURL string, options api.ReadOptions) error {
+	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.PageResponse, error) {
+		return connection.gateway.Page(ctx, pageURL, options)
+	})
+	if err != nil {
+		return err
+	}
+	return connection.printResult(response, func(rows table) { addPageRows(rows, response) })
+}
+
+func addPageRows(rows table, page *api.PageResponse) {
+	rows.addRow("url", page.URL)
+	rows.addRow("state", page.State)
+	if page.State != api.StateAbsent {
+		rows.addRow("fetched_at", page.FetchedAt.UTC().Format(time.RFC3339Nano))
+	}
+	if page.RedirectTo != "" {
+		rows.addRow("redirect_to", page.RedirectTo)
+	}
+	if page.ContentHash != "" {
+		rows.addRow("content_hash", page.ContentHash)
+	}
+	if page.Pending {
+		rows.addRow("pending", "a newer version is committed and not yet indexed")
+	}
+	if page.Truncated {
+		rows.addRow("truncated", "links past the limit per page were dropped")
+	}
+	if page.State == api.StateLive {
+		rows.addRow("links", page.LinkCount)
+	}
+	if len(page.Links) > 0 {
+		rows.addRow()
+	}
+	// One long URL would push aligned anchors off the screen.
+	for _, link := range page.Links {
+		line := link.URL
+		if link.Anchor != "" {
+			line += `  "` + link.Anchor + `"`
+		}
+		if len(link.Rel) > 0 {
+			line += "  [" + strings.Join(link.Rel, ",") + "]"
+		}
+		rows.addRow(line)
+	}
+}

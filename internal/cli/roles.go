@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/coordinator"
+	"github.com/cutwater/cutwater/internal/gateway"
+	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/store"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/observer"
+)
+
+// The default addresses are those of the first node of each role under "up".
+const (
+	defaultGatewayAddress     = "127.0.0.1:7400"
+	defaultCoordinatorAddress = "127.0.0.1:7401"
+	defaultStoreAddress       = "127.0.0.1:7404"
+)
+
+const workerConcurrencyUsage = "batches that a worker processes at once (default: by the number of cores)"
+
+func newCoordinatorCommand() *cobra.Command {
+	config := coordinator.Config{Node: node.Config{ListenAddress: defaultCoordinatorAddress}}
+	command := newNodeCommand(&cobra.Command{
+		Use:   "coordinator --data-dir D",
+		Short: "Run a coordinator: timestamps, shard map and membership",
+		Long: `Run one coordinator. A cluster has three or five, each started with the same
+--coordinators list, which includes its own advertised address. Without the list,
+it is the only coordinator.`,
+		Example: "  cutwater coordinator --data-dir /var/lib/cutwater --listen 10.0.0.1:7401 \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+	}, true, func(ctx context.Context, options nodeOptions) error {
+		if err := completeNodeConfig(&config.Node, options); err != nil {
+			return err
+		}
+		config.Peers = options.coordinators
+		if len(config.Peers) == 0 {
+			config.Peers = []string{config.Node.AdvertiseAddress}
+		}
+		if !slices.Contains(config.Peers, config.Node.AdvertiseAddress) {
+			return newUsageError("--coordinators does not include this node's address %s; set --listen or --advertise to one of its items", config.Node.AdvertiseAddress)
+		}
+		return coordinator.Run(ctx, config)
+	})
+	addStatefulNodeFlags(command, &config.Node)
+	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3)")
+	addCoordinatorTuningFlags(command, &config.Retention, &config.DeadStoreTimeout)
+	return command
+}
+
+func newStoreCommand() *cobra.Command {
+	config := store.Config{Node: node.Config{ListenAddress: defaultStoreAddress}}
+	command := newNodeCommand(&cobra.Command{
+		Use:     "store --data-dir D --coordinators ADDRESSES",
+		Short:   "Run a store: replicas of shards",
+		Long:    "Run one store. With an empty data directory, it joins the cluster as a new store.",
+		Example: "  cutwater store --data-dir /var/lib/cutwater --listen 10.0.1.1:7404 --name store-1 \\\n    --failure-domain rack-1 --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+	}, false, func(ctx context.Context, options nodeOptions) error {
+		if err := completeNodeConfig(&config.Node, options); err != nil {
+			return err
+		}
+		config.Coordinators = options.coordinators
+		return store.Run(ctx, config)
+	})
+	addStatefulNodeFlags(command, &config.Node)
+	command.Flags().StringVar(&config.FailureDomain, "failure-domain", "", "`name` of the rack or zone; replicas of a shard go to different ones (default: its own)")
+	addStoreTuningFlags(command, &config.MemoryBytes, &config.SplitBytes, &config.Node.LogRetentionBytes, &config.MaxBacklog)
+	return command
+}
+
+func newWorkerCommand() *cobra.Command {
+	var observerOptions observer.Options
+	command := newNodeCommand(&cobra.Command{
+		Use:     "worker --coordinators ADDRESSES",
+		Short:   "Run a worker: updates the views from changed pages",
+		Long:    "Run one worker. It has no state and listens on no port; run as many as the load needs.",
+		Example: "  cutwater worker --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+	}, false, func(ctx context.Context, options nodeOptions) error {
+		storage, err := client.Open(client.Config{Coordinators: options.coordinators})
+		if err != nil {
+			return err
+		}
+		defer storage.Close()
+		index, err := linkindex.Open(ctx, storage)
+		if err != nil {
+			return fmt.Errorf("open the link index: %w", err)
+		}
+		options.logger.Info("opened the link index")
+		observerOptions.Logger = options.logger
+		return observer.Run(ctx, storage, observerOptions, index.Observer())
+	})
+	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)
+	return command
+}
+
+func newGatewayCommand() *cobra.Command {
+	config := gateway.Config{ListenAddress: defaultGatewayAddress}
+	command := newNodeCommand(&cobra.Command{
+		Use:     "gateway --coordinators ADDRESSES",
+		Short:   "Run a gateway: the HTTP API for ingest and queries",
+		Long:    "Run one gateway. It has no state and no authentication: expose it only to a trusted network.",
+		Example: "  cutwater gateway --listen 10.0.2.1:7400 --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+	}, false, func(ctx context.Context, options nodeOptions) error {
+		config.Coordinators, config.Logger = options.coordinators, options.logger
+		return gateway.Run(ctx, config)
+	})
+	addAddressFlag(command, &config.ListenAddress, "listen", "address of the HTTP API")
+	return command
+}
+
+func addStatefulNodeFlags(command *cobra.Command, config *node.Config) {
+	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "where the node keeps its data")
+	addAddressFlag(command, &config.ListenAddress, "listen", "address to listen on")
+	addAddressFlag(command, &config.AdvertiseAddress, "advertise", "address at which other nodes reach this one (default: --listen)")
+}
+
+func addCoordinatorTuningFlags(command *cobra.Command, retention, deadStoreTimeout *time.Duration) {
+	addDurationFlag(command, retention, "gc-retention", "how long old snapshots stay readable (default 10m)")
+	addDurationFlag(command, deadStoreTimeout, "dead-store-timeout", "how long a store may be silent before its replicas are replaced")
+}
+
+func addStoreTuningFlags(command *cobra.Command, memoryBytes, splitBytes, logRetentionBytes *int64, maxBacklog *int) {
+	addSizeFlag(command, memoryBytes, "memory", "memory of a store for its cache and write buffers")
+	addSizeFlag(command, splitBytes, "split-bytes", "size at which a shard splits")
+	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas")
+	addIntegerFlag(command, maxBacklog, 1, "max-backlog", "unindexed pages in a shard at which ingest is slowed")
+}
+
+// completeNodeConfig fills the fields of config that no flag of its own sets.
+func completeNodeConfig(config *node.Config, options nodeOptions) error {
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.ListenAddress)
+	if host, port, _ := net.SplitHostPort(config.AdvertiseAddress); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return newUsageError("other nodes cannot connect to %s; set --advertise to a host and port that they can reach", config.AdvertiseAddress)
+	}
+	config.Name, config.Logger = cmp.Or(options.name, config.AdvertiseAddress), options.logger
+	return nil
+}

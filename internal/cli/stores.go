@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+func newDrainCommand() *cobra.Command {
+	return newStoreOperationCommand(&cobra.Command{
+		Use:   "drain STORE",
+		Short: "Move every replica off a store",
+		Long: `Move every replica off the store named STORE, and return once it holds none. The
+store can then be stopped for good. The other stores must be able to hold all
+replicas.`,
+		Example: "  cutwater drain store-4",
+	}, "drained", (*api.Client).Drain)
+}
+
+func newDeclareLostCommand() *cobra.Command {
+	return newStoreOperationCommand(&cobra.Command{
+		Use:   "declare-lost STORE",
+		Short: "Declare that the disk of a store is permanently lost",
+		Long: `Declare that the disk of the store named STORE is permanently lost.
+
+A restarted replica does not vote until it has heard from a leader or from all
+other replicas. This command lets it stop waiting for STORE. Use it only when that
+disk will never return: it removes the protection against a second store having
+been restored from an old copy.`,
+		Example: "  cutwater declare-lost store-2",
+	}, "declared lost", (*api.Client).DeclareLost)
+}
+
+// newStoreOperationCommand makes command apply operation to the store that its
+// argument names, and print state as the outcome.
+func newStoreOperationCommand(command *cobra.Command, state string, operation func(*api.Client, context.Context, string) error) *cobra.Command {
+	command.Args = requireOneArgument("STORE")
+	command, options := newClientCommand(command, func(ctx context.Context, connection *connection, arguments []string) error {
+		storeName := arguments[0]
+		stopProgress := connection.stderr.showElapsed("waiting until " + escapeText(storeName) + " is " + state)
+		_, err := callGateway(ctx, connection, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, operation(connection.gateway, ctx, storeName)
+		})
+		stopProgress()
+		if err != nil {
+			return fmt.Errorf("%s %s: %w", command.Name(), storeName, err)
+		}
+		return connection.printResult(map[string]string{"store": storeName, "state": state}, func(rows table) { rows.addRow(storeName + " is " + state) })
+	})
+	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
+	return command
+}

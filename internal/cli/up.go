@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/launcher"
+)
+
+func newUpCommand() *cobra.Command {
+	config := launcher.Config{WorkerCount: launcher.DefaultWorkerCount}
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "up --data-dir D",
+		Short: "Run a local cluster in the foreground",
+		Long: `Run three coordinators, the stores, the workers and a gateway as separate
+processes on loopback ports. A process that exits is restarted. SIGINT or SIGTERM
+stops all of them.
+
+Run again, the command reopens D. --stores, --replicas and --base-port then default
+to their values in the last run. While the cluster serves, D/cluster.json lists its
+endpoint and processes. The logs are in D/logs.`,
+		Example: "  cutwater up --data-dir data\n  cutwater up --data-dir data --stores 5 --base-port 9000 --memory 1GiB",
+		Args:    requireNoArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if config.WorkerCount == 0 {
+				config.WorkerCount = -1
+			}
+			return runLocalCluster(command, config, isJSON)
+		},
+	}
+	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "where the cluster keeps its data and logs")
+	addIntegerFlag(command, &config.StoreCount, 1, "stores", fmt.Sprintf("number of stores (default %d)", launcher.DefaultStoreCount))
+	addIntegerFlag(command, &config.WorkerCount, 0, "workers", "number of workers")
+	addIntegerFlag(command, &config.BasePort, 1, "base-port", fmt.Sprintf("port of the gateway; the other nodes use the next ones (default %d)", launcher.DefaultBasePort))
+	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3, or 1 with fewer than 3 stores)")
+	addCoordinatorTuningFlags(command, &config.Retention, &config.DeadStoreTimeout)
+	addStoreTuningFlags(command, &config.StoreMemoryBytes, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
+	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
+	addLogLevelFlag(command, &config.LogLevel, "level of the logs of the nodes")
+	command.Flags().BoolVar(&config.EnableDebug, "debug", false, "serve /debug/pprof/ on every node; cluster.json lists the addresses")
+	command.Flags().BoolVar(&isJSON, "json", false, "print the content of cluster.json once the cluster serves")
+	return command
+}
+
+func runLocalCluster(command *cobra.Command, config launcher.Config, isJSON bool) error {
+	ctx := command.Context()
+	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	cluster, err := launcher.Start(ctx, config)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return nil
+	case errors.Is(err, launcher.ErrInvalidConfig):
+		return usageError{err}
+	case errors.Is(err, syscall.EADDRINUSE):
+		return fmt.Errorf("%w\nStop the process that listens there, or select other ports with --base-port", err)
+	case err != nil:
+		return err
+	}
+	if isJSON {
+		err = writeJSONLine(command.OutOrStdout(), launcher.Manifest{Endpoint: cluster.Endpoint(), Coordinators: cluster.Coordinators(), Processes: cluster.ListProcesses()})
+	} else {
+		err = printLocalCluster(command.OutOrStdout(), cluster)
+	}
+	if err == nil {
+		<-ctx.Done()
+		config.Logger.Info("stopping the cluster")
+	}
+	return errors.Join(err, cluster.Stop())
+}
+
+func printLocalCluster(output io.Writer, cluster *launcher.Cluster) error {
+	processes := cluster.ListProcesses()
+	rows := newTable(output)
+	rows.addRow("NODE", "PID", "ADDRESS")
+	for _, process := range processes {
+		rows.addRow(process.Name, process.PID, process.Address)
+	}
+	rows.addRow()
+	rows.addRow("Logs are in " + filepath.Dir(processes[0].LogFile) + ".")
+	rows.addRow("Serving at " + cluster.Endpoint() + "; Ctrl-C stops the cluster.")
+	if cluster.Endpoint() != defaultEndpoint {
+		rows.addRow("For client commands: export " + endpointVariable + "=" + cluster.Endpoint())
+	}
+	return rows.flush()
+}

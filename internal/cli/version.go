@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+type buildInfo struct {
+	Version   string `json:"version"`
+	Commit    string `json:"commit,omitempty"`
+	GoVersion string `json:"go_version"`
+	Platform  string `json:"platform"`
+}
+
+func readBuildInfo() buildInfo {
+	result := buildInfo{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		result.Version = cmp.Or(info.Main.Version, result.Version)
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				result.Commit = setting.Value
+			}
+		}
+	}
+	return result
+}
+
+func newVersionCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  requireNoArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			info := readBuildInfo()
+			if isJSON {
+				return writeJSONLine(command.OutOrStdout(), info)
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "cutwater %s %s %s\n", info.Version, info.GoVersion, info.Platform)
+			return err
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
+	return command
+}
