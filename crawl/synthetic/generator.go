@@ -1,0 +1,65 @@
+// Package synthetic generates the synthetic crawl that benchmarks and tests use.
+//
+// Change number i is a pure function of the seed and i, so a generator holds no
+// state per page, and any number of goroutines or processes can each produce a
+// part of one stream. Every change alters its page. The stream of New is frozen:
+// a golden test pins it, so that measurements stay comparable across versions.
+// docs/benchmarking.md lists its properties.
+package synthetic
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// MaxChangeCount is the length of every stream. The last fetch time is in 2023.
+const MaxChangeCount = 1 << 38
+
+// firstFetchMilliseconds is 2015-01-01T00:00:00Z in Unix milliseconds.
+const firstFetchMilliseconds = 1_420_070_400_000
+
+// stream defines a workload, except for its fetch times.
+type stream interface {
+	getChange(index int64) crawl.Change
+	// getNextIndex returns the index of the next change to the page of change
+	// number index, or a value of at least MaxChangeCount if there is none.
+	getNextIndex(index int64) int64
+}
+
+// Generator produces one stream of changes. It is immutable and safe for
+// concurrent use.
+type Generator struct {
+	stream stream
+}
+
+// New returns the generator of the default crawl for seed.
+func New(seed uint64) *Generator {
+	return &Generator{stream: newModel(seed, getCrawlSchedule())}
+}
+
+// GetChange returns change number index in canonical form. FetchedAt grows by one
+// millisecond per index. The caller owns the result, whose link strings share
+// memory. GetChange panics unless 0 <= index < MaxChangeCount.
+func (g *Generator) GetChange(index int64) crawl.Change {
+	checkIndex(index)
+	change := g.stream.getChange(index)
+	change.FetchedAt = time.UnixMilli(firstFetchMilliseconds + index).UTC()
+	return change
+}
+
+// IsSuperseded reports whether the first changeCount changes include a later
+// change to the page of change number index. The changes that are not superseded
+// are the pages, tombstones included, of an index that has ingested that prefix.
+// IsSuperseded panics unless 0 <= index < MaxChangeCount.
+func (g *Generator) IsSuperseded(index, changeCount int64) bool {
+	checkIndex(index)
+	return g.stream.getNextIndex(index) < min(changeCount, MaxChangeCount)
+}
+
+func checkIndex(index int64) {
+	if index < 0 || index >= MaxChangeCount {
+		panic(fmt.Sprintf("synthetic: change index %d is outside [0, %d)", index, int64(MaxChangeCount)))
+	}
+}
