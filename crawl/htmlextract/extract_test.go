@@ -1,6 +1,8 @@
 package htmlextract
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"strings"
 	"testing"
@@ -98,6 +100,10 @@ func TestContentHash(t *testing.T) {
 		"<a href=x>a</a><br>b<base href=/d/>",
 	} {
 		require.Equal(t, expected, extractBody(body, "").ContentHash, body)
+	}
+	for _, wordCount := range []int{1023, 1024, 1025, 5000} {
+		digest := sha256.Sum256([]byte(strings.Repeat("中 ", wordCount) + "a"))
+		require.Equal(t, hex.EncodeToString(digest[:16]), extractBody(strings.Repeat("中\n\n", wordCount)+"a ", "").ContentHash)
 	}
 	require.NotEqual(t, expected, extractBody("<b>a</b>b", "").ContentHash)
 	require.Empty(t, extractBody("<title>t</title> <img alt=x> <script>s</script>", "").ContentHash)

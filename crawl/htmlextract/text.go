@@ -3,7 +3,7 @@ package htmlextract
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"math"
+	"hash"
 	"unicode"
 	"unicode/utf8"
 
@@ -22,7 +22,8 @@ type collapsedText struct {
 }
 
 // addText appends text, stopping once the result has at least byteLimit bytes.
-func (c *collapsedText) addText(text []byte, byteLimit int) {
+// It returns the part of text that it did not consume.
+func (c *collapsedText) addText(text []byte, byteLimit int) (rest []byte) {
 	for len(text) > 0 && len(c.text) < byteLimit {
 		character, size := utf8.DecodeRune(text)
 		text = text[size:]
@@ -37,6 +38,7 @@ func (c *collapsedText) addText(text []byte, byteLimit int) {
 			c.text = utf8.AppendRune(c.text, character)
 		}
 	}
+	return text
 }
 
 // CollapseAnchor returns the anchor for the decoded text of a link, by the rule
@@ -48,22 +50,43 @@ func CollapseAnchor(text []byte) string {
 	return string(anchor.text)
 }
 
-// textHasher computes the content hash from the visible text of a page.
+// textHasher computes the content hash from the visible text of a page, of which
+// it buffers about hashBufferBytes.
 type textHasher struct {
-	visible collapsedText
+	// pending keeps its last byte across writes to digest, so that it is empty
+	// only if the page has no text so far.
+	pending collapsedText
+	digest  hash.Hash
 }
 
-func (h *textHasher) addText(text []byte) { h.visible.addText(text, math.MaxInt) }
+const hashBufferBytes = 4 << 10
+
+func (h *textHasher) addText(text []byte) {
+	for len(text) > 0 {
+		text = h.pending.addText(text, hashBufferBytes)
+		if len(h.pending.text) >= hashBufferBytes {
+			h.writeDigest(len(h.pending.text) - 1)
+		}
+	}
+}
+
+func (h *textHasher) writeDigest(byteCount int) {
+	if h.digest == nil {
+		h.digest = sha256.New()
+	}
+	h.digest.Write(h.pending.text[:byteCount])
+	h.pending.text = append(h.pending.text[:0], h.pending.text[byteCount:]...)
+}
 
 // computeHash returns the first 128 bits of the SHA-256 of the text in
 // lower-case hexadecimal, or "" if there is no text. The rule is part of the
-// stored format.
+// stored format. Call it once.
 func (h *textHasher) computeHash() string {
-	if len(h.visible.text) == 0 {
+	if len(h.pending.text) == 0 {
 		return ""
 	}
-	digest := sha256.Sum256(h.visible.text)
-	return hex.EncodeToString(digest[:16])
+	h.writeDigest(len(h.pending.text))
+	return hex.EncodeToString(h.digest.Sum(nil)[:16])
 }
 
 // isBlock reports whether the tags of element separate words.

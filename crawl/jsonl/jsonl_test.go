@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -30,6 +31,7 @@ func TestParseLineAccepts(t *testing.T) {
 		{linePrefix + `"links":[{"url":"\u0063","anchor":null,"rel":null,"x":[{}]}],"html":null,"deleted":false}`, plainLink},
 		{`{ "links" : [ "c" ], "x":{"url":1}, "fetched_at":"2027-01-01T01:30:00+01:30", "url":"HTTPS://example.com:443/a/b#x" }`, plainLink},
 		{`{"url":"https:\/\/example.com\/a\/b","fetched_at":"2027-01-01 00:00:00.000z","deleted":true,"content_hash":"h"}`, `"deleted":true}`},
+		{`{"url":"https://example.com/a/b","fetched_at":"2026-12-31T19:00:00.000-0500","deleted":true}`, `"deleted":true}`},
 		{linePrefix + `"redirect_to":"../x"}`, `"redirect_to":"https://example.com/x"}`},
 		{
 			linePrefix + `"truncated":true,"content_hash":"9f2c","links":[{"rel":["UGC","me"],"anchor":" a\n\ud800","url":"/2"},{"url":"/1","rel":"nofollow sponsored"}]}`,
@@ -170,9 +172,9 @@ func TestLineReaderBoundsLineLength(t *testing.T) {
 		listLines(t, io.MultiReader(readers...)))
 }
 
-// buildBenchmarkLines returns lines of 45 links with URLs of about 75 bytes, in
-// no particular order, most of them on the page's host.
-func buildBenchmarkLines() (lines [][]byte, meanLength int64) {
+// buildBenchmarkLines returns lines of 45 links with URLs of about 75 bytes, most
+// of them on the page's host.
+func buildBenchmarkLines(isSorted bool) (lines [][]byte, meanLength int64) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 256 {
 		change := crawl.Change{URL: "https://www.example.com/a/b", FetchedAt: now, Kind: crawl.KindLive, ContentHash: strings.Repeat("f", 32)}
@@ -186,6 +188,9 @@ func buildBenchmarkLines() (lines [][]byte, meanLength int64) {
 				Anchor: "a few anchor words",
 			})
 		}
+		if isSorted {
+			slices.SortFunc(change.Links, func(a, b crawl.Link) int { return strings.Compare(a.URL, b.URL) })
+		}
 		lines = append(lines, AppendLine(nil, &change))
 		meanLength += int64(len(lines[len(lines)-1]))
 	}
@@ -193,7 +198,13 @@ func buildBenchmarkLines() (lines [][]byte, meanLength int64) {
 }
 
 func BenchmarkParseLine(b *testing.B) {
-	lines, meanLength := buildBenchmarkLines()
+	b.Run("sorted", func(b *testing.B) { runParseBenchmark(b, true) })
+	b.Run("unsorted", func(b *testing.B) { runParseBenchmark(b, false) })
+}
+
+func runParseBenchmark(b *testing.B, isSorted bool) {
+	b.Helper()
+	lines, meanLength := buildBenchmarkLines(isSorted)
 	b.SetBytes(meanLength)
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
@@ -204,7 +215,7 @@ func BenchmarkParseLine(b *testing.B) {
 }
 
 func BenchmarkAppendLine(b *testing.B) {
-	lines, meanLength := buildBenchmarkLines()
+	lines, meanLength := buildBenchmarkLines(true)
 	change, _, err := ParseLine(lines[0], now)
 	require.NoError(b, err)
 	b.SetBytes(meanLength)

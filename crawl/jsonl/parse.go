@@ -240,12 +240,15 @@ func (p *lineParser) validateFields() error {
 }
 
 // parseFetchTime also accepts the lower-case letters and the space separator
-// that RFC 3339 allows and time.Parse does not.
+// that RFC 3339 allows and time.Parse does not, and the offset without a colon
+// that strftime writes.
 func parseFetchTime(text string, now time.Time) (time.Time, error) {
-	fetchedAt, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1))
-	if err != nil {
-		return time.Time{}, crawl.NewRejection(crawl.ReasonInvalidTime,
-			"fetched_at %.60q is not an RFC 3339 time with a time zone, such as 2027-01-01T00:00:00Z", text)
+	canonicalText := strings.Replace(strings.ToUpper(text), " ", "T", 1)
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700"} {
+		if fetchedAt, err := time.Parse(layout, canonicalText); err == nil {
+			return fetchedAt.UTC(), crawl.ValidateFetchTime(fetchedAt, now)
+		}
 	}
-	return fetchedAt.UTC(), crawl.ValidateFetchTime(fetchedAt, now)
+	return time.Time{}, crawl.NewRejection(crawl.ReasonInvalidTime,
+		"fetched_at %.60q is not an RFC 3339 time with a time zone, such as 2027-01-01T00:00:00Z", text)
 }

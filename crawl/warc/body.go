@@ -2,6 +2,7 @@ package warc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/flate"
@@ -35,19 +37,26 @@ var errBodyTooLarge = errors.New("body exceeds the byte limit")
 // which says that the crawler stored only a prefix on purpose.
 func (c *Converter) withDecodedBody(response *response, isTruncated bool, use func(body []byte)) error {
 	body, err := decodeBody(response, max(largeBodyBytes, min(len(response.body), crawl.MaxRecordBytes)))
+	releaseSlot := func() {}
 	if errors.Is(err, errBodyTooLarge) {
 		c.largeBodySlots <- struct{}{}
-		defer func() { <-c.largeBodySlots }()
+		releaseSlot = sync.OnceFunc(func() { <-c.largeBodySlots })
+		defer releaseSlot()
 		body, err = decodeBody(response, crawl.MaxRecordBytes)
 	}
-	switch {
-	case errors.Is(err, errBodyTooLarge):
+	if errors.Is(err, errBodyTooLarge) {
 		return newBodyLengthRejection()
-	case err == nil, isTruncated && errors.Is(err, io.ErrUnexpectedEOF) && len(body) > 0:
-		use(body)
-		return nil
 	}
-	return crawl.NewRejection(crawl.ReasonInvalidBody, "decode HTTP body: %w", err)
+	isUsablePrefix := isTruncated && errors.Is(err, io.ErrUnexpectedEOF) && len(body) > 0
+	if err != nil && !isUsablePrefix {
+		return crawl.NewRejection(crawl.ReasonInvalidBody, "decode HTTP body: %w", err)
+	}
+	// Acquire cannot fail with this context, and waits only for other calls of use.
+	_ = c.bodyBytesInUse.Acquire(context.Background(), int64(len(body)))
+	defer c.bodyBytesInUse.Release(int64(len(body)))
+	releaseSlot()
+	use(body)
+	return nil
 }
 
 func newBodyLengthRejection() error {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/htmlextract"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
@@ -39,14 +41,20 @@ type Result struct {
 }
 
 // Converter interprets records. It is safe for concurrent use, and bounds the
-// number of large decompressed bodies that its callers hold at once.
+// total size of the decompressed bodies that its callers hold at once.
 type Converter struct {
 	largeBodySlots chan struct{}
+	// bodyBytesInUse bounds the bodies being parsed. Charset conversion and
+	// tokenizing can take many times the size of a body.
+	bodyBytesInUse *semaphore.Weighted
 }
 
 // NewConverter returns a Converter.
 func NewConverter() *Converter {
-	return &Converter{largeBodySlots: make(chan struct{}, maxLargeBodyCount)}
+	return &Converter{
+		largeBodySlots: make(chan struct{}, maxLargeBodyCount),
+		bodyBytesInUse: semaphore.NewWeighted(crawl.MaxRecordBytes),
+	}
 }
 
 // ConvertRecord returns the page change that record describes, or the reason

@@ -23,6 +23,7 @@ import html5lib
 import webencodings
 from warcio.archiveiterator import ArchiveIterator
 from warcio.bufferedreaders import ChunkedDataReader
+from warcio.statusandheaders import StatusAndHeadersParser
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 # Files whose only response is damaged. crawl/input tests that it is rejected.
@@ -128,12 +129,15 @@ def extract_links(record, page_url):
 def read_expected_pages(path):
     """Yield (URL, fetch time, kind or redirect target, links) for each page change in path."""
     data = path.read_bytes()
-    # warcio needs gzip members that match records, so it gets the plain stream.
-    for record in ArchiveIterator(io.BytesIO(gzip.decompress(data) if data.startswith(b"\x1f\x8b") else data)):
+    # warcio needs gzip members that match records, and a terminator after each record.
+    data = gzip.decompress(data) if data.startswith(b"\x1f\x8b") else data
+    data = re.sub(rb"(?<=\n)(?=WARC/1\.0\r\nWARC-)", b"\r\n\r\n", data)
+    for record in ArchiveIterator(io.BytesIO(data), no_record_parse=True):
         target_uri = record.rec_headers.get_header("WARC-Target-URI")
         page_url = target_uri and normalize_url(target_uri)
         if record.rec_type != "response" or not page_url:
             continue
+        record.http_headers = StatusAndHeadersParser([], verify=False).parse(record.raw_stream)
         page = (page_url, datetime.fromisoformat(record.rec_headers.get_header("WARC-Date")))
         status, location = record.http_headers.get_statuscode(), record.http_headers.get_header("Location")
         if status in ("404", "410"):
