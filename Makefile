@@ -22,10 +22,11 @@ space := $(empty) $(empty)
 PLUGIN_PATH := $(subst $(space),:,$(foreach tool,$(PROTOC_PLUGINS),$(CURDIR)/$(call get_tool_directory,$(tool))))
 GENERATORS := $(foreach tool,$(BUF) $(PROTOC_PLUGINS),$(call get_tool_binary,$(tool)))
 LINTER := $(call get_tool_binary,$(GOLANGCI_LINT))
+VENV := bin/tools/venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build test test-race lint format check-format vet generate check-generated tools clean help
+.PHONY: build test test-race check-links lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -trimpath -o bin/cutwater ./cmd/cutwater
@@ -35,6 +36,14 @@ test: ## Run the Go tests.
 
 test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 	CGO_ENABLED=1 $(GO) test -race -timeout 40m $(TEST_FLAGS) $(PACKAGES)
+
+check-links: $(VENV)/installed ## Compare link extraction with Python libraries on the WARC files in CUTWATER_CORPUS_DIR.
+	$(VENV)/bin/python test/linkcheck/compare.py "$${CUTWATER_CORPUS_DIR:?set it to a directory of WARC files}"
+
+$(VENV)/installed: test/linkcheck/requirements.txt
+	$(PYTHON) -m venv $(VENV)
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check -r $<
+	touch $@
 
 lint: $(LINTER) ## Run golangci-lint on all code, tests included.
 	$(LINTER) run $(PACKAGES)
@@ -62,7 +71,7 @@ clean: ## Remove the binary and the tools.
 	rm -rf bin
 
 help: ## List the targets.
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-16s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-17s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
 
 define install_tool
 $(call get_tool_binary,$(1)):
