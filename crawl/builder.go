@@ -45,8 +45,11 @@ func (s *LinkStats) CountDropped() int {
 // in document order. Call Reset before each page, the first included. A
 // LinkBuilder is not safe for concurrent use.
 type LinkBuilder struct {
-	sourceURL     string
-	links         []Link
+	sourceURL string
+	links     []Link
+	// indexByTarget stays empty while targets arrive in ascending order, as they
+	// do in a change that was canonical before. Such a page needs no hashing and
+	// no sorting.
 	indexByTarget map[string]int
 	byteCount     int
 	stats         LinkStats
@@ -92,7 +95,7 @@ func (b *LinkBuilder) Add(target, anchor string, rel Rel) {
 		b.stats.Self++
 		return
 	}
-	if index, found := b.indexByTarget[target]; found {
+	if index, found := b.findLink(target); found {
 		link := &b.links[index]
 		link.Rel = (link.Rel|rel)&^RelNofollow | link.Rel&rel&RelNofollow
 		b.stats.Duplicate++
@@ -105,17 +108,48 @@ func (b *LinkBuilder) Add(target, anchor string, rel Rel) {
 		return
 	}
 	b.byteCount = byteCount
-	b.indexByTarget[target] = len(b.links)
+	if len(b.indexByTarget) > 0 {
+		b.indexByTarget[target] = len(b.links)
+	}
 	b.links = append(b.links, Link{URL: target, Anchor: anchor, Rel: rel})
+}
+
+func (b *LinkBuilder) findLink(target string) (index int, found bool) {
+	if len(b.indexByTarget) == 0 {
+		if len(b.links) == 0 || target > b.links[len(b.links)-1].URL {
+			return 0, false
+		}
+		for index := range b.links {
+			b.indexByTarget[b.links[index].URL] = index
+		}
+	}
+	index, found = b.indexByTarget[target]
+	return index, found
 }
 
 // Build sets change.Links, to a new sorted slice or to nil if there is no link,
 // and change.Truncated. It returns the counts of the links that were left out.
 func (b *LinkBuilder) Build(change *Change) LinkStats {
-	change.Links = append([]Link(nil), b.links...)
-	slices.SortFunc(change.Links, func(a, b Link) int { return strings.Compare(a.URL, b.URL) })
+	change.Links = b.listSortedLinks()
 	change.Truncated = b.stats.OverLimit > 0
 	return b.stats
+}
+
+func (b *LinkBuilder) listSortedLinks() []Link {
+	if len(b.indexByTarget) == 0 {
+		return append([]Link(nil), b.links...)
+	}
+	// Sorting indexes moves no pointers, so it runs no write barriers.
+	order := make([]int, 0, 128)
+	for index := range b.links {
+		order = append(order, index)
+	}
+	slices.SortFunc(order, func(left, right int) int { return strings.Compare(b.links[left].URL, b.links[right].URL) })
+	links := make([]Link, len(order))
+	for position, index := range order {
+		links[position] = b.links[index]
+	}
+	return links
 }
 
 func sanitizeAnchor(anchor string) string {

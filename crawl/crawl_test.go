@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +83,25 @@ func TestLinkBuilderKeepsFirstLinksUpToLimits(t *testing.T) {
 		require.Equal(t, formatTarget(testCase.keptCount-1), change.Links[0].URL)
 		require.Equal(t, Link{URL: formatTarget(0)}, change.Links[testCase.keptCount-1])
 	}
+}
+
+func TestLinkBuilderKeepsFirstCopyInAnyOrder(t *testing.T) {
+	var builder LinkBuilder
+	rapid.Check(t, func(t *rapid.T) {
+		targets := rapid.SliceOf(rapid.StringMatching("[a-h]")).Draw(t, "targets")
+		slices.Sort(targets[:rapid.IntRange(0, len(targets)).Draw(t, "sortedCount")])
+		builder.Reset(sourceURL)
+		for index, target := range targets {
+			builder.Add(target, strconv.Itoa(index), 0)
+		}
+		var expected []Link
+		for _, target := range slices.Compact(slices.Sorted(slices.Values(targets))) {
+			expected = append(expected, Link{URL: target, Anchor: strconv.Itoa(slices.Index(targets, target))})
+		}
+		var change Change
+		builder.Build(&change)
+		require.Equal(t, expected, change.Links)
+	})
 }
 
 func TestCompareVersionsOrder(t *testing.T) {
