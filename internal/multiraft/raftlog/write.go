@@ -11,6 +11,7 @@ const (
 	maxRecordBytes = 3 << 30
 	// maxRetainedBufferBytes bounds the encoding buffer kept between writes.
 	maxRetainedBufferBytes = 32 << 20
+	pageBytes              = 4096
 )
 
 // tailState tracks the end of the last segment.
@@ -124,7 +125,15 @@ func (l *Log) extendWithZeros(recordBytes int) error {
 	if recordBytes > stepBytes/8 || end <= s.fileBytes {
 		return nil
 	}
-	return s.writeAt(make([]byte, stepBytes), uint32(s.fileBytes))
+	// Linux sizes a page cache folio by the write that creates it, and each
+	// later write and sync visits all of that folio. So write page by page.
+	zeros := make([]byte, min(stepBytes, pageBytes))
+	for end += int64(stepBytes); s.fileBytes < end; {
+		if err := s.writeAt(zeros, uint32(s.fileBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Log) appendRecord(record []byte) error {
