@@ -1,0 +1,158 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	drainPollInterval = 200 * time.Millisecond
+	// checksumAttemptCount allows for a replica that restarts, or catches up by
+	// snapshot, while the checksums are being computed.
+	checksumAttemptCount = 3
+)
+
+// Split makes row the first row of a shard, and keeps that boundary for good. It
+// spreads a known load at once; shards also split by themselves, by size and load.
+func (c *Client) Split(ctx context.Context, table, row string) error {
+	if err := (Key{Table: table, Row: row, Column: "-"}).validate(); err != nil {
+		return err
+	}
+	_, err := c.router.CallRow(ctx, encodeRowKey(table, row), &pb.Request{Body: &pb.Request_Split{Split: &pb.SplitRequest{IsPinned: true}}})
+	return convertError(err)
+}
+
+// ListRanges cuts a table at its present shard boundaries, for parallel scans.
+// The ranges cover the table exactly once.
+func (c *Client) ListRanges(ctx context.Context, table string) ([]Range, error) {
+	start, end, err := Range{Table: table}.getSpan()
+	if err != nil {
+		return nil, err
+	}
+	shards, err := c.router.ListShards(ctx, start, end)
+	if err != nil {
+		return nil, err
+	}
+	ranges := []Range{{Table: table}}
+	for _, shard := range shards {
+		if bytes.Compare(shard.Start, start) > 0 {
+			boundary := string(shard.Start[len(start):])
+			ranges[len(ranges)-1].End = boundary
+			ranges = append(ranges, Range{Table: table, Start: boundary})
+		}
+	}
+	return ranges, nil
+}
+
+// Drain moves all replicas off a store, and returns once it has none. The store
+// takes no replica again; start it with an empty directory to reuse the machine.
+func (c *Client) Drain(ctx context.Context, storeName string) error {
+	if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: storeName}); err != nil {
+		return err
+	}
+	for {
+		cluster, err := c.getClusterStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(cluster.Stores, func(store StoreStatus) bool { return store.Name == storeName && store.ReplicaCount > 0 }) {
+			return nil
+		}
+		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
+			return fmt.Errorf("store %q still has replicas: %w", storeName, err)
+		}
+	}
+}
+
+// DeclareLost tells the cluster that the disk of a store that is down will not
+// come back. Its replicas are rebuilt at once, and restarted replicas stop waiting
+// to hear from it. Data is safe as long as no other disk has been rolled back.
+func (c *Client) DeclareLost(ctx context.Context, storeName string) error {
+	return c.retireStore(ctx, &pb.RetireStoreRequest{Name: storeName, IsLost: true})
+}
+
+func (c *Client) retireStore(ctx context.Context, request *pb.RetireStoreRequest) error {
+	_, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.RetireStore, request)
+	if refusal, isStatus := status.FromError(err); err != nil && isStatus {
+		return errors.New(refusal.Message())
+	}
+	return err
+}
+
+// ReplicaMismatch is a shard whose replicas differ at the same log index.
+type ReplicaMismatch struct {
+	ShardID uint64 `json:"shard_id"`
+	// Checksums has the checksum of each replica, by store name.
+	Checksums map[string]string `json:"checksums"`
+}
+
+// CompareReplicas makes every replica of every shard hash its data, and returns
+// the shards whose replicas differ. It fails if a replica cannot be reached.
+func (c *Client) CompareReplicas(ctx context.Context) ([]ReplicaMismatch, error) {
+	var mismatches []ReplicaMismatch
+	for start := []byte{}; bytes.Compare(start, mvcc.MaxRow) < 0; {
+		var shard *pb.ShardDescriptor
+		var checksums map[string]string
+		var err error
+		for range checksumAttemptCount {
+			if shard, checksums, err = c.collectChecksums(ctx, start); err == nil || rpc.Sleep(ctx, time.Second) != nil {
+				break
+			}
+		}
+		if err != nil {
+			return nil, convertError(err)
+		}
+		distinct := map[string]bool{}
+		for _, checksum := range checksums {
+			distinct[checksum] = true
+		}
+		if len(distinct) > 1 {
+			mismatches = append(mismatches, ReplicaMismatch{ShardID: shard.Id, Checksums: checksums})
+		}
+		start = shard.End
+	}
+	return mismatches, nil
+}
+
+func (c *Client) collectChecksums(ctx context.Context, row []byte) (*pb.ShardDescriptor, map[string]string, error) {
+	checksumID, err := c.router.AllocateTimestamp(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	command := &pb.ChecksumCommand{ChecksumId: checksumID}
+	started, err := c.router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_StartChecksum{StartChecksum: command}})
+	if err = errors.Join(err, c.router.Refresh(ctx, row)); err != nil {
+		return nil, nil, err
+	}
+	checksums := map[string]string{}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, member := range started.Shard.Membership.Members {
+		if member.IsLearner {
+			continue
+		}
+		group.Go(func() {
+			response, callError := c.router.CallStore(ctx, member.NodeId, &pb.Request{Body: &pb.Request_AwaitChecksum{AwaitChecksum: command}})
+			name := c.router.GetDirectory().Stores[member.NodeId].GetName()
+			mutex.Lock()
+			defer mutex.Unlock()
+			if checksums[name] = fmt.Sprintf("%x", response.GetChecksum()); callError != nil {
+				err = fmt.Errorf("checksum of shard %d on store %q: %s", started.Shard.Id, name, callError.Error())
+			}
+		})
+	}
+	group.Wait()
+	return started.Shard, checksums, err
+}

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// prewriteTimeout is how long a transaction may hold locks before its commit
+	// point. Locks hold back the stable timestamps of their shards.
+	prewriteTimeout = 30 * time.Second
+	// cleanupTimeout bounds the unlocking that follows a decision. The stores
+	// finish whatever it leaves.
+	cleanupTimeout = 2 * pb.LockTTL
+)
+
+var errPrewriteTimeout = fmt.Errorf("%w: the transaction could not lock its rows within %s", ErrUnavailable, prewriteTimeout)
+
+// commit is Percolator's two-phase commit of one transaction: lock every row,
+// take a commit timestamp, commit the primary row, and then the others.
+type commit struct {
+	*encodedRows
+	client                          *Client
+	startTimestamp, commitTimestamp uint64
+}
+
+func (c *commit) getPrimaryRow() []byte { return c.rows[c.primaryIndex] }
+
+func (c *commit) run(ctx context.Context) (Timestamp, error) {
+	lockContext, cancel := context.WithTimeoutCause(ctx, prewriteTimeout, errPrewriteTimeout)
+	defer cancel()
+	keepAlive := time.AfterFunc(pb.RenewalInterval, func() { c.keepAlive(lockContext) })
+	defer keepAlive.Stop()
+
+	err := c.prewrite(lockContext)
+	if err == nil {
+		// Every lock is held, so no reader above this timestamp can miss one.
+		c.commitTimestamp, err = c.client.router.AllocateTimestamp(lockContext)
+	}
+	if err != nil {
+		if code, _ := routing.GetFailureCode(err); len(c.rows) > 1 || code != pb.Failure_CONFLICT {
+			c.startCleanup(c.rollBack)
+		}
+		return 0, convertError(err)
+	}
+	return c.decide(ctx)
+}
+
+// prewrite locks all rows in parallel. The primary row has a request of its own.
+func (c *commit) prewrite(ctx context.Context) error {
+	call := routing.RowsCall{Rows: c.rows}
+	for index, low := 1, 0; index < len(c.rows); index++ {
+		if index == c.primaryIndex || index == c.primaryIndex+1 || c.offsets[index+1]-c.offsets[low] > rpc.MaxBatchBytes {
+			call.Cuts, low = append(call.Cuts, index), index
+		}
+	}
+	call.Build = func(low, high int) *pb.Request {
+		request := &pb.PrewriteRequest{StartTimestamp: c.startTimestamp, PrimaryRow: c.getPrimaryRow(), Rows: c.batch[c.offsets[low]:c.offsets[high]]}
+		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}
+	}
+	return c.client.router.CallRows(ctx, call)
+}
+
+func (c *commit) keepAlive(ctx context.Context) {
+	for {
+		_, _ = c.sendAction(ctx, pb.DecideRequest_KEEP_ALIVE)
+		if rpc.Sleep(ctx, pb.RenewalInterval) != nil {
+			return
+		}
+	}
+}
+
+func (c *commit) sendAction(ctx context.Context, action pb.DecideRequest_Action) (*pb.DecideResponse, error) {
+	request := &pb.DecideRequest{Action: action, StartTimestamp: c.startTimestamp}
+	if action == pb.DecideRequest_COMMIT {
+		request.CommitTimestamp = c.commitTimestamp
+	}
+	return c.client.router.Decide(ctx, c.getPrimaryRow(), request)
+}
+
+// decide commits the primary row. A repeated request finds the outcome record of
+// the first, so it is sent until it is answered.
+func (c *commit) decide(ctx context.Context) (Timestamp, error) {
+	response, err := c.sendAction(ctx, pb.DecideRequest_COMMIT)
+	for errors.Is(err, ErrUnavailable) && rpc.Sleep(ctx, pb.RenewalInterval) == nil {
+		response, err = c.sendAction(ctx, pb.DecideRequest_COMMIT)
+	}
+	switch response.GetOutcome() {
+	case pb.DecideResponse_COMMITTED:
+		c.startCleanup(func(ctx context.Context) { c.resolveSecondaries(ctx, c.commitTimestamp) })
+		return Timestamp(c.commitTimestamp), nil
+	case pb.DecideResponse_ROLLED_BACK:
+		c.startCleanup(func(ctx context.Context) { c.resolveSecondaries(ctx, 0) })
+		return 0, &ConflictError{Reason: "its locks expired before it committed"}
+	default:
+		if err == nil {
+			err = errors.New("garbage collection has removed its outcome record")
+		}
+		return 0, &UndeterminedError{Cause: err, commit: c}
+	}
+}
+
+// rollBack is only for a transaction whose commit was never sent. As it cannot
+// commit, its secondaries need not wait for the record at the primary.
+func (c *commit) rollBack(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		c.resolveSecondaries(ctx, 0)
+	}()
+	_, _ = c.sendAction(ctx, pb.DecideRequest_ROLL_BACK)
+	<-done
+}
+
+func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64) {
+	body := &pb.Request_Resolve{Resolve: &pb.ResolveRequest{StartTimestamp: c.startTimestamp, CommitTimestamp: commitTimestamp}}
+	call := routing.RowsCall{Rows: c.rows, Build: func(int, int) *pb.Request { return &pb.Request{Body: body} }}
+	// A store ignores the primary row here, so it is left out only where that
+	// can save a request.
+	if c.primaryIndex == 0 {
+		call.Rows = c.rows[1:]
+	}
+	_ = c.client.router.CallRows(ctx, call)
+}
+
+// startCleanup unlocks rows in the background, whatever becomes of the caller's context.
+func (c *commit) startCleanup(cleanUp func(context.Context)) {
+	c.client.cleanups.RLock()
+	go func() {
+		defer c.client.cleanups.RUnlock()
+		ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
+		defer cancel()
+		cleanUp(ctx)
+	}()
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// A transaction that fails with any error but ErrUndetermined has written nothing.
+var (
+	// ErrConflict reports that a transaction lost to another, or was rolled back
+	// because its client stalled. It may be run again.
+	ErrConflict = errors.New("transaction conflict")
+	// ErrUndetermined reports that a transaction may or may not have committed.
+	ErrUndetermined = errors.New("transaction outcome is undetermined")
+	// ErrOverloaded reports that observers or compactions lag too far behind.
+	ErrOverloaded = errors.New("cluster is overloaded")
+	// ErrUnavailable reports that a shard has had no leader for several seconds.
+	ErrUnavailable = routing.ErrUnavailable
+	// ErrTooLarge reports a transaction past MaxTransactionBytes or MaxRowWriteBytes.
+	ErrTooLarge = errors.New("transaction is too large")
+	// ErrInvalidKey reports a malformed table, row or column.
+	ErrInvalidKey = errors.New("invalid key")
+	// ErrSnapshotTooOld reports a timestamp that garbage collection has passed.
+	ErrSnapshotTooOld = errors.New("snapshot is too old")
+	// ErrFutureTimestamp reports a timestamp that has not been allocated yet.
+	ErrFutureTimestamp = errors.New("timestamp is in the future")
+)
+
+// IsTransient reports whether err comes from the state of the cluster and not
+// from the call, so that the same call may succeed later.
+func IsTransient(err error) bool {
+	return errors.Is(err, ErrConflict) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable) ||
+		errors.Is(err, ErrUndetermined) || errors.Is(err, ErrSnapshotTooOld)
+}
+
+// ConflictError is an ErrConflict with its cause.
+type ConflictError struct {
+	// Keys has some of the cells that another transaction wrote or locked.
+	Keys   []Key
+	Reason string
+}
+
+func (e *ConflictError) Error() string {
+	if len(e.Keys) == 0 {
+		return fmt.Sprintf("%s: %s", ErrConflict, e.Reason)
+	}
+	return fmt.Sprintf("%s on %v: %s", ErrConflict, e.Keys, e.Reason)
+}
+
+// Is reports whether target is ErrConflict.
+func (e *ConflictError) Is(target error) bool { return target == ErrConflict }
+
+// UndeterminedError is an ErrUndetermined: the commit was sent, and no answer
+// came before the context ended. Running the transaction again could apply it
+// twice; call Settle first.
+type UndeterminedError struct {
+	// Cause is why the commit was not answered. It is not wrapped, so that the
+	// error is never mistaken for one after which nothing was written.
+	Cause  error
+	commit *commit
+}
+
+func (e *UndeterminedError) Error() string { return fmt.Sprintf("%s: %s", ErrUndetermined, e.Cause) }
+
+// Is reports whether target is ErrUndetermined.
+func (e *UndeterminedError) Is(target error) bool { return target == ErrUndetermined }
+
+// Settle repeats the commit at the primary row, and returns as Commit does: the
+// commit timestamp, ErrConflict, or another *UndeterminedError.
+func (e *UndeterminedError) Settle(ctx context.Context) (Timestamp, error) {
+	return e.commit.decide(ctx)
+}
+
+// convertError turns a store's refusal into this package's error.
+func convertError(err error) error {
+	failure, isFailure := errors.AsType[*pb.Failure](err)
+	switch {
+	case !isFailure:
+		return err
+	case failure.Code == pb.Failure_CONFLICT:
+		conflict := &ConflictError{Reason: failure.Message}
+		for _, cell := range failure.Conflicts {
+			conflict.Keys = append(conflict.Keys, decodeKey(cell.Row, cell.Column))
+		}
+		return conflict
+	case failure.Code == pb.Failure_OVERLOADED:
+		return fmt.Errorf("%w: %s", ErrOverloaded, failure.Message)
+	case failure.Code == pb.Failure_TOO_OLD:
+		return fmt.Errorf("%w: %s", ErrSnapshotTooOld, failure.Message)
+	default:
+		return errors.New(failure.Message)
+	}
+}

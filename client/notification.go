@@ -1,0 +1,196 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// This file is the protocol under package observer, which most programs should
+// use instead.
+
+// Subscription names an observer and the column whose changes notify it.
+type Subscription struct {
+	Observer, Table, Column string
+}
+
+func (s Subscription) getSpan() (start, end []byte, err error) {
+	if s.Observer == "" || len(s.Observer) > MaxTableLength {
+		return nil, nil, fmt.Errorf("observer name %.100q must have 1 to %d bytes", s.Observer, MaxTableLength)
+	}
+	if err := (Key{Table: s.Table, Column: s.Column}).validate(); err != nil {
+		return nil, nil, err
+	}
+	return Range{Table: s.Table}.getSpan()
+}
+
+// Subscribe makes every later commit to the column write a notification, by any
+// client. It is safe to repeat.
+func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error {
+	start, end, err := subscription.getSpan()
+	if err != nil {
+		return err
+	}
+	column := &pb.ObservedColumn{Observer: subscription.Observer, TablePrefix: start, Column: []byte(subscription.Column)}
+	return convertError(c.router.CallSpan(ctx, start, end, &pb.Request{Body: &pb.Request_Observe{Observe: column}}, nil))
+}
+
+// StoreID identifies a store for the life of its disk.
+type StoreID uint64
+
+// ListStores returns the stores that may have notifications to claim.
+func (c *Client) ListStores(ctx context.Context) ([]StoreID, error) {
+	if err := c.router.Refresh(ctx, mvcc.MaxRow); err != nil {
+		return nil, err
+	}
+	var storeIDs []StoreID
+	for nodeID, store := range c.router.GetDirectory().Stores {
+		if !store.IsLost {
+			storeIDs = append(storeIDs, StoreID(nodeID))
+		}
+	}
+	return storeIDs, nil
+}
+
+// NotifiedRow is a row with notifications, the newest of them at Timestamp.
+type NotifiedRow struct {
+	Row       string
+	Timestamp Timestamp
+}
+
+// Claim is a lease on some notified rows, renewed until Finish is called. It
+// only avoids redundant work: two claims can hold the same row.
+type Claim struct {
+	// Rows is sorted.
+	Rows []NotifiedRow
+
+	client       *Client
+	subscription Subscription
+	id           uint64
+	stopRenewal  context.CancelFunc
+}
+
+// ClaimRows waits about a second for a batch of notified rows on one store, and
+// returns nil if there is none. The claim is renewed while ctx lasts.
+func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription Subscription, maxRowCount int) (*Claim, error) {
+	request := &pb.ClaimRequest{Observer: subscription.Observer, MaxRowCount: uint32(maxRowCount)}
+	response, err := c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_Claim{Claim: request}})
+	if err != nil || len(response.Claim.GetRows()) == 0 {
+		return nil, convertError(err)
+	}
+	claim := &Claim{client: c, subscription: subscription, id: response.Claim.ClaimId}
+	for _, row := range response.Claim.Rows {
+		claim.Rows = append(claim.Rows, NotifiedRow{Row: string(row.Row[len(subscription.Table)+1:]), Timestamp: Timestamp(row.Timestamp)})
+	}
+	slices.SortFunc(claim.Rows, func(first, second NotifiedRow) int { return cmp.Compare(first.Row, second.Row) })
+	ctx, claim.stopRenewal = context.WithCancel(ctx)
+	go rpc.Repeat(ctx, pb.RenewalInterval, func() {
+		_, _ = c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_RenewClaim{RenewClaim: &pb.RenewClaimRequest{ClaimId: claim.id}}})
+	})
+	return claim, nil
+}
+
+// RowResult says what became of one claimed row.
+type RowResult struct {
+	Row string
+	// ProcessedThrough clears the row's notifications up to this timestamp. Every
+	// change up to it must be reflected in a committed transaction.
+	ProcessedThrough Timestamp
+	// Err makes the row wait before it is claimed again. Unless IsTransient
+	// holds for it, it counts toward quarantine.
+	Err error
+}
+
+// Report gives back rows of the claim.
+func (c *Claim) Report(ctx context.Context, results []RowResult) error {
+	rows := make([]*pb.NotifiedRow, len(results))
+	for index, result := range results {
+		rows[index] = &pb.NotifiedRow{Row: encodeRowKey(c.subscription.Table, result.Row), Timestamp: uint64(result.ProcessedThrough)}
+		if result.Err != nil {
+			rows[index].Cause, rows[index].IsWaiting = fmt.Sprintf("%.500s", result.Err), IsTransient(result.Err)
+		}
+	}
+	slices.SortFunc(rows, func(first, second *pb.NotifiedRow) int { return bytes.Compare(first.Row, second.Row) })
+	call := routing.RowsCall{Build: func(low, high int) *pb.Request {
+		request := &pb.FinishClaimRequest{Observer: c.subscription.Observer, ClaimId: c.id, Rows: rows[low:high]}
+		return &pb.Request{Body: &pb.Request_FinishClaim{FinishClaim: request}}
+	}}
+	for _, row := range rows {
+		call.Rows = append(call.Rows, row.Row)
+	}
+	return convertError(c.client.router.CallRows(ctx, call))
+}
+
+// Finish stops renewing the claim. Rows that were not reported are soon offered again.
+func (c *Claim) Finish() { c.stopRenewal() }
+
+// BlockedRow is a notified row whose observer has failed, and will be retried.
+type BlockedRow struct {
+	Row   string `json:"row"`
+	Cause string `json:"cause"`
+	// Quarantined is true after repeated failures that the row itself caused.
+	Quarantined bool `json:"quarantined"`
+	// Timestamp is that of the oldest change that is waiting.
+	Timestamp Timestamp `json:"timestamp"`
+}
+
+// Progress is how far an observer has come.
+type Progress struct {
+	// Processed is a timestamp up to which every change has been processed by a
+	// transaction that committed before GetProgress returned.
+	Processed Timestamp
+	// Backlog counts the notified rows, apart from BlockedRows.
+	Backlog int
+	// BlockedRows has the oldest such rows of each shard.
+	BlockedRows []BlockedRow
+}
+
+// GetProgress asks every shard of the observed table.
+func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Progress, error) {
+	start, end, err := subscription.getSpan()
+	if err != nil {
+		return Progress{}, err
+	}
+	progress := Progress{Processed: math.MaxUint64}
+	err = c.visitProgress(ctx, start, end, subscription.Observer, func(shard *pb.ProgressResponse) {
+		progress.Processed = min(progress.Processed, Timestamp(shard.ProcessedTimestamp))
+		progress.Backlog += int(shard.Backlog)
+		for _, row := range shard.BlockedRows {
+			progress.BlockedRows = append(progress.BlockedRows, BlockedRow{decodeKey(row.Row, nil).Row, row.Cause, row.IsQuarantined, Timestamp(row.Timestamp)})
+		}
+	})
+	if err != nil {
+		return Progress{}, err
+	}
+	return progress, nil
+}
+
+// GetStableTimestamp returns the least stable timestamp of all shards: nothing
+// more can commit at or below it.
+func (c *Client) GetStableTimestamp(ctx context.Context) (Timestamp, error) {
+	stable := Timestamp(math.MaxUint64)
+	err := c.visitProgress(ctx, nil, mvcc.MaxRow, "", func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
+	if err != nil {
+		return 0, err
+	}
+	return stable, nil
+}
+
+func (c *Client) visitProgress(ctx context.Context, start, end []byte, observer string, visit func(*pb.ProgressResponse)) error {
+	var mutex sync.Mutex
+	request := &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{Observer: observer}}}
+	return convertError(c.router.CallSpan(ctx, start, end, request, func(_, _ []byte, response *pb.Response) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		visit(response.Progress)
+	}))
+}

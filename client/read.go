@@ -1,0 +1,173 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// A scan without a limit starts with small pages, in case the caller stops early.
+	firstScanPageSize = 256
+	maxScanPageSize   = 8192
+	// maxKeysPerRequest bounds the time that one get occupies a store.
+	maxKeysPerRequest = 4096
+)
+
+// reader implements Reader for snapshots, views and transactions.
+type reader struct {
+	router *routing.Router
+	clock  *readClock
+	// writes, if set, are laid over what the stores return.
+	writes *writeBuffer
+}
+
+// Get returns a cell.
+func (r *reader) Get(ctx context.Context, key Key) (Cell, error) {
+	return getFirst(r.BatchGet(ctx, []Key{key}))
+}
+
+// Sum returns a counter.
+func (r *reader) Sum(ctx context.Context, key Key) (Counter, error) {
+	return getFirst(r.BatchSum(ctx, []Key{key}))
+}
+
+// BatchGet returns a cell for each key, in the same order.
+func (r *reader) BatchGet(ctx context.Context, keys []Key) ([]Cell, error) {
+	return getAll(ctx, r, keys, mvcc.FamilyCell, newCell)
+}
+
+// BatchSum returns a counter for each key, in the same order.
+func (r *reader) BatchSum(ctx context.Context, keys []Key) ([]Counter, error) {
+	return getAll(ctx, r, keys, mvcc.FamilyCounter, newCounter)
+}
+
+// Scan yields the existing cells of a range, by row and then by column.
+func (r *reader) Scan(ctx context.Context, rows Range) iter.Seq2[Cell, error] {
+	return scanAll(ctx, r, rows, mvcc.FamilyCell, newCell)
+}
+
+// ScanCounters yields the counters of a range that are not all zero.
+func (r *reader) ScanCounters(ctx context.Context, rows Range) iter.Seq2[Counter, error] {
+	return scanAll(ctx, r, rows, mvcc.FamilyCounter, newCounter)
+}
+
+// uncommittedTimestamp marks a pb.Cell that the reading transaction wrote.
+const uncommittedTimestamp = 1<<64 - 1
+
+func newCell(key Key, stored *pb.Cell) Cell {
+	cell := Cell{Key: key, Value: slices.Clip(stored.Value), Exists: stored.Timestamp != 0}
+	if stored.Timestamp != uncommittedTimestamp {
+		cell.Timestamp = Timestamp(stored.Timestamp)
+	}
+	return cell
+}
+
+func newCounter(key Key, stored *pb.Cell) Counter {
+	return Counter{Key: key, Values: mvcc.Vector(nil).AddEncoded(stored.Value)}
+}
+
+func getFirst[T any](results []T, err error) (first T, _ error) {
+	if err != nil {
+		return first, err
+	}
+	return results[0], nil
+}
+
+func compareAddresses(first, second *pb.Cell) int {
+	return cmp.Or(bytes.Compare(first.Row, second.Row), bytes.Compare(first.Column, second.Column))
+}
+
+func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Family, convert func(Key, *pb.Cell) T) ([]T, error) {
+	addresses := make([]pb.Cell, len(keys))
+	order := make([]int, len(keys))
+	for index, key := range keys {
+		if err := key.validate(); err != nil {
+			return nil, err
+		}
+		addresses[index].Row, addresses[index].Column = encodeRowKey(key.Table, key.Row), []byte(key.Column)
+		order[index] = index
+	}
+	slices.SortFunc(order, func(first, second int) int { return compareAddresses(&addresses[first], &addresses[second]) })
+	sorted := make([]*pb.Cell, len(keys))
+	call := routing.RowsCall{Rows: make([][]byte, len(keys))}
+	for position, index := range order {
+		sorted[position], call.Rows[position] = &addresses[index], addresses[index].Row
+		if position > 0 && position%maxKeysPerRequest == 0 {
+			call.Cuts = append(call.Cuts, position)
+		}
+	}
+	stored := make([]*pb.Cell, len(keys))
+	call.Build = func(low, high int) *pb.Request {
+		request := r.clock.newRequest(family == mvcc.FamilyCounter)
+		request.Keys = sorted[low:high]
+		return &pb.Request{Body: &pb.Request_Read{Read: request}}
+	}
+	call.Handle = func(low, high int, response *pb.Response) (int, error) {
+		if isAccepted, err := r.clock.acceptResponse(response.Read); !isAccepted {
+			return 0, err
+		}
+		return copy(stored[low:high], response.Read.Cells), nil
+	}
+	if err := r.router.CallRows(ctx, call); err != nil {
+		return nil, convertError(err)
+	}
+	results := make([]T, len(keys))
+	for position, index := range order {
+		results[index] = convert(keys[index], r.writes.overlayCell(family, sorted[position], stored[position]))
+	}
+	return results, nil
+}
+
+func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Family, convert func(Key, *pb.Cell) T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		start, end, err := rows.getSpan()
+		pageSize, resultCount := firstScanPageSize, 0
+		for err == nil && bytes.Compare(start, end) < 0 {
+			if rows.Limit > 0 {
+				pageSize = min(rows.Limit-resultCount, maxScanPageSize)
+			}
+			var cells []*pb.Cell
+			cells, start, err = r.scanPage(ctx, family, start, end, []byte(rows.Column), pageSize)
+			for _, cell := range cells {
+				key := Key{Table: rows.Table, Row: string(cell.Row[len(rows.Table)+1:]), Column: rows.Column}
+				if rows.Column == "" {
+					key.Column = string(cell.Column)
+				}
+				if resultCount++; !yield(convert(key, cell), nil) || resultCount == rows.Limit {
+					return
+				}
+			}
+			pageSize = min(4*pageSize, maxScanPageSize)
+		}
+		if err != nil {
+			yield(*new(T), convertError(err))
+		}
+	}
+}
+
+// scanPage returns the cells of the rows [start, next), which lie in one shard.
+func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end, column []byte, limit int) (cells []*pb.Cell, next []byte, err error) {
+	response, err := r.router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
+		next = routing.MinRow(shardEnd, end)
+		request := r.clock.newRequest(family == mvcc.FamilyCounter)
+		request.Column, request.Limit = column, uint32(limit)
+		return &pb.Request{Start: start, End: next, Body: &pb.Request_Read{Read: request}}
+	})
+	if err != nil {
+		return nil, start, err
+	}
+	if isAccepted, err := r.clock.acceptResponse(response.Read); !isAccepted {
+		return nil, start, err
+	}
+	if len(response.Read.ResumeRow) > 0 {
+		next = response.Read.ResumeRow
+	}
+	return r.writes.overlayScan(family, start, next, column, response.Read.Cells), next, nil
+}

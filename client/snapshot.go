@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Reader reads one consistent snapshot.
+type Reader interface {
+	// Get returns a cell.
+	Get(ctx context.Context, key Key) (Cell, error)
+	// BatchGet returns a cell for each key, in the same order.
+	BatchGet(ctx context.Context, keys []Key) ([]Cell, error)
+	// Scan yields the existing cells of a range, by row and then by column. It
+	// ends after yielding an error.
+	Scan(ctx context.Context, rows Range) iter.Seq2[Cell, error]
+	// Sum returns a counter.
+	Sum(ctx context.Context, key Key) (Counter, error)
+	// BatchSum returns a counter for each key, in the same order.
+	BatchSum(ctx context.Context, keys []Key) ([]Counter, error)
+	// ScanCounters is Scan for the counters that are not all zero.
+	ScanCounters(ctx context.Context, rows Range) iter.Seq2[Counter, error]
+}
+
+// Snapshot is a Reader at one timestamp. It is safe for concurrent use, and
+// stays readable for the cluster's retention period.
+type Snapshot struct {
+	reader
+}
+
+// NewSnapshot returns a snapshot with everything that committed before the call.
+// Its reads wait for transactions that are in the middle of committing.
+func (c *Client) NewSnapshot(ctx context.Context) (*Snapshot, error) {
+	timestamp, err := c.router.AllocateTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{reader{router: c.router, clock: newFixedClock(timestamp)}}, nil
+}
+
+// NewSnapshotAt returns the snapshot at a timestamp.
+func (c *Client) NewSnapshotAt(ctx context.Context, timestamp Timestamp) (*Snapshot, error) {
+	if timestamp == 0 {
+		return nil, fmt.Errorf("%w: timestamp 0 precedes the cluster", ErrSnapshotTooOld)
+	}
+	if err := c.checkAllocated(ctx, timestamp); err != nil {
+		return nil, err
+	}
+	return &Snapshot{reader{router: c.router, clock: newFixedClock(uint64(timestamp))}}, nil
+}
+
+// checkAllocated refuses a timestamp below which transactions could still start
+// to commit, since reads at it would not be repeatable.
+func (c *Client) checkAllocated(ctx context.Context, timestamp Timestamp) error {
+	if uint64(timestamp) <= c.router.GetLastTimestamp() {
+		return nil
+	}
+	now, err := c.AllocateTimestamp(ctx)
+	if err == nil && timestamp > now {
+		return fmt.Errorf("%w: %s is above the current timestamp %s", ErrFutureTimestamp, timestamp, now)
+	}
+	return err
+}
+
+// Timestamp returns the timestamp of the snapshot.
+func (s *Snapshot) Timestamp() Timestamp { return Timestamp(s.clock.timestamp.Load()) }
+
+// Pin keeps the snapshot readable until release is called. Should the pin lapse
+// because the coordinator is out of reach, reads fail with ErrSnapshotTooOld.
+func (s *Snapshot) Pin(ctx context.Context) (release func(), err error) {
+	pinID := rand.Uint64()
+	sendPin := func(ctx context.Context, timestamp Timestamp) error {
+		_, err := routing.CallCoordinator(ctx, s.router, pb.CoordinatorClient.PinSnapshot, &pb.PinRequest{PinId: pinID, Timestamp: uint64(timestamp)})
+		return err
+	}
+	if err := sendPin(ctx, s.Timestamp()); status.Code(err) == codes.FailedPrecondition {
+		return nil, fmt.Errorf("%w: %s", ErrSnapshotTooOld, status.Convert(err).Message())
+	} else if err != nil {
+		return nil, err
+	}
+	renewalContext, release := context.WithCancel(context.Background())
+	go func() {
+		rpc.Repeat(renewalContext, pb.PinTTL/5, func() { _ = sendPin(renewalContext, s.Timestamp()) })
+		releaseContext, cancel := context.WithTimeout(context.Background(), pb.PinTTL)
+		defer cancel()
+		_ = sendPin(releaseContext, 0)
+	}()
+	return release, nil
+}
+
+// errRestart ends a run of a View's function, which starts over at an earlier timestamp.
+var errRestart = errors.New("view restarts at an earlier snapshot")
+
+// View runs read on a recent snapshot whose reads wait for no transaction, and
+// returns its timestamp. That is the stable timestamp of the first shard that
+// read touches; if a lock in another shard is in the way, read runs again at that
+// shard's lower stable timestamp. The snapshot is never below minimum, even if
+// that means waiting.
+func (c *Client) View(ctx context.Context, minimum Timestamp, read func(Reader) error) (Timestamp, error) {
+	if err := c.checkAllocated(ctx, minimum); err != nil {
+		return 0, err
+	}
+	for timestamp := uint64(0); ; {
+		clock := newFixedClock(timestamp)
+		clock.minimum = max(uint64(minimum), 1)
+		err := read(&reader{router: c.router, clock: clock})
+		if timestamp = clock.restartTimestamp.Load(); timestamp == 0 {
+			return max(Timestamp(clock.timestamp.Load()), minimum), err
+		}
+	}
+}
+
+// readClock holds the timestamp of a reader's requests.
+type readClock struct {
+	// timestamp is zero until the first response of a View has chosen it.
+	timestamp atomic.Uint64
+	// minimum is zero except in a View.
+	minimum          uint64
+	restartTimestamp atomic.Uint64
+	mutex            sync.Mutex
+}
+
+func newFixedClock(timestamp uint64) *readClock {
+	clock := &readClock{}
+	clock.timestamp.Store(timestamp)
+	return clock
+}
+
+func (c *readClock) newRequest(isCounter bool) *pb.ReadRequest {
+	return &pb.ReadRequest{Timestamp: c.timestamp.Load(), MinTimestamp: c.minimum, IsCounter: isCounter}
+}
+
+// acceptResponse reports whether the response was read at the clock's timestamp.
+// If not, a parallel request chose the timestamp first, and this one is repeated.
+func (c *readClock) acceptResponse(response *pb.ReadResponse) (bool, error) {
+	if response.IsRestart {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if current := c.restartTimestamp.Load(); current == 0 || response.Timestamp < current {
+			c.restartTimestamp.Store(response.Timestamp)
+		}
+		return false, errRestart
+	}
+	c.timestamp.CompareAndSwap(0, response.Timestamp)
+	return c.timestamp.Load() == response.Timestamp, nil
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// shardStatusTimeout is how long GetStatus waits for all the shards' leaders.
+	shardStatusTimeout     = 2 * time.Second
+	shardStatusParallelism = 256
+)
+
+// Status describes a cluster.
+type Status struct {
+	Coordinators []CoordinatorStatus `json:"coordinators"`
+	Stores       []StoreStatus       `json:"stores"`
+	Shards       []ShardStatus       `json:"shards"`
+	// SafePoint is the oldest timestamp that can still be read.
+	SafePoint Timestamp `json:"safe_point"`
+	// Events sums the Events of the stores.
+	Events map[string]uint64 `json:"events"`
+}
+
+// CoordinatorStatus describes one coordinator.
+type CoordinatorStatus struct {
+	ID      string `json:"id"`
+	Address string `json:"address"`
+	// State is leader, follower, learner or down.
+	State string `json:"state"`
+}
+
+// StoreStatus describes one store.
+type StoreStatus struct {
+	ID            string `json:"id"`
+	Name          string `json:"name"`
+	Address       string `json:"address"`
+	FailureDomain string `json:"failure_domain"`
+	// State is live, suspect, dead, draining or lost.
+	State        string `json:"state"`
+	ReplicaCount int    `json:"replica_count"`
+	LeaderCount  int    `json:"leader_count"`
+	// Events counts conflicts, resolved locks, splits and so on since the store started.
+	Events map[string]uint64 `json:"events"`
+}
+
+// ShardStatus describes one shard.
+type ShardStatus struct {
+	ID uint64 `json:"id"`
+	// Start and End are row keys, "table:row", with unprintable bytes escaped.
+	Start string `json:"start"`
+	End   string `json:"end"`
+	// Leader, Replicas and Learners are store names.
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	Learners []string `json:"learners,omitempty"`
+	// SizeBytes is the size before compression.
+	SizeBytes     int64   `json:"size_bytes"`
+	RowsPerSecond float64 `json:"rows_per_second"`
+	// Available is false if no leader answered. The later fields are then zero.
+	Available       bool      `json:"available"`
+	LockCount       int       `json:"lock_count"`
+	StableTimestamp Timestamp `json:"stable_timestamp"`
+}
+
+// GetStatus returns the state of every node and shard.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	cluster, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	status := newStatus(cluster)
+	ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(shardStatusParallelism)
+	for index, shard := range cluster.Shards {
+		group.Go(func() error {
+			response, err := c.router.CallRow(ctx, shard.Report.Shard.Start, &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{}}})
+			target := &status.Shards[index]
+			target.Available = err == nil
+			target.LockCount = int(response.GetProgress().GetLockedRowCount())
+			target.StableTimestamp = Timestamp(response.GetProgress().GetStableTimestamp())
+			return nil
+		})
+	}
+	return status, group.Wait()
+}
+
+// getClusterStatus returns only what the coordinator knows.
+func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
+	cluster, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return newStatus(cluster), nil
+}
+
+func newStatus(cluster *pb.ClusterStatus) *Status {
+	status := &Status{SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Stores: make([]StoreStatus, len(cluster.Stores))}
+	for _, coordinator := range cluster.Coordinators {
+		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State})
+	}
+	slices.SortStableFunc(cluster.Stores, func(first, second *pb.StoreStatus) int {
+		return cmp.Compare(first.Store.Name, second.Store.Name)
+	})
+	stores := map[uint64]*StoreStatus{}
+	for index, store := range cluster.Stores {
+		record := store.Store
+		status.Stores[index] = StoreStatus{
+			ID: formatNodeID(record.NodeId), Name: record.Name, Address: record.Address, FailureDomain: record.FailureDomain,
+			State: store.State, Events: store.Events,
+		}
+		stores[record.NodeId] = &status.Stores[index]
+		for name, count := range store.Events {
+			status.Events[name] += count
+		}
+	}
+	for _, shard := range cluster.Shards {
+		descriptor := shard.Report.Shard
+		target := ShardStatus{
+			ID: descriptor.Id, Start: formatRowKey(descriptor.Start), End: formatRowKey(descriptor.End),
+			SizeBytes: shard.Report.ByteCount, RowsPerSecond: shard.Report.Load,
+		}
+		for _, member := range descriptor.Membership.Members {
+			store := stores[member.NodeId]
+			if store == nil {
+				store = &StoreStatus{Name: formatNodeID(member.NodeId)}
+			}
+			store.ReplicaCount++
+			if member.NodeId == shard.LeaderNodeId {
+				target.Leader = store.Name
+				store.LeaderCount++
+			}
+			if member.IsLearner {
+				target.Learners = append(target.Learners, store.Name)
+			} else {
+				target.Replicas = append(target.Replicas, store.Name)
+			}
+		}
+		status.Shards = append(status.Shards, target)
+	}
+	return status
+}
+
+func formatNodeID(nodeID uint64) string { return fmt.Sprintf("%016x", nodeID) }
+
+func formatRowKey(rowKey []byte) string {
+	quoted := strconv.QuoteToASCII(string(rowKey))
+	return quoted[1 : len(quoted)-1]
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+)
+
+// ReadWriter is a transaction without the means to commit it. Its reads see its
+// own writes. Writes are copied into a buffer; an invalid one fails the commit.
+// It is not safe for concurrent use.
+type ReadWriter interface {
+	Reader
+	// StartTimestamp returns the timestamp of the snapshot that is read.
+	StartTimestamp() Timestamp
+	// Set writes a cell.
+	Set(key Key, value []byte)
+	// Delete removes a cell.
+	Delete(key Key)
+	// Add adds deltas to a counter, element by element. It never conflicts.
+	Add(key Key, deltas ...int64)
+	// Notify makes the observers of a column run for a row, without writing to it.
+	Notify(key Key)
+}
+
+// Transaction is a ReadWriter that can commit. Until then it holds nothing in
+// the cluster, so dropping it is a rollback.
+type Transaction struct {
+	reader
+	client     *Client
+	isFinished bool
+}
+
+// Begin starts a transaction on a snapshot with everything committed before the call.
+func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
+	timestamp, err := c.router.AllocateTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Transaction{client: c, reader: reader{router: c.router, clock: newFixedClock(timestamp), writes: &writeBuffer{}}}, nil
+}
+
+// StartTimestamp returns the timestamp of the snapshot that is read.
+func (t *Transaction) StartTimestamp() Timestamp { return Timestamp(t.clock.timestamp.Load()) }
+
+// Set writes a cell.
+func (t *Transaction) Set(key Key, value []byte) { t.writes.appendWrite(mvcc.OperationSet, key, value) }
+
+// Delete removes a cell.
+func (t *Transaction) Delete(key Key) { t.writes.appendWrite(mvcc.OperationDelete, key, nil) }
+
+// Add adds deltas to a counter, element by element. It never conflicts.
+func (t *Transaction) Add(key Key, deltas ...int64) {
+	var buffer [64]byte
+	t.writes.appendWrite(mvcc.OperationAdd, key, mvcc.Vector(deltas).AppendEncoded(buffer[:0]))
+}
+
+// Notify makes the observers of a column run for a row, without writing to it.
+func (t *Transaction) Notify(key Key) { t.writes.appendWrite(mvcc.OperationNotify, key, nil) }
+
+// Commit makes all the writes durable and visible at the timestamp that it
+// returns, or none of them. A transaction without writes returns its start
+// timestamp. Only after an *UndeterminedError is the outcome unknown.
+func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
+	if t.isFinished {
+		return 0, errors.New("transaction has already finished")
+	}
+	t.isFinished = true
+	encoded, err := t.writes.encode()
+	if err != nil {
+		return 0, err
+	}
+	if len(encoded.rows) == 0 {
+		return t.StartTimestamp(), nil
+	}
+	return (&commit{client: t.client, encodedRows: encoded, startTimestamp: uint64(t.StartTimestamp())}).run(ctx)
+}

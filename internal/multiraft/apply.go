@@ -1,0 +1,181 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// StateMachine is the replicated state of one group. Apply, BecomeLeader and
+// StepDown are called in order from one goroutine.
+type StateMachine interface {
+	// Apply applies committed entries, and stores the position of the last one
+	// atomically with their effects. Any error but ErrStopped fails the node.
+	Apply(entries []Entry) error
+	// BecomeLeader is called once every entry of earlier terms has been applied.
+	BecomeLeader(term uint64) error
+	// StepDown is called after leadership ends, but not after Group.Stop.
+	StepDown()
+	// OpenSnapshot returns the applied state, for another replica.
+	OpenSnapshot() (*Snapshot, error)
+	// MakeDurable returns once the entries up to index, which are applied, would
+	// not have to be applied again after a power loss.
+	MakeDurable(index uint64) error
+}
+
+// Entry is a committed log entry. At most one of Command and Membership is set.
+type Entry struct {
+	Position raftlog.Position
+	Command  []byte
+	// Membership is the group's next membership. It takes effect unless Apply
+	// sets Result.
+	Membership *pb.Membership
+	// Attachment is what was passed to Propose, on the proposing replica only.
+	Attachment any
+	// IsFirstApplication is true if no earlier run of this node can have applied
+	// the entry, even one whose disk was since rolled back.
+	IsFirstApplication bool
+	// Result is set by Apply, and returned by Propose.
+	Result error
+}
+
+// applyTask is one step of a group's apply goroutine.
+type applyTask struct {
+	message *raftpb.Message
+	// proposals belong to the last entries of the message.
+	proposals []*proposal
+	// firstNewIndex is the least index whose entry is a first application.
+	firstNewIndex uint64
+	// leaderTerm, if not zero, is the term that the replica leads after the task.
+	leaderTerm uint64
+	stepsDown  bool
+}
+
+func (t applyTask) failProposals() {
+	for _, p := range t.proposals {
+		p.result <- ErrNotLeader
+	}
+}
+
+func (g *Group) enqueueApply(message *raftpb.Message) {
+	task := applyTask{message: message, firstNewIndex: g.standing.getFirstNewIndex()}
+	if l := g.leadership; l != nil {
+		count := 0
+		for _, entry := range message.Entries {
+			switch {
+			case entry.GetTerm() != l.term:
+			case l.hasCommittedInTerm:
+				count++
+			default:
+				l.hasCommittedInTerm, task.leaderTerm = true, l.term
+			}
+		}
+		task.proposals = append(task.proposals, l.appended[:count]...)
+		clear(l.appended[:count])
+		l.appended = l.appended[count:]
+	}
+	g.applyQueue.Push(task)
+}
+
+func (g *Group) runApplier(membership *pb.Membership) {
+	defer g.tasks.Done()
+	var err error
+	for {
+		select {
+		case <-g.ctx.Done():
+			return
+		case <-g.applyQueue.Ready():
+		}
+		for _, task := range g.applyQueue.Take() {
+			if err == nil && g.ctx.Err() == nil {
+				if membership, err = g.runApplyTask(task, membership); err == nil {
+					continue
+				}
+				if !errors.Is(err, ErrStopped) {
+					g.host.config.Owner.Fail(fmt.Errorf("apply entries of group %d: %w", g.id.Group, err))
+				}
+			}
+			task.failProposals()
+		}
+	}
+}
+
+// runApplyTask returns the membership after the task. It answers the task's
+// proposals only if it succeeds.
+func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Membership, error) {
+	if task.stepsDown {
+		g.stateMachine.StepDown()
+		return membership, nil
+	}
+	committed := task.message.Entries
+	firstProposed := len(committed) - len(task.proposals)
+	entries := make([]Entry, len(committed))
+	appliedCount := 0
+	for index, source := range committed {
+		entry := &entries[index]
+		entry.Position = raftlog.Position{Term: source.GetTerm(), Index: source.GetIndex()}
+		entry.IsFirstApplication = entry.Position.Index >= task.firstNewIndex
+		if index >= firstProposed {
+			entry.Attachment = task.proposals[index-firstProposed].attachment
+		}
+		if source.GetType() == raftpb.EntryNormal {
+			entry.Command = source.Data
+			if len(source.Data) == 0 {
+				// Raft empties a membership change while another one is pending.
+				entry.Result = ErrRejected
+			}
+			continue
+		}
+		change, next, err := decodeMembershipChange(source.Data)
+		if err != nil {
+			return nil, err
+		}
+		if next.Version == membership.Version+1 {
+			entry.Membership = next
+		} else {
+			entry.Result = ErrRejected
+		}
+		if err := g.stateMachine.Apply(entries[appliedCount : index+1]); err != nil {
+			return nil, err
+		}
+		appliedCount = index + 1
+		if entry.Result == nil {
+			membership = next
+			g.post(func() {
+				g.membership = next
+				g.node.ApplyConfChange(change)
+			})
+		}
+	}
+	if appliedCount < len(entries) {
+		if err := g.stateMachine.Apply(entries[appliedCount:]); err != nil {
+			return nil, err
+		}
+	}
+	if task.leaderTerm != 0 {
+		if err := g.stateMachine.BecomeLeader(task.leaderTerm); err != nil {
+			return nil, err
+		}
+	}
+	g.post(func() {
+		g.deliver(task.message.Responses)
+		g.advanceApplied(committed[len(committed)-1].GetIndex())
+	})
+	for index, p := range task.proposals {
+		p.result <- entries[firstProposed+index].Result
+	}
+	return membership, nil
+}
+
+func decodeMembershipChange(data []byte) (*raftpb.ConfChange, *pb.Membership, error) {
+	change, membership := &raftpb.ConfChange{}, &pb.Membership{}
+	if err := errors.Join(proto.Unmarshal(data, change), membership.UnmarshalVT(change.Context)); err != nil {
+		return nil, nil, fmt.Errorf("decode membership change: %w", err)
+	}
+	return change, membership, nil
+}

@@ -1,0 +1,298 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// InitialPosition is the applied position of a new group. It is past the start
+// of the log, so that a replica added later begins with a snapshot.
+var InitialPosition = raftlog.Position{Term: 1, Index: 1}
+
+const (
+	maxAppendBytes   = 1 << 20
+	maxInflightBytes = 16 << 20
+	maxInflightCount = 512
+	maxApplyingBytes = 8 << 20
+	maxContactCount  = 16
+	// activeTicks is how recently a follower must have spoken to count as live.
+	activeTicks = electionTicks
+)
+
+// GroupConfig describes a replica as its state machine has stored it.
+type GroupConfig struct {
+	GroupID uint64
+	// Membership must include this node.
+	Membership   *pb.Membership
+	Applied      raftlog.Position
+	StateMachine StateMachine
+	// Standing is zero, unless this process has it from Stop or NewGroupStanding.
+	Standing Standing
+	// CampaignsAtOnce skips the first election timeout.
+	CampaignsAtOnce bool
+}
+
+// Group is the local replica of one Raft group.
+type Group struct {
+	host         *Host
+	id           raftlog.ID
+	stateMachine StateMachine
+	logger       *slog.Logger
+	applyQueue   *queue.Queue[applyTask]
+	// ctx ends when Stop is called. tasks counts the users of stateMachine.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	// replayed is closed once the entries known to be committed at the start
+	// have been applied, or the group has stopped.
+	replayed     chan struct{}
+	leaderNodeID atomic.Uint64
+
+	// The event loop owns the remaining fields.
+	node         *raft.RawNode
+	membership   *pb.Membership
+	appliedIndex uint64
+	replayIndex  uint64
+	isChanged    bool
+	isStopped    bool
+	// contacts has the replicas that were heard from, members or not.
+	contacts       map[uint64]contact
+	campaignTicks  int
+	leadership     *leadership
+	standing       Standing
+	recovery       *recoveryRound
+	pendingQueries map[uint64]pendingQuery
+	// checkpoints has the applied index at the recent log checkpoints.
+	checkpoints []uint64
+	// snapshotIndexes has, by replica, the last snapshot begun for it.
+	snapshotIndexes map[uint64]uint64
+}
+
+type contact struct {
+	nodeID   uint64
+	lastTick uint64
+}
+
+// NewGroup prepares a replica, first making its log continue from the applied
+// position. The group runs once Start is called.
+func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
+	id := raftlog.ID{Group: config.GroupID, Replica: config.Membership.FindNode(h.config.NodeID).GetReplicaId()}
+	hardState, err := h.reconcileLog(id, config.Applied)
+	if err != nil {
+		return nil, err
+	}
+	g := &Group{
+		host:            h,
+		id:              id,
+		stateMachine:    config.StateMachine,
+		logger:          h.config.Logger.With("group", id.Group, "replica", id.Replica),
+		applyQueue:      queue.New[applyTask](),
+		replayed:        make(chan struct{}),
+		membership:      config.Membership,
+		appliedIndex:    config.Applied.Index,
+		replayIndex:     hardState.Commit,
+		contacts:        map[uint64]contact{},
+		standing:        config.Standing,
+		pendingQueries:  map[uint64]pendingQuery{},
+		snapshotIndexes: map[uint64]uint64{},
+	}
+	if config.CampaignsAtOnce {
+		g.campaignTicks = electionTicks
+	}
+	g.node, err = raft.NewRawNode(&raft.Config{
+		ID:                        id.Replica,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   logStorage{g},
+		Applied:                   config.Applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightCount,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(g.logger),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start group %d: %w", id.Group, err)
+	}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	return g, nil
+}
+
+// Start runs the replica. No other replica of the group may be running here.
+func (g *Group) Start() {
+	g.tasks.Add(1)
+	go g.runApplier(g.membership)
+	g.host.events.Push(func() {
+		g.host.groups[g.id.Group] = g
+		g.advanceApplied(g.appliedIndex)
+		g.tick()
+	})
+}
+
+// Stop ends the replica and returns its standing. Afterwards the state machine
+// is not called and the log does not change. It must be called once, and not by
+// the group's own state machine.
+func (g *Group) Stop() Standing {
+	g.cancel()
+	g.host.call(func() {
+		g.isStopped = true
+		delete(g.host.groups, g.id.Group)
+		g.endLeadership()
+		g.advanceApplied(math.MaxUint64)
+	})
+	g.tasks.Wait()
+	for _, task := range g.applyQueue.Take() {
+		task.failProposals()
+	}
+	// A log error has already been passed to Owner.Fail.
+	_ = g.host.writeAndWait(nil)
+	return g.standing
+}
+
+// GetID returns the group and replica IDs.
+func (g *Group) GetID() raftlog.ID { return g.id }
+
+// GetLeaderNodeID returns the node that this replica follows, or zero.
+func (g *Group) GetLeaderNodeID() uint64 { return g.leaderNodeID.Load() }
+
+// Stopping returns a channel that is closed when Stop is called.
+func (g *Group) Stopping() <-chan struct{} { return g.ctx.Done() }
+
+// Replayed returns a channel that is closed once the replica has applied what
+// its own log showed to be committed when it started, or has stopped.
+func (g *Group) Replayed() <-chan struct{} { return g.replayed }
+
+// post runs action on the event loop, unless the group has stopped by then.
+func (g *Group) post(action func()) {
+	g.host.events.Push(func() {
+		if !g.isStopped {
+			action()
+			g.markChanged()
+		}
+	})
+}
+
+func (g *Group) markChanged() {
+	if !g.isChanged {
+		g.isChanged = true
+		g.host.changedGroups = append(g.host.changedGroups, g)
+	}
+}
+
+func (g *Group) tick() {
+	g.markChanged()
+	if !g.isCaughtUp() {
+		g.tickRecovery()
+		// Time passes for the leader's lease, but the replica does not campaign.
+		g.node.TickQuiesced()
+		return
+	}
+	g.recovery = nil
+	g.node.Tick()
+	if g.campaignTicks > 0 {
+		g.campaignTicks--
+		if status := g.node.BasicStatus(); status.Lead != raft.None {
+			g.campaignTicks = 0
+		} else if status.RaftState != raft.StateCandidate {
+			_ = g.node.Campaign()
+		}
+	}
+}
+
+func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
+	if len(g.contacts) > maxContactCount {
+		clear(g.contacts)
+	}
+	g.contacts[message.From] = contact{nodeID: fromNodeID, lastTick: g.host.tickCount}
+	g.markChanged()
+	switch {
+	case message.RecoveryQuery != nil:
+		g.receiveRecoveryQuery(message.From, message.RecoveryQuery)
+	case message.RecoveryReply != nil:
+		g.receiveRecoveryReply(message.From, message.RecoveryReply)
+	case g.admitMessage(message):
+		// The only errors are for messages that Raft ignores.
+		_ = g.node.Step(decodeMessage(message))
+	}
+}
+
+// findNodeID returns the node of a replica, or zero.
+func (g *Group) findNodeID(replicaID uint64) uint64 {
+	if member := g.membership.FindReplica(replicaID); member != nil {
+		return member.NodeId
+	}
+	return g.contacts[replicaID].nodeID
+}
+
+func (g *Group) isActive(replicaID uint64) bool {
+	contact, isKnown := g.contacts[replicaID]
+	return replicaID == g.id.Replica || (isKnown && g.host.tickCount-contact.lastTick <= activeTicks)
+}
+
+func (g *Group) send(message *pb.RaftMessage) {
+	message.GroupId, message.From = g.id.Group, g.id.Replica
+	g.host.transport.enqueue(g.findNodeID(message.To), message)
+}
+
+// process hands Raft the queued proposals and reads, and dispatches its output.
+func (g *Group) process() {
+	g.updateLeadership()
+	for g.node.HasReady() {
+		ready := g.node.Ready()
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				g.appendToLog(message, ready.MustSync)
+			case raftpb.MsgStorageApply:
+				g.enqueueApply(message)
+			case raftpb.MsgSnap:
+				g.startSnapshot(message.GetTo())
+			default:
+				g.send(encodeMessage(message))
+			}
+		}
+		if g.leadership != nil && len(ready.ReadStates) > 0 {
+			g.leadership.confirmReads(ready.ReadStates, g.appliedIndex)
+			g.updateLeadership()
+		}
+	}
+	g.answerRecoveryQueries()
+}
+
+// deliver passes on the responses that waited for a log write or an apply.
+func (g *Group) deliver(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == g.id.Replica {
+			_ = g.node.Step(response)
+		} else {
+			g.send(encodeMessage(response))
+		}
+	}
+}
+
+func (g *Group) advanceApplied(index uint64) {
+	g.appliedIndex = index
+	if g.replayIndex != 0 && index >= g.replayIndex {
+		g.replayIndex = 0
+		close(g.replayed)
+	}
+	if g.leadership != nil {
+		g.leadership.releaseReads(index)
+	}
+}

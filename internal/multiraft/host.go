@@ -1,0 +1,185 @@
+// Package multiraft runs many Raft groups on one node.
+//
+// One goroutine, the event loop, owns the protocol state of every group and
+// does no I/O. One goroutine writes the log that all groups share, with one
+// fsync for all pending appends. Each group applies committed entries on its
+// own goroutine. Messages to one peer are coalesced across groups.
+//
+// A replica that starts from disk cannot know that the disk is current, so it
+// takes no part in its group until it has recovered: see Standing.
+package multiraft
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	tickInterval   = 100 * time.Millisecond
+	heartbeatTicks = 3
+	// electionTicks makes a follower campaign after one to two seconds.
+	electionTicks = 10
+)
+
+var (
+	// ErrNotLeader reports that the replica's leadership term has ended. A
+	// proposal that fails with it may still be applied.
+	ErrNotLeader = errors.New("replica is not the leader")
+	// ErrStopped is returned by a StateMachine to stop applying entries without
+	// failing the node.
+	ErrStopped = errors.New("replica is stopping")
+	// ErrRejected reports a membership change that had no effect.
+	ErrRejected = errors.New("membership change was rejected")
+)
+
+// Owner is the node that a Host serves. Its methods may be called concurrently.
+type Owner interface {
+	// ResolveAddress returns the address of a node, or "". It must not block.
+	ResolveAddress(nodeID uint64) string
+	// IsLost reports whether a node's disk is known to be gone. It must not block.
+	IsLost(nodeID uint64) bool
+	// IsRemoved reports whether this node has destroyed the replica for good. It
+	// must not block.
+	IsRemoved(id raftlog.ID) bool
+	// ReceiveSnapshot accepts or refuses a snapshot.
+	ReceiveSnapshot(header *pb.SnapshotHeader) (SnapshotSink, error)
+	// Fail reports a storage error after which the node must stop.
+	Fail(err error)
+}
+
+// Config configures a Host.
+type Config struct {
+	ClusterID, NodeID uint64
+	Log               *raftlog.Log
+	// LogRetentionBytes is how much of the log is kept for lagging followers.
+	LogRetentionBytes int64
+	Owner             Owner
+	DialOptions       []grpc.DialOption
+	Logger            *slog.Logger
+}
+
+// Host runs the Raft groups of one node.
+type Host struct {
+	config    Config
+	transport *transport
+	events    *queue.Queue[func()]
+	writes    *queue.Queue[logWrite]
+	closing   chan struct{}
+	// tasks counts snapshot transfers and truncations; loops, the two goroutines.
+	tasks, loops sync.WaitGroup
+
+	// The event loop owns the remaining fields.
+	groups            map[uint64]*Group
+	changedGroups     []*Group
+	pendingWrites     []logWrite
+	tickCount         uint64
+	snapshotSendCount int
+	isTruncating      bool
+}
+
+// NewHost starts a host with no groups.
+func NewHost(config Config) *Host {
+	h := &Host{
+		config:  config,
+		events:  queue.New[func()](),
+		writes:  queue.New[logWrite](),
+		closing: make(chan struct{}),
+		groups:  map[uint64]*Group{},
+	}
+	h.transport = newTransport(h)
+	h.loops.Go(h.runEventLoop)
+	h.loops.Go(h.runLogWriter)
+	return h
+}
+
+// Close releases the host. Every group must have been stopped, and the server
+// of its Service too.
+func (h *Host) Close() {
+	h.tasks.Wait()
+	close(h.closing)
+	h.loops.Wait()
+	h.transport.close()
+}
+
+func (h *Host) runEventLoop() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-h.closing:
+			return
+		case <-ticker.C:
+			h.tickCount++
+			for _, group := range h.groups {
+				group.tick()
+			}
+		case <-h.events.Ready():
+			for _, event := range h.events.Take() {
+				event()
+			}
+		}
+		for _, group := range h.changedGroups {
+			group.isChanged = false
+			if !group.isStopped {
+				group.process()
+			}
+		}
+		clear(h.changedGroups)
+		h.changedGroups = h.changedGroups[:0]
+		h.flushWrites()
+		h.transport.flush()
+	}
+}
+
+// call runs action on the event loop and waits for it.
+func (h *Host) call(action func()) {
+	done := make(chan struct{})
+	h.events.Push(func() {
+		action()
+		close(done)
+	})
+	<-done
+}
+
+func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
+	if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
+		group.receiveMessage(fromNodeID, message)
+	} else if reply := h.answerForAbsentReplica(message); reply != nil {
+		reply.GroupId, reply.From, reply.To = message.GroupId, message.To, message.From
+		h.transport.enqueue(fromNodeID, reply)
+	}
+}
+
+// answerForAbsentReplica makes the leader send a snapshot, which is the only way
+// that a message creates a replica. Until then there is no state, so nothing
+// here is a vote, an acknowledgement or a confirmation of leadership.
+func (h *Host) answerForAbsentReplica(message *pb.RaftMessage) *pb.RaftMessage {
+	id := raftlog.ID{Group: message.GroupId, Replica: message.To}
+	if _, isStarting := h.config.Log.GetState(id); isStarting || h.config.Owner.IsRemoved(id) {
+		return nil
+	}
+	if query := message.RecoveryQuery; query != nil {
+		return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: query.Nonce, IsAbsent: true}}
+	}
+	switch messageType := raftpb.MessageType(message.Type); {
+	case messageType == raftpb.MsgApp:
+		return &pb.RaftMessage{Type: int32(raftpb.MsgAppResp), Term: message.Term, Index: message.Index, Reject: true}
+	case messageType == raftpb.MsgHeartbeat && message.Commit > 0:
+		// The leader holds acknowledgements that this disk has lost. Only a new
+		// term makes it forget them.
+		return &pb.RaftMessage{Type: int32(raftpb.MsgAppResp), Term: message.Term + 1, Reject: true}
+	case messageType == raftpb.MsgHeartbeat:
+		return &pb.RaftMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: message.Term}
+	default:
+		return nil
+	}
+}

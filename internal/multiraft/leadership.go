@@ -1,0 +1,162 @@
+package multiraft
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// leadership is the event loop's state for one term in which the replica leads.
+type leadership struct {
+	term uint64
+	// hasCommittedInTerm is set once the term's first, empty entry has committed.
+	hasCommittedInTerm bool
+	// queued proposals wait to be appended. Every later entry of the term is one
+	// of appended, in order.
+	queued, appended []*proposal
+
+	// Confirmations wait for a round, then for its quorum, then for an apply.
+	queuedReads, confirmingReads []func(error)
+	confirmedReads               []confirmedReads
+	readRoundID                  uint64
+}
+
+type proposal struct {
+	entry      *raftpb.Entry
+	attachment any
+	result     chan error
+}
+
+type confirmedReads struct {
+	index     uint64
+	callbacks []func(error)
+}
+
+// Propose appends a command in the given leadership term, waits until it is
+// applied, and returns its Entry.Result. It fails with ErrNotLeader only if that
+// term has ended, so a later proposal of the term never succeeds after an
+// earlier one was lost. The state machine finds attachment in the entry.
+func (g *Group) Propose(term uint64, command []byte, attachment any) error {
+	return g.proposeEntry(term, &raftpb.Entry{Data: command}, attachment)
+}
+
+func (g *Group) proposeEntry(term uint64, entry *raftpb.Entry, attachment any) error {
+	p := &proposal{entry: entry, attachment: attachment, result: make(chan error, 1)}
+	g.host.events.Push(func() {
+		if g.leadership == nil || g.leadership.term != term {
+			p.result <- ErrNotLeader
+			return
+		}
+		g.leadership.queued = append(g.leadership.queued, p)
+		g.markChanged()
+	})
+	return <-p.result
+}
+
+// Confirmation asks whether Group still leads in Term.
+type Confirmation struct {
+	Group *Group
+	Term  uint64
+	// Done is called on the event loop, and must not block. It gets nil once a
+	// quorum has confirmed the term after the request was made, and everything
+	// committed before the request has been applied.
+	Done func(error)
+}
+
+// ConfirmAll starts the confirmations together, with one message to each peer.
+func (h *Host) ConfirmAll(confirmations ...Confirmation) {
+	h.events.Push(func() {
+		for _, confirmation := range confirmations {
+			if l := confirmation.Group.leadership; l != nil && l.term == confirmation.Term {
+				l.queuedReads = append(l.queuedReads, confirmation.Done)
+				confirmation.Group.markChanged()
+			} else {
+				confirmation.Done(ErrNotLeader)
+			}
+		}
+	})
+}
+
+// ConfirmLeadership waits for one Confirmation.
+func (g *Group) ConfirmLeadership(term uint64) error {
+	result := make(chan error, 1)
+	g.host.ConfirmAll(Confirmation{Group: g, Term: term, Done: func(err error) { result <- err }})
+	return <-result
+}
+
+// updateLeadership follows Raft's role, and submits what the leader has queued.
+func (g *Group) updateLeadership() {
+	status := g.node.BasicStatus()
+	g.leaderNodeID.Store(g.findNodeID(status.Lead))
+	if status.RaftState != raft.StateLeader {
+		g.endLeadership()
+		return
+	}
+	if g.leadership == nil || g.leadership.term != status.GetTerm() {
+		g.endLeadership()
+		g.leadership = &leadership{term: status.GetTerm()}
+	}
+	l := g.leadership
+	// Raft would drop proposals during a transfer, which may yet fail.
+	if len(l.queued) > 0 && status.LeadTransferee == raft.None {
+		entries := make([]*raftpb.Entry, len(l.queued))
+		for index, p := range l.queued {
+			entries[index] = p.entry
+		}
+		if err := g.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.id.Replica, Entries: entries}); err == nil {
+			l.appended, l.queued = append(l.appended, l.queued...), nil
+		}
+	}
+	if len(l.queuedReads) > 0 && len(l.confirmingReads) == 0 {
+		l.confirmingReads, l.queuedReads = l.queuedReads, nil
+		l.readRoundID++
+		g.node.ReadIndex(l.getReadContext())
+	}
+}
+
+// getReadContext is unique to the round, so that no late reply confirms it.
+func (l *leadership) getReadContext() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readRoundID)
+}
+
+func (l *leadership) confirmReads(states []raft.ReadState, appliedIndex uint64) {
+	for _, state := range states {
+		if string(state.RequestCtx) == string(l.getReadContext()) {
+			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, l.confirmingReads})
+			l.confirmingReads = nil
+		}
+	}
+	l.releaseReads(appliedIndex)
+}
+
+func (l *leadership) releaseReads(appliedIndex uint64) {
+	for len(l.confirmedReads) > 0 && l.confirmedReads[0].index <= appliedIndex {
+		callAll(l.confirmedReads[0].callbacks, nil)
+		l.confirmedReads = l.confirmedReads[1:]
+	}
+}
+
+func (g *Group) endLeadership() {
+	l := g.leadership
+	if l == nil {
+		return
+	}
+	g.leadership = nil
+	for _, p := range append(l.appended, l.queued...) {
+		p.result <- ErrNotLeader
+	}
+	callAll(l.queuedReads, ErrNotLeader)
+	callAll(l.confirmingReads, ErrNotLeader)
+	for _, reads := range l.confirmedReads {
+		callAll(reads.callbacks, ErrNotLeader)
+	}
+	clear(g.snapshotIndexes)
+	g.applyQueue.Push(applyTask{stepsDown: true})
+}
+
+func callAll(callbacks []func(error), err error) {
+	for _, callback := range callbacks {
+		callback(err)
+	}
+}

@@ -1,0 +1,137 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// maxCaughtUpLag is how many entries a follower may lack and still be promoted
+// or be offered the leadership.
+const maxCaughtUpLag = 256
+
+// ErrTooFewVoters reports the refusal to remove a voter that the group needs.
+var ErrTooFewVoters = errors.New("removal would leave too few voters")
+
+// Move describes the replacement of one replica. Either node may be zero.
+type Move struct {
+	FromNodeID, ToNodeID uint64
+	// MinVoterCount is the least number of voters that a removal may leave.
+	MinVoterCount int
+}
+
+// AdvanceMove takes the next step of a move, if it can: add a learner, promote it
+// once it has caught up, hand over leadership if the leader is leaving, remove.
+// The step follows from the membership alone, so any leader can continue a move.
+// Call it until it reports that the move is complete.
+func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error) {
+	var change *raftpb.ConfChange
+	g.host.call(func() {
+		if g.leadership == nil || g.leadership.term != term {
+			err = ErrNotLeader
+			return
+		}
+		isComplete = g.membership.FindNode(move.FromNodeID) == nil &&
+			(move.ToNodeID == 0 || isVoter(g.membership.FindNode(move.ToNodeID)))
+		if !isComplete {
+			change, err = g.planMoveStep(move)
+		}
+	})
+	if change == nil {
+		return isComplete, err
+	}
+	data, err := proto.Marshal(change)
+	if err != nil {
+		return false, err
+	}
+	err = g.proposeEntry(term, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}, nil)
+	if errors.Is(err, ErrRejected) {
+		return false, nil
+	}
+	return false, err
+}
+
+func isVoter(member *pb.Member) bool { return member != nil && !member.IsLearner }
+
+// planMoveStep returns no change if the move has to wait.
+func (g *Group) planMoveStep(move Move) (*raftpb.ConfChange, error) {
+	next := g.membership.CloneVT()
+	next.Version++
+	newChange := func(changeType raftpb.ConfChangeType, member *pb.Member) (*raftpb.ConfChange, error) {
+		return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: &member.ReplicaId, Context: pb.MustMarshal(next)}, nil
+	}
+	caughtUp := g.listCaughtUpReplicas()
+	switch added := next.FindNode(move.ToNodeID); {
+	case move.ToNodeID == 0 || isVoter(added):
+	case added == nil:
+		added = &pb.Member{ReplicaId: next.NextReplicaId, NodeId: move.ToNodeID, IsLearner: true}
+		next.Members = append(next.Members, added)
+		next.NextReplicaId++
+		return newChange(raftpb.ConfChangeAddLearnerNode, added)
+	case slices.Contains(caughtUp, added.ReplicaId):
+		added.IsLearner = false
+		return newChange(raftpb.ConfChangeAddNode, added)
+	default:
+		return nil, nil
+	}
+
+	removed := next.FindNode(move.FromNodeID)
+	next.Members = slices.DeleteFunc(next.Members, func(member *pb.Member) bool { return member == removed })
+	if !removed.IsLearner && next.CountVoters() < max(move.MinVoterCount, 1) {
+		return nil, fmt.Errorf("%w: %d remain of the required %d", ErrTooFewVoters, next.CountVoters(), move.MinVoterCount)
+	}
+	liveVoters := slices.DeleteFunc(caughtUp, func(replicaID uint64) bool { return !isVoter(next.FindReplica(replicaID)) })
+	if len(liveVoters) <= next.CountVoters()/2 {
+		return nil, nil
+	}
+	if removed.ReplicaId == g.id.Replica {
+		g.node.TransferLeader(liveVoters[len(liveVoters)-1])
+		g.markChanged()
+		return nil, nil
+	}
+	return newChange(raftpb.ConfChangeRemoveNode, removed)
+}
+
+// listCaughtUpReplicas returns the leader and the followers that keep up with it.
+func (g *Group) listCaughtUpReplicas() []uint64 {
+	var replicaIDs []uint64
+	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if g.isActive(replicaID) && progress.State == tracker.StateReplicate && progress.Match+maxCaughtUpLag >= g.appliedIndex {
+			replicaIDs = append(replicaIDs, replicaID)
+		}
+	})
+	return replicaIDs
+}
+
+// TransferLeadership offers the leadership to the voter on a node, and reports
+// whether that voter is able to take it now.
+func (g *Group) TransferLeadership(nodeID uint64) (isOffered bool) {
+	g.host.call(func() {
+		member := g.membership.FindNode(nodeID)
+		if g.leadership != nil && isVoter(member) && slices.Contains(g.listCaughtUpReplicas(), member.ReplicaId) {
+			g.node.TransferLeader(member.ReplicaId)
+			g.markChanged()
+			isOffered = true
+		}
+	})
+	return isOffered
+}
+
+func newConfState(membership *pb.Membership) *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, member := range membership.Members {
+		if member.IsLearner {
+			state.Learners = append(state.Learners, member.ReplicaId)
+		} else {
+			state.Voters = append(state.Voters, member.ReplicaId)
+		}
+	}
+	return state
+}

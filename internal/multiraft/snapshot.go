@@ -1,0 +1,156 @@
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	maxConcurrentSnapshots = 4
+	// snapshotStallTimeout ends a transfer that has made no progress.
+	snapshotStallTimeout = time.Minute
+)
+
+// Snapshot is a consistent copy of a state machine.
+//
+// It is committed state, so a receiver may install it whatever its term, and it
+// does so outside Raft: the owner stops the replica if there is one, replaces
+// its state, and starts it again.
+type Snapshot struct {
+	Applied raftlog.Position
+	// State becomes the state of the SnapshotHeader.
+	State []byte
+	// WriteChunks passes the rest to send, which does not retain its argument.
+	WriteChunks func(send func(chunk []byte) error) error
+	Close       func()
+}
+
+// SnapshotSink receives one snapshot.
+type SnapshotSink interface {
+	WriteChunk(chunk []byte) error
+	// Install replaces the replica's state, unless Host.HasPosition holds for the
+	// snapshot once the replica has stopped.
+	Install() error
+	// Close is called last, whether or not the transfer succeeded.
+	Close()
+}
+
+// GetSnapshotTarget returns the replica and the position of a snapshot.
+func GetSnapshotTarget(header *pb.SnapshotHeader) (raftlog.ID, raftlog.Position) {
+	return raftlog.ID{Group: header.GroupId, Replica: header.ToReplicaId}, raftlog.Position{Term: header.AppliedTerm, Index: header.AppliedIndex}
+}
+
+func (g *Group) startSnapshot(replicaID uint64) {
+	h := g.host
+	if h.snapshotSendCount == maxConcurrentSnapshots {
+		g.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
+		return
+	}
+	h.snapshotSendCount++
+	g.snapshotIndexes[replicaID] = g.appliedIndex
+	nodeID := g.findNodeID(replicaID)
+	g.tasks.Add(1)
+	h.tasks.Go(func() {
+		defer g.tasks.Done()
+		status := raft.SnapshotFinish
+		if err := g.sendSnapshot(nodeID, replicaID); err != nil {
+			g.logger.Debug("snapshot was not installed", "to_replica", replicaID, "error", err)
+			status = raft.SnapshotFailure
+		}
+		h.events.Push(func() { h.snapshotSendCount-- })
+		g.post(func() { g.node.ReportSnapshot(replicaID, status) })
+	})
+}
+
+func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
+	config := g.host.config
+	snapshot, err := g.stateMachine.OpenSnapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	// A connection of its own keeps the transfer from delaying appends.
+	connection, err := g.host.transport.dial(nodeID)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = connection.Close() }()
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(snapshotStallTimeout, cancel)
+	defer stallTimer.Stop()
+	stream, err := pb.NewRaftClient(connection).TransferSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	// The status of the stream, which Recv returns, explains a failed Send.
+	_ = stream.Send(&pb.SnapshotChunk{Header: &pb.SnapshotHeader{
+		ClusterId: config.ClusterID, ToNodeId: nodeID, GroupId: g.id.Group, ToReplicaId: replicaID,
+		AppliedTerm: snapshot.Applied.Term, AppliedIndex: snapshot.Applied.Index, State: snapshot.State,
+	}})
+	if _, err := stream.Recv(); err != nil {
+		return ignoreEOF(err)
+	}
+	err = snapshot.WriteChunks(func(chunk []byte) error {
+		stallTimer.Reset(snapshotStallTimeout)
+		return stream.Send(&pb.SnapshotChunk{Data: chunk})
+	})
+	if ignoreEOF(err) != nil {
+		return err
+	}
+	_ = stream.Send(&pb.SnapshotChunk{IsLast: true})
+	_, err = stream.Recv()
+	return ignoreEOF(err)
+}
+
+func ignoreEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// TransferSnapshot implements pb.RaftServer.
+func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotChunk, pb.RaftReceipt]) error {
+	chunk, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	header := chunk.GetHeader()
+	host, err := s.getHost(header.GetClusterId(), header.GetToNodeId())
+	if err != nil || host.HasPosition(GetSnapshotTarget(header)) {
+		return err
+	}
+	sink, err := host.config.Owner.ReceiveSnapshot(header)
+	if err != nil {
+		return err
+	}
+	defer sink.Close()
+	if err := stream.Send(&pb.RaftReceipt{}); err != nil {
+		return err
+	}
+	for {
+		if chunk, err = stream.Recv(); err != nil {
+			return fmt.Errorf("receive snapshot of group %d: %w", header.GroupId, err)
+		}
+		if chunk.IsLast {
+			return sink.Install()
+		}
+		if err := sink.WriteChunk(chunk.Data); err != nil {
+			return err
+		}
+	}
+}
+
+// SnapshotChunkBytes is the size at which a snapshot should start another chunk.
+const SnapshotChunkBytes = rpc.MaxBatchBytes

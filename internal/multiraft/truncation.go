@@ -1,0 +1,65 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+)
+
+// Every group notes its applied index at each checkpoint, which comes after a
+// fixed number of bytes in the shared log. Truncating all groups to one old
+// checkpoint frees the oldest part of that log, whichever groups wrote it.
+const (
+	retainedCheckpointCount = 4
+	// maxCheckpointCount bounds how long a live follower can delay truncation.
+	maxCheckpointCount = 4 * retainedCheckpointCount
+)
+
+func (h *Host) takeCheckpoint() {
+	targets := map[*Group]uint64{}
+	for _, group := range h.groups {
+		group.checkpoints = append(group.checkpoints, group.appliedIndex)
+		group.checkpoints = group.checkpoints[max(0, len(group.checkpoints)-maxCheckpointCount):]
+		if index := group.getTruncationIndex(); index > group.getLogState().Base.Index && !h.isTruncating {
+			targets[group] = index
+			group.tasks.Add(1)
+		}
+	}
+	if len(targets) == 0 {
+		return
+	}
+	h.isTruncating = true
+	h.tasks.Go(func() {
+		for group, index := range targets {
+			if err := group.stateMachine.MakeDurable(index); err != nil {
+				h.config.Owner.Fail(fmt.Errorf("flush group %d: %w", group.id.Group, err))
+			} else {
+				group.post(func() { group.writeLog(logWrite{update: &raftlog.Update{ID: group.id, TruncateThrough: index}}) })
+			}
+			group.tasks.Done()
+		}
+		h.events.Push(func() { h.isTruncating = false })
+	})
+}
+
+func (g *Group) getTruncationIndex() uint64 {
+	if len(g.checkpoints) < retainedCheckpointCount {
+		return 0
+	}
+	index := g.checkpoints[len(g.checkpoints)-retainedCheckpointCount]
+	if g.leadership == nil {
+		return index
+	}
+	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if snapshotIndex := g.snapshotIndexes[replicaID]; g.isActive(replicaID) || progress.State == tracker.StateSnapshot {
+			index = min(index, max(progress.Match, snapshotIndex))
+		}
+	})
+	if len(g.checkpoints) == maxCheckpointCount {
+		return max(index, g.checkpoints[0])
+	}
+	return index
+}

@@ -1,0 +1,172 @@
+// Package mvcc maps versioned cells, counters, locks and notifications onto a
+// Pebble engine. It knows nothing of replication or the network.
+//
+// Every engine key of a row starts with a keyspace byte and the escaped row
+// key, so a shard is one span in each keyspace:
+//
+//	'd' row 0 'c' column 0 ^timestamp kind   a version of a cell
+//	'd' row 0 'n' column 0 ^timestamp kind   a delta or rollup of a counter
+//	'd' row 0 'o' 0 ^start kind              the outcome of a transaction
+//	'l' row 0 start                          a lock record, under its first row
+//	'n' row 0 observer 0 timestamp           a notification
+//
+// Timestamps are big-endian; inverted ones sort newest first. Escaping replaces
+// the bytes 0 and 1 by the pairs (1, 1) and (1, 2), which keeps the order.
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// MaxRow is above every row key, because table names are ASCII.
+var MaxRow = []byte{0xff}
+
+// ReservedColumnPrefix starts the columns that a scan of all columns omits.
+const ReservedColumnPrefix = 0xff
+
+// Keyspace is the first byte of an engine key.
+type Keyspace byte
+
+// The keyspaces that are partitioned by row.
+const (
+	KeyspaceData          Keyspace = 'd'
+	KeyspaceLocks         Keyspace = 'l'
+	KeyspaceNotifications Keyspace = 'n'
+)
+
+// RowKeyspaces lists in engine order the keyspaces that are partitioned by row.
+var RowKeyspaces = []Keyspace{KeyspaceData, KeyspaceLocks, KeyspaceNotifications}
+
+// Family separates the cells, counters and transaction outcomes of a row.
+type Family byte
+
+// The families.
+const (
+	FamilyCell    Family = 'c'
+	FamilyCounter Family = 'n'
+	familyOutcome Family = 'o'
+)
+
+// kind is the last byte of a data key. A rollup sorts before a delta with the
+// same timestamp, which it includes.
+type kind byte
+
+const (
+	kindRollup kind = iota
+	kindDelta
+	kindValue
+	kindTombstone
+)
+
+// versionLength is the length of the timestamp and kind that end a data key.
+const versionLength = 9
+
+// Comparer orders keys bytewise. Its prefix is the row, so that a Bloom filter
+// tells whether a table holds any key of a row.
+var Comparer = func() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Name = "cutwater.rows.v1"
+	comparer.Split = getRowPrefixLength
+	return &comparer
+}()
+
+func getRowPrefixLength(key []byte) int {
+	if index := bytes.IndexByte(key, 0); index >= 0 {
+		return index + 1
+	}
+	return len(key)
+}
+
+// GetSuccessor returns the least row key above row.
+func GetSuccessor(row []byte) []byte {
+	return append(row[:len(row):len(row)], 0)
+}
+
+// GetBound returns the least engine key of row in the keyspace.
+func (k Keyspace) GetBound(row []byte) []byte {
+	return k.appendRow(make([]byte, 0, len(row)+8), row)
+}
+
+// GetSpan returns iterator options that cover the rows [start, end).
+func (k Keyspace) GetSpan(start, end []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: k.GetBound(start), UpperBound: k.GetBound(end)}
+}
+
+func (k Keyspace) appendRow(key, row []byte) []byte {
+	return appendEscaped(append(key, byte(k)), row)
+}
+
+// appendEscaped appends text and a terminator.
+func appendEscaped(key, text []byte) []byte {
+	if bytes.IndexByte(text, 0) < 0 && bytes.IndexByte(text, 1) < 0 {
+		return append(append(key, text...), 0)
+	}
+	start := 0
+	for index, character := range text {
+		if character <= 1 {
+			key = append(append(key, text[start:index]...), 1, character+1)
+			start = index + 1
+		}
+	}
+	return append(append(key, text[start:]...), 0)
+}
+
+// cutEscaped returns a copy of the text that appendEscaped wrote at the start
+// of key, and the rest of key.
+func cutEscaped(key []byte) (text, rest []byte) {
+	escaped, rest, _ := bytes.Cut(key, []byte{0})
+	text = make([]byte, 0, len(escaped))
+	for {
+		before, after, found := bytes.Cut(escaped, []byte{1})
+		text = append(text, before...)
+		if !found {
+			return text, rest
+		}
+		text, escaped = append(text, after[0]-1), after[1:]
+	}
+}
+
+// DecodeRow returns the row key of an engine key in one of the RowKeyspaces.
+func DecodeRow(key []byte) []byte {
+	row, _ := cutEscaped(key[1:])
+	return row
+}
+
+func appendColumn(rowPrefix []byte, family Family, column []byte) []byte {
+	return appendEscaped(append(rowPrefix, byte(family)), column)
+}
+
+func appendColumnPrefix(key, row []byte, family Family, column []byte) []byte {
+	return appendColumn(KeyspaceData.appendRow(key, row), family, column)
+}
+
+func appendVersion(columnPrefix []byte, timestamp uint64, versionKind kind) []byte {
+	return append(binary.BigEndian.AppendUint64(columnPrefix, ^timestamp), byte(versionKind))
+}
+
+// dataKey is an engine key in KeyspaceData.
+type dataKey []byte
+
+func (k dataKey) getColumnPrefix() []byte { return k[:len(k)-versionLength] }
+func (k dataKey) getFamily() Family       { return Family(k[getRowPrefixLength(k)]) }
+func (k dataKey) getKind() kind           { return kind(k[len(k)-1]) }
+func (k dataKey) getTimestamp() uint64    { return ^binary.BigEndian.Uint64(k[len(k)-versionLength:]) }
+
+func encodeOutcomeKey(primaryRow []byte, startTimestamp uint64) []byte {
+	return appendVersion(appendColumnPrefix(nil, primaryRow, familyOutcome, nil), startTimestamp, kindValue)
+}
+
+// EncodeNotificationKey returns the engine key of a notification.
+func EncodeNotificationKey(notification Notification) []byte {
+	key := appendEscaped(KeyspaceNotifications.GetBound(notification.Row), []byte(notification.Observer))
+	return binary.BigEndian.AppendUint64(key, notification.Timestamp)
+}
+
+func decodeNotificationKey(key []byte) Notification {
+	row, rest := cutEscaped(key[1:])
+	observer, rest := cutEscaped(rest)
+	return Notification{Observer: string(observer), Row: row, Timestamp: binary.BigEndian.Uint64(rest)}
+}

@@ -1,0 +1,225 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// stepsBeforeSeek is how many keys a scan steps over before a seek is cheaper.
+	stepsBeforeSeek = 8
+	// maxScannedColumns bounds the work of one scan that returns few cells.
+	maxScannedColumns = 100_000
+)
+
+// Reader reads committed data from one consistent view of the engine. It does
+// not check locks. Engine errors make reads come back empty and are returned
+// by Close, so no result may be used until Close has succeeded.
+type Reader struct {
+	// OnSum, if set, is told how many deltas each counter read had to add.
+	OnSum func(row, column []byte, deltaCount int)
+
+	iterator     *pebble.Iterator
+	err          error
+	columnPrefix []byte
+	seekKey      []byte
+	sum          Vector
+}
+
+// NewReader returns a reader of the rows [start, end).
+func NewReader(source pebble.Reader, start, end []byte) (*Reader, error) {
+	options := KeyspaceData.GetSpan(start, end)
+	options.UseL6Filters = true
+	iterator, err := source.NewIter(options)
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{iterator: iterator}, nil
+}
+
+// Close releases the view and returns the first engine error, if any.
+func (r *Reader) Close() error {
+	r.recordError(r.iterator.Close())
+	return r.err
+}
+
+func (r *Reader) recordError(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// Get returns the value of a cell or the encoded sum of a counter at timestamp.
+// The result has no address, and a zero Timestamp if there is nothing to return.
+func (r *Reader) Get(family Family, row, column []byte, timestamp uint64) *pb.Cell {
+	cell := &pb.Cell{}
+	if r.seekVersion(family, row, column, timestamp) {
+		cell.Value, cell.Timestamp = r.readColumn(family)
+	}
+	return cell
+}
+
+// GetLatestCommit returns the commit timestamp of the newest version of a cell,
+// a deletion included, or zero.
+func (r *Reader) GetLatestCommit(row, column []byte) uint64 {
+	if !r.seekVersion(FamilyCell, row, column, math.MaxUint64) {
+		return 0
+	}
+	return r.getKey().getTimestamp()
+}
+
+// GetOutcome returns the outcome record of a transaction. The commit timestamp
+// of a transaction that was rolled back is zero.
+func (r *Reader) GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTimestamp uint64, found bool) {
+	if !r.seekVersion(familyOutcome, primaryRow, nil, startTimestamp) || r.getKey().getTimestamp() != startTimestamp {
+		return 0, false
+	}
+	value := r.getValue()
+	if r.err != nil {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(value), true
+}
+
+// ComputeRollup returns the engine entry that records the sum of a counter at
+// timestamp, or nil if it would replace no more than one entry. Nothing may
+// commit to the counter at or below timestamp any more.
+func (r *Reader) ComputeRollup(row, column []byte, timestamp uint64) *pb.KeyValue {
+	if !r.seekVersion(FamilyCounter, row, column, timestamp) {
+		return nil
+	}
+	newest := r.getKey().getTimestamp()
+	if r.sumDeltas() <= 1 {
+		return nil
+	}
+	return &pb.KeyValue{Key: appendVersion(bytes.Clone(r.columnPrefix), newest, kindRollup), Value: r.sum.AppendEncoded(nil)}
+}
+
+// ScanOptions selects what a scan returns.
+type ScanOptions struct {
+	Family Family
+	// Column is empty for all columns that are not reserved.
+	Column    []byte
+	Timestamp uint64
+	// The scan stops at the first row boundary after it reaches either limit.
+	MaxCells, MaxBytes int
+}
+
+// Scan returns the existing cells or non-zero counters of the reader's rows.
+// If it stops early, resumeRow is the first row that it has not read.
+func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) {
+	selector := []byte{byte(options.Family)}
+	if len(options.Column) > 0 {
+		selector = appendEscaped(selector, options.Column)
+	}
+	var rowPrefix []byte
+	byteCount := 0
+	r.iterator.First()
+	for columnCount := 0; r.iterator.Valid(); columnCount++ {
+		key := r.getKey()
+		rowPrefixLength := getRowPrefixLength(key)
+		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
+			if len(cells) >= options.MaxCells || byteCount >= options.MaxBytes || columnCount >= maxScannedColumns {
+				return cells, DecodeRow(key)
+			}
+			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
+		}
+		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
+		suffix := r.columnPrefix[rowPrefixLength:]
+		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || suffix[1] != ReservedColumnPrefix)
+		if isSelected && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), options.Timestamp, kindRollup)) {
+			if value, timestamp := r.readColumn(options.Family); timestamp != 0 {
+				cell := &pb.Cell{Row: DecodeRow(rowPrefix), Value: value, Timestamp: timestamp}
+				cell.Column, _ = cutEscaped(suffix[1:])
+				cells = append(cells, cell)
+				byteCount += len(cell.Row) + len(cell.Column) + len(value)
+			}
+		}
+		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
+	}
+	return cells, nil
+}
+
+// advanceTo moves forward to the first key at or above target, and reports
+// whether that key is in the current column.
+func (r *Reader) advanceTo(target []byte) bool {
+	r.seekKey = target
+	for stepCount := 0; r.iterator.Valid() && bytes.Compare(r.iterator.Key(), target) < 0; stepCount++ {
+		if stepCount < stepsBeforeSeek {
+			r.iterator.Next()
+		} else {
+			r.iterator.SeekGE(target)
+		}
+	}
+	return r.isInColumn()
+}
+
+// seekVersion moves to the newest version of a column at or below timestamp.
+func (r *Reader) seekVersion(family Family, row, column []byte, timestamp uint64) bool {
+	r.columnPrefix = appendColumnPrefix(r.columnPrefix[:0], row, family, column)
+	r.seekKey = appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)
+	r.iterator.SeekPrefixGE(r.seekKey)
+	return r.isInColumn()
+}
+
+func (r *Reader) isInColumn() bool {
+	if !r.iterator.Valid() {
+		// The next seek would clear the error.
+		r.recordError(r.iterator.Error())
+		return false
+	}
+	return bytes.HasPrefix(r.iterator.Key(), r.columnPrefix)
+}
+
+// readColumn reads from the current version. The timestamp is zero for a
+// deleted cell or a zero sum.
+func (r *Reader) readColumn(family Family) (value []byte, timestamp uint64) {
+	key := r.getKey()
+	timestamp = key.getTimestamp()
+	if family == FamilyCell {
+		if key.getKind() == kindTombstone {
+			return nil, 0
+		}
+		return bytes.Clone(r.getValue()), timestamp
+	}
+	deltaCount := r.sumDeltas()
+	if r.OnSum != nil && deltaCount > 1 {
+		row, rest := cutEscaped(r.columnPrefix[1:])
+		column, _ := cutEscaped(rest[1:])
+		r.OnSum(row, column, deltaCount)
+	}
+	if value = r.sum.AppendEncoded(nil); len(value) == 0 {
+		return nil, 0
+	}
+	return value, timestamp
+}
+
+// sumDeltas sets r.sum to the current and older entries down to the first
+// rollup, and returns their number.
+func (r *Reader) sumDeltas() (entryCount int) {
+	r.sum = r.sum[:0]
+	for {
+		r.sum = r.sum.AddEncoded(r.getValue())
+		entryCount++
+		if r.err != nil || r.getKey().getKind() == kindRollup {
+			return entryCount
+		}
+		r.iterator.Next()
+		if !r.isInColumn() {
+			return entryCount
+		}
+	}
+}
+
+func (r *Reader) getKey() dataKey { return r.iterator.Key() }
+
+func (r *Reader) getValue() []byte {
+	value, err := r.iterator.ValueAndErr()
+	r.recordError(err)
+	return value
+}

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// FormatVersion is the version of everything in a data directory.
+const FormatVersion = 1
+
+const (
+	identityFileName = "IDENTITY"
+	lockFileName     = "LOCK"
+	logDirectoryName = "log"
+	temporarySuffix  = ".tmp"
+)
+
+// openDirectory locks the data directory and reads its identity. An empty
+// directory gets a new one, so a node never reuses the ID of a lost disk.
+func (n *Node) openDirectory(role string) (io.Closer, error) {
+	if n.DataDirectory == "" {
+		return nil, errors.New("a data directory is required")
+	}
+	if err := n.FS.MkdirAll(n.DataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	// The check precedes the lock file, so that a refused directory is untouched.
+	if err := n.readIdentity(role); err != nil {
+		return nil, err
+	}
+	directoryLock, err := n.FS.Lock(n.GetPath(lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
+	}
+	if err = n.readIdentity(role); err == nil && n.identity == nil {
+		var random [8]byte
+		_, _ = rand.Read(random[:])
+		n.identity = &pb.NodeIdentity{FormatVersion: FormatVersion, Role: role, NodeId: binary.BigEndian.Uint64(random[:]) | 1}
+		err = errors.Join(n.writeIdentity(), n.syncDirectory(n.FS.PathDir(n.DataDirectory)))
+	}
+	if err != nil {
+		return nil, errors.Join(err, directoryLock.Close())
+	}
+	return directoryLock, nil
+}
+
+// readIdentity leaves n.identity nil if the directory is empty.
+func (n *Node) readIdentity(role string) error {
+	data, err := n.ReadFile(identityFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		names, err := n.FS.List(n.DataDirectory)
+		names = slices.DeleteFunc(names, func(name string) bool {
+			return name == lockFileName || name == identityFileName+temporarySuffix || name == "lost+found"
+		})
+		if len(names) > 0 {
+			return fmt.Errorf("data directory %s holds %q but no %s file; use an empty directory", n.DataDirectory, names[0], identityFileName)
+		}
+		return err
+	} else if err != nil {
+		return err
+	}
+	identity := &pb.NodeIdentity{}
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, identity); err != nil {
+		return fmt.Errorf("read %s: %w", n.GetPath(identityFileName), err)
+	}
+	if identity.FormatVersion != FormatVersion {
+		return fmt.Errorf("data directory %s has format version %d; this release reads version %d", n.DataDirectory, identity.FormatVersion, FormatVersion)
+	}
+	if identity.Role != role {
+		return fmt.Errorf("data directory %s belongs to a %s, not a %s", n.DataDirectory, identity.Role, role)
+	}
+	n.identity = identity
+	return nil
+}
+
+func (n *Node) writeIdentity() error {
+	return n.WriteFile(identityFileName, []byte(protojson.Format(n.identity)+"\n"))
+}
+
+// GetClusterID returns the node's cluster, or zero if it has not joined one.
+func (n *Node) GetClusterID() uint64 { return n.identity.ClusterId }
+
+// JoinCluster durably binds the data directory to a cluster, unless it is bound
+// to one already.
+func (n *Node) JoinCluster(clusterID uint64) error {
+	if n.identity.ClusterId == clusterID {
+		return nil
+	}
+	if n.identity.ClusterId != 0 {
+		return fmt.Errorf("data directory %s belongs to cluster %x, but the coordinators serve cluster %x", n.DataDirectory, n.identity.ClusterId, clusterID)
+	}
+	n.identity.ClusterId = clusterID
+	return n.writeIdentity()
+}
+
+// ReadFile returns the content of a file in the data directory.
+func (n *Node) ReadFile(name string) ([]byte, error) {
+	file, err := n.FS.Open(n.GetPath(name))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}
+
+// WriteFile replaces a file in the data directory, atomically and durably.
+func (n *Node) WriteFile(name string, data []byte) error {
+	path := n.GetPath(name)
+	file, err := n.FS.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := n.FS.Rename(path+temporarySuffix, path); err != nil {
+		return err
+	}
+	return n.syncDirectory(n.DataDirectory)
+}
+
+func (n *Node) syncDirectory(path string) error {
+	directory, err := n.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,138 @@
+// Package node is what a store and a coordinator have in common: a data
+// directory with an identity, a gRPC server and a Raft host.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const defaultLogRetentionBytes = 256 << 20
+
+// Config configures a node. Only DataDirectory and ListenAddress are required.
+type Config struct {
+	// Name identifies the node to operators. The default is AdvertiseAddress.
+	Name          string
+	DataDirectory string
+	ListenAddress string
+	// AdvertiseAddress is where others reach the node. The default is the
+	// listener's address.
+	AdvertiseAddress string
+	// LogRetentionBytes is how much Raft log is kept for lagging replicas.
+	LogRetentionBytes int64
+	Logger            *slog.Logger
+
+	// FS replaces the operating system's file system.
+	FS vfs.FS
+	// Listener replaces ListenAddress. Run closes it.
+	Listener      net.Listener
+	ServerOptions []grpc.ServerOption
+	DialOptions   []grpc.DialOption
+}
+
+// Node is a running node. Its Config has every default filled in.
+type Node struct {
+	Config
+	// Server is for the role to register its service, before Serve.
+	Server *grpc.Server
+
+	identity    *pb.NodeIdentity
+	log         *raftlog.Log
+	raftService multiraft.Service
+	cancel      context.CancelCauseFunc
+}
+
+// fatalError marks the cause of a shutdown that Run must report.
+type fatalError struct{ error }
+
+// Run opens the node and calls runRole, whose context ends with ctx or on Fail.
+// Before it returns, runRole must stop Server and close the host that it made.
+func Run(ctx context.Context, config Config, role string, runRole func(context.Context, *Node) error) (err error) {
+	n := &Node{Config: config}
+	n.Logger = cmp.Or(n.Logger, slog.Default())
+	n.LogRetentionBytes = cmp.Or(n.LogRetentionBytes, defaultLogRetentionBytes)
+	if n.FS == nil {
+		n.FS = vfs.Default
+	}
+	if n.Listener == nil {
+		if n.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", n.ListenAddress); err != nil {
+			return err
+		}
+	}
+	defer func() { _ = n.Listener.Close() }()
+	if n.AdvertiseAddress == "" {
+		if address, isTCP := n.Listener.Addr().(*net.TCPAddr); isTCP && address.IP.IsUnspecified() {
+			return fmt.Errorf("listen address %s names no host, so an advertise address is required", n.ListenAddress)
+		}
+		n.AdvertiseAddress = n.Listener.Addr().String()
+	}
+	n.Name = cmp.Or(n.Name, n.AdvertiseAddress)
+
+	directoryLock, err := n.openDirectory(role)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = directoryLock.Close() }()
+	if n.log, err = raftlog.Open(n.FS, n.GetPath(logDirectoryName)); err != nil {
+		return fmt.Errorf("open the Raft log in %s: %w", n.DataDirectory, err)
+	}
+	defer func() { err = cmp.Or(err, n.log.Close()) }()
+	n.Server = rpc.NewServer(n.ServerOptions)
+	pb.RegisterRaftServer(n.Server, &n.raftService)
+
+	ctx, n.cancel = context.WithCancelCause(ctx)
+	defer n.cancel(nil)
+	err = runRole(ctx, n)
+	if fatal, isFatal := errors.AsType[fatalError](context.Cause(ctx)); isFatal {
+		return fatal.error
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// GetID returns the node's ID, which is random and lives as long as its disk.
+func (n *Node) GetID() uint64 { return n.identity.NodeId }
+
+// GetPath returns the path of a file in the data directory.
+func (n *Node) GetPath(name string) string { return n.FS.PathJoin(n.DataDirectory, name) }
+
+// Fail stops the node, and makes Run return the first such error.
+func (n *Node) Fail(err error) { n.cancel(fatalError{err}) }
+
+// Serve starts to accept connections.
+func (n *Node) Serve() {
+	go func() {
+		if err := n.Server.Serve(n.Listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+			n.Fail(err)
+		}
+	}()
+}
+
+// NewHost starts the Raft host of a node that has joined its cluster.
+func (n *Node) NewHost(owner multiraft.Owner) *multiraft.Host {
+	return multiraft.NewHost(multiraft.Config{
+		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, LogRetentionBytes: n.LogRetentionBytes,
+		Owner: owner, DialOptions: n.DialOptions, Logger: n.Logger,
+	})
+}
+
+// AttachHost lets Raft traffic reach the host. Call it once the replicas that
+// are on disk have been started.
+func (n *Node) AttachHost(host *multiraft.Host) { n.raftService.Attach(host) }
+
+// ListLogs returns the replicas that have a Raft log.
+func (n *Node) ListLogs() []raftlog.ID { return n.log.ListIDs() }

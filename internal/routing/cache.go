@@ -1,0 +1,160 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// lookupShardCount is how many shards one lookup fetches.
+	lookupShardCount = 256
+	// unavailableTimeout is how long a shard may have no leader before calls to
+	// it fail. It is well above the time of an election.
+	unavailableTimeout = 5 * time.Second
+)
+
+// route is the cached guess at a shard's leader.
+type route struct {
+	shard        *pb.ShardDescriptor
+	leaderNodeID atomic.Uint64
+	// outage is nil if the last call to the shard reached its leader.
+	outage atomic.Pointer[outage]
+}
+
+type outage struct{ start, lastFailure time.Time }
+
+// recordFailure returns how long calls to the shard have been failing.
+func (r *route) recordFailure() time.Duration {
+	now := time.Now()
+	next := &outage{start: now, lastFailure: now}
+	if previous := r.outage.Load(); previous != nil && now.Sub(previous.lastFailure) < unavailableTimeout {
+		next.start = previous.start
+	}
+	r.outage.Store(next)
+	return now.Sub(next.start)
+}
+
+func (r *route) recordSuccess() {
+	if r.outage.Load() != nil {
+		r.outage.Store(nil)
+	}
+}
+
+// rotateLeader tries the next member, unless another call has already moved on.
+func (r *route) rotateLeader(failedNodeID uint64) {
+	members := r.shard.Membership.Members
+	index := slices.IndexFunc(members, func(member *pb.Member) bool { return member.NodeId == failedNodeID })
+	r.leaderNodeID.CompareAndSwap(failedNodeID, members[(index+1)%len(members)].NodeId)
+}
+
+func (r *Router) findCachedRoute(row []byte) *route {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	_, cached := r.shards.Find(row)
+	return cached
+}
+
+// findRoute waits until some shard is known to hold row.
+func (r *Router) findRoute(ctx context.Context, row []byte) (*route, error) {
+	for backoff := newBackoff(); ; {
+		if cached := r.findCachedRoute(row); cached != nil {
+			return cached, nil
+		}
+		err := r.Refresh(ctx, row)
+		if cached := r.findCachedRoute(row); cached != nil {
+			return cached, nil
+		}
+		if cause := r.wait(ctx, &backoff); cause != nil {
+			if err != nil {
+				return nil, fmt.Errorf("no coordinator answered (last error: %s): %w", err.Error(), cause)
+			}
+			return nil, fmt.Errorf("the cluster has no shard for row %q yet: %w", row, cause)
+		}
+	}
+}
+
+// Refresh asks the coordinator, once, for the stores and the shards from row on.
+func (r *Router) Refresh(ctx context.Context, row []byte) error {
+	select {
+	case result := <-r.startRefresh(row):
+		return result.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// learnLocations updates the cache. A store's guess at the leader replaces the
+// cached one; the coordinator's may be older, and only serves for a new route.
+func (r *Router) learnLocations(locations []*pb.ShardLocation, isFromStore bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, location := range locations {
+		shard := location.Shard
+		_, cached := r.shards.Find(shard.Start)
+		switch {
+		case r.shards.IsNewer(shard):
+			cached = &route{shard: shard.CloneVT()}
+			cached.leaderNodeID.Store(shard.Membership.Members[0].NodeId)
+			r.shards.Put(cached.shard, cached)
+		case !isFromStore || cached == nil || cached.shard.Id != shard.Id:
+			continue
+		}
+		if location.LeaderNodeId != 0 {
+			cached.leaderNodeID.Store(location.LeaderNodeId)
+		}
+	}
+}
+
+// ListShards returns the coordinator's current shards that overlap [start, end).
+// They may have gaps while a split is being reported.
+func (r *Router) ListShards(ctx context.Context, start, end []byte) ([]*pb.ShardDescriptor, error) {
+	var shards []*pb.ShardDescriptor
+	for {
+		response, err := CallCoordinator(ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(start))
+		if err != nil {
+			return nil, err
+		}
+		r.learnLookup(response)
+		for _, location := range response.Locations {
+			if string(location.Shard.Start) >= string(end) {
+				return shards, nil
+			}
+			shards, start = append(shards, location.Shard), location.Shard.End
+		}
+		if len(response.Locations) < lookupShardCount {
+			return shards, nil
+		}
+	}
+}
+
+func (r *Router) newLookup(row []byte) *pb.LocateShardsRequest {
+	return &pb.LocateShardsRequest{Start: row, Limit: lookupShardCount, DirectoryVersion: r.GetDirectory().Version}
+}
+
+func (r *Router) learnLookup(response *pb.LocateShardsResponse) {
+	r.UpdateDirectory(response.GetDirectory())
+	r.learnLocations(response.GetLocations(), false)
+}
+
+// startRefresh joins the lookups of rows in the same gap or cached shard.
+func (r *Router) startRefresh(row []byte) <-chan singleflight.Result {
+	key := ""
+	r.mutex.RLock()
+	for shard := range r.shards.ListFrom(row) {
+		key = string(shard.End)
+		break
+	}
+	r.mutex.RUnlock()
+	return r.lookups.DoChan(key, func() (any, error) {
+		response, _, err := tryCoordinators(r.ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(row))
+		r.learnLookup(response)
+		return nil, err
+	})
+}

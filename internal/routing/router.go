@@ -1,0 +1,138 @@
+// Package routing takes requests to the leaders of the shards that hold their
+// rows. It caches the shard map, repairs it from the stores' errors, batches
+// requests per store, and allocates timestamps.
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/shardmap"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// ErrClosed reports a call on a closed Router.
+var ErrClosed = errors.New("client is closed")
+
+// Router is one process's connection to the cluster. It is safe for concurrent use.
+type Router struct {
+	ctx              context.Context
+	cancel           context.CancelCauseFunc
+	dialOptions      []grpc.DialOption
+	coordinators     *coordinators
+	timestampWaiters *queue.Queue[timestampWaiter]
+	lastTimestamp    atomic.Uint64
+	lookups          singleflight.Group
+	directory        atomic.Pointer[Directory]
+
+	mutex  sync.RWMutex
+	shards shardmap.Map[*route]
+	stores map[string]*storeClient
+}
+
+// Directory is an immutable version of the list of stores.
+type Directory struct {
+	Version uint64
+	Stores  map[uint64]*pb.StoreRecord
+}
+
+// New returns a router. It connects on first use.
+func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router, error) {
+	coordinators, err := dialCoordinators(coordinatorAddresses, dialOptions)
+	if err != nil {
+		return nil, err
+	}
+	r := &Router{dialOptions: dialOptions, coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[string]*storeClient{}}
+	r.ctx, r.cancel = context.WithCancelCause(context.Background())
+	r.directory.Store(&Directory{})
+	go r.runTimestampBatcher()
+	return r, nil
+}
+
+// Close ends all calls with ErrClosed.
+func (r *Router) Close() {
+	r.cancel(ErrClosed)
+	r.coordinators.close()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, store := range r.stores {
+		_ = store.connection.Close()
+	}
+}
+
+// GetDirectory returns the cached list of stores.
+func (r *Router) GetDirectory() *Directory { return r.directory.Load() }
+
+// UpdateDirectory caches a list of stores, unless it is nil or older.
+func (r *Router) UpdateDirectory(update *pb.Directory) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if update.GetVersion() <= r.GetDirectory().Version {
+		return
+	}
+	directory := &Directory{Version: update.Version, Stores: map[uint64]*pb.StoreRecord{}}
+	for _, store := range update.Stores {
+		directory.Stores[store.NodeId] = store
+	}
+	r.directory.Store(directory)
+}
+
+// CallStore sends a request once, to one store.
+func (r *Router) CallStore(ctx context.Context, nodeID uint64, request *pb.Request) (*pb.Response, error) {
+	store, err := r.getStoreClient(nodeID)
+	if err != nil {
+		return nil, err
+	}
+	response, err := store.send(ctx, request)
+	if err == nil && response.Failure != nil {
+		return nil, response.Failure
+	}
+	return response, err
+}
+
+func (r *Router) getStoreClient(nodeID uint64) (*storeClient, error) {
+	address := r.GetDirectory().Stores[nodeID].GetAddress()
+	if address == "" {
+		return nil, fmt.Errorf("store %x has no known address", nodeID)
+	}
+	r.mutex.RLock()
+	store := r.stores[address]
+	r.mutex.RUnlock()
+	if store != nil {
+		return store, nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if r.stores[address] == nil {
+		connection, err := rpc.Dial(address, r.dialOptions)
+		if err != nil {
+			return nil, err
+		}
+		r.stores[address] = &storeClient{router: r, connection: connection}
+	}
+	return r.stores[address], nil
+}
+
+func newBackoff() rpc.Backoff {
+	return rpc.Backoff{Initial: 2 * time.Millisecond, Max: 100 * time.Millisecond}
+}
+
+// wait sleeps before a retry, or returns why there is to be none.
+func (r *Router) wait(ctx context.Context, backoff *rpc.Backoff) error {
+	if r.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return backoff.Wait(ctx)
+}

@@ -1,0 +1,95 @@
+// Package rpc configures gRPC in the same way for every node and client.
+package rpc
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/mem"
+)
+
+const (
+	// MaxBatchBytes is the size at which a sender starts another message.
+	MaxBatchBytes = 1 << 20
+
+	// maxMessageBytes leaves room for the largest row of a transaction.
+	maxMessageBytes = 128 << 20
+	windowBytes     = 16 << 20
+	bufferBytes     = 128 << 10
+
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 3 * time.Second
+)
+
+// Dial returns a connection that is established on first use, and again soon
+// after each failure.
+func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
+	defaults := []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithReadBufferSize(bufferBytes),
+		grpc.WithWriteBufferSize(bufferBytes),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+			MinConnectTimeout: 2 * time.Second,
+		}),
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", address, err)
+	}
+	return connection, nil
+}
+
+// NewServer returns a server whose Stop waits for its handlers.
+func NewServer(options []grpc.ServerOption) *grpc.Server {
+	defaults := []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+		grpc.ReadBufferSize(bufferBytes),
+		grpc.WriteBufferSize(bufferBytes),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+	}
+	return grpc.NewServer(append(defaults, options...)...)
+}
+
+// message is implemented by every type of package pb.
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVTUnsafe(data []byte) error
+}
+
+// codec uses the generated encoders. The byte and string fields of a decoded
+// message share one buffer, so clone a small field before keeping it for long.
+type codec struct{}
+
+func (codec) Name() string { return "proto" }
+
+func (codec) Marshal(value any) (mem.BufferSlice, error) {
+	source := value.(message)
+	size := source.SizeVT()
+	pool := mem.DefaultBufferPool()
+	buffer := pool.Get(size)
+	if _, err := source.MarshalToSizedBufferVT((*buffer)[:size]); err != nil {
+		return nil, err
+	}
+	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, value any) error {
+	return value.(message).UnmarshalVTUnsafe(data.Materialize())
+}

@@ -1,0 +1,56 @@
+// Package observer runs code after cells change, to keep derived data current.
+//
+// A commit to an observed column leaves a notification in the same row. Workers
+// claim notified rows in batches, and run the observer on each batch in one
+// transaction. For a strong observer that transaction also writes an ack cell in
+// each row, so that of two runs for the same change at most one commits. Several
+// changes to a cell may share one run.
+package observer
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+const defaultMaxBatchRows = 512
+
+// Observer is a named function that follows one column of one table.
+type Observer struct {
+	// Name is unique in the cluster, and has at most 32 bytes.
+	Name          string
+	Table, Column string
+	// Weak observers write no ack. They run at least once after each change, and
+	// possibly more often or concurrently.
+	Weak bool
+	// MaxBatchRows limits the rows of one call of Observe. The default is 512.
+	MaxBatchRows int
+	// Observe is given rows in ascending order. Its writes commit together, unless
+	// it returns an error. It may be called again for the same change, so it must
+	// have no effects outside the transaction. A batch that fails, or is too large
+	// to commit, is halved until the row at fault is found and quarantined.
+	Observe func(ctx context.Context, transaction client.ReadWriter, rows []string) error
+}
+
+func (o Observer) getSubscription() client.Subscription {
+	return client.Subscription{Observer: o.Name, Table: o.Table, Column: o.Column}
+}
+
+// getAckKey returns the cell that holds the start timestamp of the last run that
+// committed for a row.
+func (o Observer) getAckKey(row string) client.Key {
+	return client.Key{Table: o.Table, Row: row, Column: "\xff" + o.Name}
+}
+
+// Register makes every later commit to the observers' columns notify them,
+// whichever client commits. It is safe to repeat. Cells written before it
+// returned are observed only if they change again or are passed to Notify.
+func Register(ctx context.Context, c *client.Client, observers ...Observer) error {
+	for _, observer := range observers {
+		if err := c.Subscribe(ctx, observer.getSubscription()); err != nil {
+			return fmt.Errorf("register observer %q: %w", observer.Name, err)
+		}
+	}
+	return nil
+}

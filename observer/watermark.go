@@ -1,0 +1,94 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+// maxNamedRows is how many rows the message of a BlockedError names.
+const maxNamedRows = 5
+
+// Watermark says that every change committed at or below Processed is reflected
+// in every snapshot at or above Visible.
+type Watermark struct {
+	Processed, Visible client.Timestamp
+	// Backlog counts the notified rows that are not blocked.
+	Backlog int
+	// BlockedRows hold Processed back. Each shard lists its oldest.
+	BlockedRows []client.BlockedRow
+}
+
+// GetWatermark returns the observer's current watermark.
+func GetWatermark(ctx context.Context, c *client.Client, observer Observer) (Watermark, error) {
+	progress, err := c.GetProgress(ctx, observer.getSubscription())
+	if err != nil {
+		return Watermark{}, err
+	}
+	// Allocated after every shard has reported, it is above the commit timestamp
+	// of each run that the reports account for.
+	visible, err := c.AllocateTimestamp(ctx)
+	return Watermark{Processed: progress.Processed, Visible: visible, Backlog: progress.Backlog, BlockedRows: progress.BlockedRows}, err
+}
+
+// BlockedError reports the rows that keep a Wait from finishing.
+type BlockedError struct {
+	Rows []client.BlockedRow
+}
+
+func (e *BlockedError) Error() string {
+	var descriptions []string
+	for _, row := range e.Rows[:min(len(e.Rows), maxNamedRows)] {
+		descriptions = append(descriptions, fmt.Sprintf("%.200q (%s)", row.Row, row.Cause))
+	}
+	return fmt.Sprintf("%d rows are blocked: %s", len(e.Rows), strings.Join(descriptions, "; "))
+}
+
+// Wait returns once every change committed at or below through is processed, and
+// Client.View shows the results. It fails with a *BlockedError at once if such a
+// change is in a quarantined row, and when ctx ends if rows wait for a shard.
+func Wait(ctx context.Context, c *client.Client, observer Observer, through client.Timestamp) (Watermark, error) {
+	var watermark Watermark
+	var blockedRows []client.BlockedRow
+	err := pollUntil(ctx, func() (bool, error) {
+		var err error
+		if watermark, err = GetWatermark(ctx, c, observer); err != nil {
+			return false, err
+		}
+		blockedRows = slices.DeleteFunc(slices.Clone(watermark.BlockedRows), func(row client.BlockedRow) bool { return row.Timestamp > through })
+		if slices.ContainsFunc(blockedRows, func(row client.BlockedRow) bool { return row.Quarantined }) {
+			return false, &BlockedError{Rows: blockedRows}
+		}
+		return watermark.Processed >= through, nil
+	})
+	if err != nil {
+		if ctx.Err() != nil && len(blockedRows) > 0 {
+			err = errors.Join(err, &BlockedError{Rows: blockedRows})
+		}
+		return Watermark{}, err
+	}
+	return watermark, pollUntil(ctx, func() (bool, error) {
+		stable, err := c.GetStableTimestamp(ctx)
+		return stable >= watermark.Visible, err
+	})
+}
+
+// pollUntil waits out unavailable shards, and names the last one if ctx ends.
+func pollUntil(ctx context.Context, check func() (bool, error)) error {
+	backoff := rpc.Backoff{Initial: 10 * time.Millisecond, Max: 50 * time.Millisecond}
+	for {
+		isDone, err := check()
+		if err == nil && isDone || err != nil && !errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+		if cause := backoff.Wait(ctx); cause != nil {
+			return errors.Join(cause, err)
+		}
+	}
+}

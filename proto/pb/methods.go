@@ -1,0 +1,97 @@
+// Package pb holds the wire and disk formats, generated from the .proto files
+// in the parent directory, and the few methods that belong with them.
+package pb
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// NewFailure returns a Failure with a formatted message.
+func NewFailure(code Failure_Code, format string, arguments ...any) *Failure {
+	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error returns the message, so that a Failure is an error.
+func (f *Failure) Error() string { return f.Message }
+
+// ContainsRow reports whether the shard holds the row key.
+func (d *ShardDescriptor) ContainsRow(row []byte) bool {
+	return bytes.Compare(d.Start, row) <= 0 && bytes.Compare(row, d.End) < 0
+}
+
+// Supersedes reports whether d is newer than other, which it overlaps.
+func (d *ShardDescriptor) Supersedes(other *ShardDescriptor) bool {
+	if d.Id == other.Id && d.Epoch == other.Epoch {
+		return d.Membership.Version > other.Membership.Version
+	}
+	return d.Epoch > other.Epoch
+}
+
+// NewMembership returns the first membership of a group, with a voter on each
+// of the nodes.
+func NewMembership(nodeIDs []uint64) *Membership {
+	membership := &Membership{Version: 1, NextReplicaId: 1}
+	for _, nodeID := range nodeIDs {
+		membership.Members = append(membership.Members, &Member{ReplicaId: membership.NextReplicaId, NodeId: nodeID})
+		membership.NextReplicaId++
+	}
+	return membership
+}
+
+// FindNode returns the member on the node, or nil.
+func (m *Membership) FindNode(nodeID uint64) *Member {
+	for _, member := range m.GetMembers() {
+		if member.NodeId == nodeID {
+			return member
+		}
+	}
+	return nil
+}
+
+// FindReplica returns the member with the replica ID, or nil.
+func (m *Membership) FindReplica(replicaID uint64) *Member {
+	for _, member := range m.GetMembers() {
+		if member.ReplicaId == replicaID {
+			return member
+		}
+	}
+	return nil
+}
+
+// CountVoters returns the number of members that are not learners.
+func (m *Membership) CountVoters() int {
+	voterCount := 0
+	for _, member := range m.GetMembers() {
+		if !member.IsLearner {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// Add returns the sum of two usages. Nil stands for zero.
+func (u *Usage) Add(other *Usage) *Usage {
+	return &Usage{KeyCount: u.GetKeyCount() + other.GetKeyCount(), ByteCount: u.GetByteCount() + other.GetByteCount()}
+}
+
+// Subtract returns the difference of two usages. Nil stands for zero.
+func (u *Usage) Subtract(other *Usage) *Usage {
+	return &Usage{KeyCount: u.GetKeyCount() - other.GetKeyCount(), ByteCount: u.GetByteCount() - other.GetByteCount()}
+}
+
+// Record counts one engine key and its value.
+func (u *Usage) Record(keyLength, valueLength int) {
+	u.KeyCount++
+	u.ByteCount += int64(keyLength + valueLength)
+}
+
+// MustMarshal encodes a message. Generated code fails only for missing
+// required fields, which proto3 does not have.
+func MustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := message.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
