@@ -1,0 +1,196 @@
+package linkindex
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// ErrInvalidChange reports a crawl.Change that is not in canonical form.
+var ErrInvalidChange = errors.New("page change is not in canonical form")
+
+// Version is an immutable page change in its stored form. Use NewVersion.
+type Version struct {
+	url   string
+	row   string
+	value []byte
+}
+
+// NewVersion encodes change, whose URLs must be normalized. It fails with
+// ErrInvalidChange if change breaks a limit or another rule of crawl.Change.
+func NewVersion(change *crawl.Change) (Version, error) {
+	if err := validateChange(change); err != nil {
+		return Version{}, fmt.Errorf("%w: page %.120q: %w", ErrInvalidChange, change.URL, err)
+	}
+	row := encodeURLKey(change.URL)
+	// change.URL may share memory with a large input record; this copy does not.
+	url, _ := decodeURLKey(row)
+	return Version{url: url, row: row, value: encodePage(change)}, nil
+}
+
+// GetURL returns the URL of the page.
+func (v Version) GetURL() string { return v.url }
+
+// GetRow returns the page's row, which lies in one range of ListPageRanges.
+func (v Version) GetRow() string { return v.row }
+
+// CountBytes returns the bytes of memory that v refers to.
+func (v Version) CountBytes() int { return len(v.url) + len(v.row) + cap(v.value) }
+
+// validateChange checks what the encodings and the diff rely on. The limits also
+// guarantee that the diff between any two versions fits one transaction.
+func validateChange(change *crawl.Change) error {
+	switch {
+	case !isValidURL(change.URL):
+		return errors.New("URL is not normalized")
+	case change.Kind < crawl.KindDeleted || change.Kind > crawl.KindLive:
+		return fmt.Errorf("unknown kind %d", change.Kind)
+	case change.FetchedAt.Before(time.Unix(0, math.MinInt64)) || change.FetchedAt.After(time.Unix(0, math.MaxInt64)):
+		return fmt.Errorf("fetch time %s does not fit in int64 Unix nanoseconds", change.FetchedAt)
+	case change.Kind == crawl.KindRedirect && !isValidURL(change.RedirectTo):
+		return fmt.Errorf("redirect target %.120q is not normalized", change.RedirectTo)
+	case change.Kind != crawl.KindRedirect && change.RedirectTo != "":
+		return errors.New("only a redirect may have a redirect target")
+	case change.Kind != crawl.KindLive && len(change.Links) > 0:
+		return errors.New("only a live page may have links")
+	case len(change.ContentHash) > crawl.MaxContentHashBytes:
+		return fmt.Errorf("content hash has %d bytes, limit is %d", len(change.ContentHash), crawl.MaxContentHashBytes)
+	case len(change.Links) > crawl.MaxLinksPerPage:
+		return fmt.Errorf("page has %d links, limit is %d", len(change.Links), crawl.MaxLinksPerPage)
+	}
+	previous, byteCount := "", 0
+	for _, link := range change.Links {
+		switch {
+		case !isValidURL(link.URL):
+			return fmt.Errorf("link %.120q is not normalized", link.URL)
+		case link.URL <= previous || link.URL == change.URL:
+			return fmt.Errorf("link %.120q is out of order, a duplicate or a self-link", link.URL)
+		case len(link.Anchor) > crawl.MaxAnchorBytes || link.Rel > relMask:
+			return fmt.Errorf("link %.120q has an anchor over %d bytes or an unknown flag", link.URL, crawl.MaxAnchorBytes)
+		}
+		previous = link.URL
+		byteCount += len(change.URL) + len(link.URL) + len(link.Anchor)
+	}
+	if byteCount > crawl.MaxLinkBytesPerPage {
+		return fmt.Errorf("links have %d bytes, limit is %d", byteCount, crawl.MaxLinkBytesPerPage)
+	}
+	return nil
+}
+
+func isValidURL(url string) bool {
+	_, _, _, ok := splitURL(url)
+	return ok && len(url) <= crawl.MaxURLBytes
+}
+
+// compareEncodedPages is crawl.CompareVersions on two encodings of the page url.
+// It decodes links only for different versions with the same fetch time.
+func compareEncodedPages(url string, a, b []byte) (int, error) {
+	timeA, errA := decodeFetchTime(a)
+	timeB, errB := decodeFetchTime(b)
+	if err := cmp.Or(errA, errB); err != nil {
+		return 0, err
+	}
+	if timeA != timeB || bytes.Equal(a, b) {
+		return cmp.Compare(timeA, timeB), nil
+	}
+	changeA, errA := decodePage(url, a)
+	changeB, errB := decodePage(url, b)
+	if err := cmp.Or(errA, errB); err != nil {
+		return 0, err
+	}
+	return crawl.CompareVersions(changeA, changeB), nil
+}
+
+// WriteResult is the outcome of WritePages.
+type WriteResult struct {
+	// Timestamp is one at which every given version, or a version that wins over
+	// it, is committed. It is set also if nothing was written.
+	Timestamp client.Timestamp
+	// IsWritten[i] reports whether versions[i] became the page's source version.
+	IsWritten []bool
+}
+
+// WritePages stores, in one transaction, each of versions that wins over the
+// stored version of its page and over the other given ones. A replay writes
+// nothing, so the call is safe to repeat after any error.
+func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
+	keys, winners, err := selectWinners(versions)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	result := WriteResult{IsWritten: make([]bool, len(versions))}
+	commitTimestamp, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		cells, err := transaction.BatchGet(ctx, keys)
+		if err != nil {
+			return err
+		}
+		for keyIndex, cell := range cells {
+			version, order := versions[winners[keyIndex]], 1
+			if cell.Exists {
+				if order, err = compareEncodedPages(version.url, version.value, cell.Value); err != nil {
+					return fmt.Errorf("source version of page %s: %w", version.url, err)
+				}
+				result.Timestamp = max(result.Timestamp, cell.Timestamp)
+			}
+			result.IsWritten[winners[keyIndex]] = order > 0
+			if order > 0 {
+				transaction.Set(keys[keyIndex], version.value)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return WriteResult{}, err
+	}
+	result.Timestamp = max(result.Timestamp, commitTimestamp)
+	return result, nil
+}
+
+// selectWinners returns the source cell of each distinct page and the index in
+// versions of that page's winning version.
+func selectWinners(versions []Version) (keys []client.Key, winners []int, err error) {
+	keys, winners = make([]client.Key, 0, len(versions)), make([]int, 0, len(versions))
+	keyIndexByRow := make(map[string]int, len(versions))
+	for versionIndex, version := range versions {
+		if version.value == nil {
+			return nil, nil, fmt.Errorf("%w: versions[%d] is the zero Version", ErrInvalidChange, versionIndex)
+		}
+		keyIndex, found := keyIndexByRow[version.row]
+		if !found {
+			keyIndexByRow[version.row] = len(keys)
+			keys = append(keys, client.Key{Table: pageTable, Row: version.row, Column: sourceColumn})
+			winners = append(winners, versionIndex)
+			continue
+		}
+		order, err := compareEncodedPages(version.url, version.value, versions[winners[keyIndex]].value)
+		if err != nil {
+			return nil, nil, err
+		}
+		if order > 0 {
+			winners[keyIndex] = versionIndex
+		}
+	}
+	return keys, winners, nil
+}
+
+// ListPageRanges returns the rows of all pages, cut at shard boundaries and in
+// order. A caller can use it to keep one shard's failure from delaying the rest.
+func (x *Index) ListPageRanges(ctx context.Context) ([]client.Range, error) {
+	return x.cluster.ListRanges(ctx, pageTable)
+}
+
+// GetRowURL returns the URL of the page whose row is row, such as a blocked row
+// of the observer. For a row that is not a page's it returns row, quoted.
+func GetRowURL(row string) string {
+	if url, ok := decodeURLKey(row); ok {
+		return url
+	}
+	return fmt.Sprintf("%q", row)
+}

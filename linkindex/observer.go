@@ -1,0 +1,201 @@
+package linkindex
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
+	"github.com/cutwater/cutwater/observer"
+)
+
+// maxBatchWriteBytes is the size of the writes after which a batch takes no
+// further page and fails, so that the worker bisects it. Prefix coding lets a
+// page of a few kilobytes expand to megabytes of rows.
+const maxBatchWriteBytes = 32 << 20
+
+// Observer returns the observer that maintains the views. Pass it to
+// observer.Run in each worker, and to observer.Wait.
+func (x *Index) Observer() observer.Observer {
+	return observer.Observer{Name: "links", Table: pageTable, Column: sourceColumn, Observe: x.indexPages}
+}
+
+// indexPages brings the views from the indexed version of each page in rows to
+// its source version. It reads only those rows, and writes only rows that belong
+// to one of the pages and counter deltas, so runs on different pages never conflict.
+func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, rows []string) error {
+	keys := make([]client.Key, 0, 2*len(rows))
+	for _, row := range rows {
+		keys = append(keys,
+			client.Key{Table: pageTable, Row: row, Column: sourceColumn},
+			client.Key{Table: pageTable, Row: row, Column: indexedColumn})
+	}
+	cells, err := transaction.BatchGet(ctx, keys)
+	if err != nil {
+		return err
+	}
+	differ := newPageDiffer(transaction, x.domains)
+	for index, row := range rows {
+		if differ.writtenBytes > maxBatchWriteBytes {
+			return fmt.Errorf("%w: the first %d of %d pages write more than %d bytes",
+				client.ErrTooLarge, index, len(rows), maxBatchWriteBytes)
+		}
+		if err := differ.indexPage(row, cells[2*index], cells[2*index+1]); err != nil {
+			return fmt.Errorf("index page %s: %w", GetRowURL(row), err)
+		}
+	}
+	differ.flushDomainDeltas()
+	return nil
+}
+
+type domainDelta [domainFieldCount]int64
+
+// pageDiffer writes the effects of page changes to one transaction.
+type pageDiffer struct {
+	transaction client.ReadWriter
+	domains     *domain.Resolver
+	inlinks     inlinkWriter
+	targets     stringArena
+	// writtenBytes estimates the size of the writes so far.
+	writtenBytes int
+
+	domainDeltas map[string]*domainDelta
+	// Links are sorted, so consecutive targets usually have the same host.
+	lastHost      string
+	lastHostDelta *domainDelta
+
+	// The page being indexed.
+	row             string
+	sourceDelta     *domainDelta
+	indexed, source pageDecoder
+}
+
+func newPageDiffer(transaction client.ReadWriter, domains *domain.Resolver) *pageDiffer {
+	return &pageDiffer{
+		transaction:  transaction,
+		domains:      domains,
+		inlinks:      inlinkWriter{transaction: transaction},
+		domainDeltas: map[string]*domainDelta{},
+	}
+}
+
+func (d *pageDiffer) indexPage(row string, source, indexed client.Cell) error {
+	if bytes.Equal(source.Value, indexed.Value) {
+		return nil
+	}
+	indexedKey := client.Key{Table: pageTable, Row: row, Column: indexedColumn}
+	url, ok := decodeURLKey(row)
+	if !ok {
+		return &MalformedRowError{Key: indexedKey}
+	}
+	if err := cmp.Or(startDecoding(&d.indexed, url, indexed), startDecoding(&d.source, url, source)); err != nil {
+		return err
+	}
+	d.row, d.sourceDelta = row, d.getDomainDelta(url)
+	if err := d.diffLinks(); err != nil {
+		return err
+	}
+	if d.indexed.kind == crawl.KindLive {
+		d.sourceDelta[pagesField]--
+	}
+	if d.source.kind == crawl.KindLive {
+		d.sourceDelta[pagesField]++
+	}
+	moveClusterMember(d.transaction, url, getClusterHash(&d.indexed), getClusterHash(&d.source))
+	if source.Exists {
+		d.transaction.Set(indexedKey, source.Value)
+	} else {
+		d.transaction.Delete(indexedKey)
+	}
+	d.writtenBytes += len(source.Value)
+	return nil
+}
+
+func startDecoding(decoder *pageDecoder, url string, cell client.Cell) error {
+	if !cell.Exists {
+		decoder.resetAbsent()
+		return nil
+	}
+	return decoder.readHeader(url, cell.Value)
+}
+
+func getClusterHash(page *pageDecoder) string {
+	if page.kind != crawl.KindLive {
+		return ""
+	}
+	return string(page.contentHash)
+}
+
+// diffLinks merges the two sorted link lists.
+func (d *pageDiffer) diffLinks() error {
+	hasOld, hasNew := d.indexed.readLink(), d.source.readLink()
+	for hasOld || hasNew {
+		order := 1
+		if hasOld && hasNew {
+			order = bytes.Compare(d.indexed.target, d.source.target)
+		} else if hasOld {
+			order = -1
+		}
+		switch {
+		case order < 0:
+			target := d.copyTarget(&d.indexed)
+			d.inlinks.removeLink(d.row, target)
+			d.addDomainLinks(target, -1)
+		case order > 0:
+			target := d.copyTarget(&d.source)
+			d.inlinks.addLink(d.row, target, d.source.anchor, d.source.rel)
+			d.addDomainLinks(target, 1)
+		case d.indexed.rel != d.source.rel || !bytes.Equal(d.indexed.anchor, d.source.anchor):
+			d.inlinks.updateLink(d.row, d.copyTarget(&d.source), d.source.anchor, d.source.rel)
+		}
+		if order <= 0 {
+			hasOld = d.indexed.readLink()
+		}
+		if order >= 0 {
+			hasNew = d.source.readLink()
+		}
+	}
+	return cmp.Or(d.indexed.err, d.source.err)
+}
+
+// copyTarget returns the current target of page and accounts for its writes.
+func (d *pageDiffer) copyTarget(page *pageDecoder) string {
+	d.writtenBytes += 2*len(page.target) + len(d.row) + len(page.anchor)
+	return d.targets.copyBytes(page.target)
+}
+
+func (d *pageDiffer) addDomainLinks(target string, linkCount int64) {
+	targetDelta := d.getDomainDelta(target)
+	d.sourceDelta[outlinksField] += linkCount
+	targetDelta[inlinksField] += linkCount
+	if targetDelta != d.sourceDelta {
+		targetDelta[externalInlinksField] += linkCount
+	}
+}
+
+// getDomainDelta returns the same pointer for all URLs of one domain.
+func (d *pageDiffer) getDomainDelta(url string) *domainDelta {
+	host := urlnorm.GetHost(url)
+	if d.lastHostDelta == nil || host != d.lastHost {
+		name := d.domains.GetDomain(host)
+		delta := d.domainDeltas[name]
+		if delta == nil {
+			delta = new(domainDelta)
+			d.domainDeltas[name] = delta
+		}
+		d.lastHost, d.lastHostDelta = host, delta
+	}
+	return d.lastHostDelta
+}
+
+func (d *pageDiffer) flushDomainDeltas() {
+	for name, delta := range d.domainDeltas {
+		if *delta != (domainDelta{}) {
+			d.transaction.Add(buildDomainKey(name), delta[:]...)
+		}
+	}
+}

@@ -1,0 +1,225 @@
+package linkindex
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// A page version is stored in this format. A string is a uvarint length and its
+// bytes. The URL is not stored, since the row key holds it.
+//
+//	byte     pageFormat
+//	byte     crawl.Kind, plus truncatedFlag
+//	int64    fetch time in Unix nanoseconds, big-endian
+//	string   redirect target
+//	string   content hash
+//	uvarint  number of links; then for each link, in order of target:
+//	uvarint    length of the prefix shared with the previous target (or the page URL)
+//	string     rest of the target
+//	uvarint    anchor length << relBitCount | crawl.Rel
+//	bytes      anchor
+const (
+	pageFormat       = 1
+	truncatedFlag    = 0x80
+	fixedHeaderBytes = 10
+	relBitCount      = 3
+	relMask          = 1<<relBitCount - 1
+	minLinkBytes     = 3
+)
+
+var errInvalidPageEncoding = errors.New("invalid page encoding")
+
+// encodePage returns the stored form of change. Equal changes have equal encodings.
+func encodePage(change *crawl.Change) []byte {
+	// Each of the three uvarints of a link has at most 2 bytes within the limits.
+	capacity := fixedHeaderBytes + 3*binary.MaxVarintLen16 + len(change.RedirectTo) + len(change.ContentHash)
+	previous := change.URL
+	for _, link := range change.Links {
+		capacity += 6 + len(link.URL) - countSharedBytes(previous, link.URL) + len(link.Anchor)
+		previous = link.URL
+	}
+
+	flags := byte(change.Kind)
+	if change.Truncated {
+		flags |= truncatedFlag
+	}
+	value := append(make([]byte, 0, capacity), pageFormat, flags)
+	value = binary.BigEndian.AppendUint64(value, uint64(change.FetchedAt.UnixNano()))
+	value = appendString(value, change.RedirectTo)
+	value = appendString(value, change.ContentHash)
+	value = binary.AppendUvarint(value, uint64(len(change.Links)))
+	previous = change.URL
+	for _, link := range change.Links {
+		sharedLength := countSharedBytes(previous, link.URL)
+		value = binary.AppendUvarint(value, uint64(sharedLength))
+		value = appendString(value, link.URL[sharedLength:])
+		value = binary.AppendUvarint(value, uint64(len(link.Anchor))<<relBitCount|uint64(link.Rel))
+		value = append(value, link.Anchor...)
+		previous = link.URL
+	}
+	return value
+}
+
+func appendString(value []byte, text string) []byte {
+	return append(binary.AppendUvarint(value, uint64(len(text))), text...)
+}
+
+func countSharedBytes(a, b string) int {
+	limit, count := min(len(a), len(b)), 0
+	for count+8 <= limit && a[count:count+8] == b[count:count+8] {
+		count += 8
+	}
+	for count < limit && a[count] == b[count] {
+		count++
+	}
+	return count
+}
+
+// pageDecoder reads an encoded page link by link without allocating. Its slices
+// alias the encoded value, except target, which the next readLink overwrites.
+type pageDecoder struct {
+	kind        crawl.Kind
+	isTruncated bool
+	fetchedAt   int64
+	redirectTo  []byte
+	contentHash []byte
+	linkCount   int
+
+	// The link that readLink decoded last.
+	target []byte
+	anchor []byte
+	rel    crawl.Rel
+
+	unread          []byte
+	unreadLinkCount int
+	// err is the first decoding error.
+	err error
+}
+
+// resetAbsent makes d describe a page that has no version: kind 0 and no links.
+func (d *pageDecoder) resetAbsent() { *d = pageDecoder{target: d.target[:0]} }
+
+// readHeader starts decoding value, a version of the page url.
+func (d *pageDecoder) readHeader(url string, value []byte) error {
+	*d = pageDecoder{target: append(d.target[:0], url...)}
+	if d.fetchedAt, d.err = decodeFetchTime(value); d.err != nil {
+		return d.err
+	}
+	d.kind, d.isTruncated = crawl.Kind(value[1]&^truncatedFlag), value[1]&truncatedFlag != 0
+	if d.kind < crawl.KindDeleted || d.kind > crawl.KindLive {
+		d.setError("unknown kind %d", d.kind)
+	}
+	d.unread = value[fixedHeaderBytes:]
+	d.redirectTo = d.readBytes(d.readUvarint())
+	d.contentHash = d.readBytes(d.readUvarint())
+	if linkCount := d.readUvarint(); linkCount > uint64(len(d.unread)/minLinkBytes) {
+		d.setError("%d links cannot fit in %d bytes", linkCount, len(d.unread))
+	} else {
+		d.linkCount, d.unreadLinkCount = int(linkCount), int(linkCount)
+	}
+	return d.err
+}
+
+// decodeFetchTime returns the fetch time of an encoded page in Unix nanoseconds.
+func decodeFetchTime(value []byte) (int64, error) {
+	if len(value) < fixedHeaderBytes {
+		return 0, fmt.Errorf("%w: %d bytes are fewer than a header", errInvalidPageEncoding, len(value))
+	}
+	if value[0] != pageFormat {
+		return 0, fmt.Errorf("%w: format is %d, expected %d", errInvalidPageEncoding, value[0], pageFormat)
+	}
+	return int64(binary.BigEndian.Uint64(value[2:])), nil
+}
+
+// readLink decodes the next link. It returns false after the last link and after
+// an error, which it leaves in d.err.
+func (d *pageDecoder) readLink() bool {
+	if d.unreadLinkCount == 0 && len(d.unread) > 0 {
+		d.setError("%d bytes follow the last link", len(d.unread))
+	}
+	if d.unreadLinkCount == 0 || d.err != nil {
+		return false
+	}
+	d.unreadLinkCount--
+	sharedLength := d.readUvarint()
+	suffix := d.readBytes(d.readUvarint())
+	if sharedLength > uint64(len(d.target)) || int(sharedLength)+len(suffix) > crawl.MaxURLBytes {
+		d.setError("link shares %d of %d bytes and adds %d", sharedLength, len(d.target), len(suffix))
+		return false
+	}
+	d.target = append(d.target[:sharedLength], suffix...)
+	lengthAndRel := d.readUvarint()
+	d.anchor, d.rel = d.readBytes(lengthAndRel>>relBitCount), crawl.Rel(lengthAndRel&relMask)
+	return d.err == nil
+}
+
+func (d *pageDecoder) readUvarint() uint64 {
+	number, byteCount := binary.Uvarint(d.unread)
+	if byteCount <= 0 {
+		d.setError("incomplete or oversized uvarint")
+		return 0
+	}
+	d.unread = d.unread[byteCount:]
+	return number
+}
+
+func (d *pageDecoder) readBytes(length uint64) []byte {
+	if length > uint64(len(d.unread)) {
+		d.setError("field of %d bytes exceeds the remaining %d", length, len(d.unread))
+		return nil
+	}
+	field := d.unread[:length]
+	d.unread = d.unread[length:]
+	return field
+}
+
+func (d *pageDecoder) setError(format string, arguments ...any) {
+	if d.err == nil {
+		d.err = fmt.Errorf("%w: %s", errInvalidPageEncoding, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// getChange returns the fields that readHeader decoded, without links.
+func (d *pageDecoder) getChange(url string) *crawl.Change {
+	return &crawl.Change{
+		URL:         url,
+		FetchedAt:   time.Unix(0, d.fetchedAt).UTC(),
+		Kind:        d.kind,
+		RedirectTo:  string(d.redirectTo),
+		ContentHash: string(d.contentHash),
+		Truncated:   d.isTruncated,
+	}
+}
+
+// decodePage inverts encodePage. The result does not alias value.
+func decodePage(url string, value []byte) (*crawl.Change, error) {
+	var decoder pageDecoder
+	if err := decoder.readHeader(url, value); err != nil {
+		return nil, err
+	}
+	change := decoder.getChange(url)
+	// Substrings of a Builder stay valid when it grows.
+	var text strings.Builder
+	if decoder.linkCount > 0 {
+		change.Links = make([]crawl.Link, 0, decoder.linkCount)
+		text.Grow(2 * len(value))
+	}
+	for decoder.readLink() {
+		start := text.Len()
+		text.Write(decoder.target)
+		text.Write(decoder.anchor)
+		link := text.String()[start:]
+		change.Links = append(change.Links, crawl.Link{
+			URL: link[:len(decoder.target)], Anchor: link[len(decoder.target):], Rel: decoder.rel,
+		})
+	}
+	if decoder.err != nil {
+		return nil, decoder.err
+	}
+	return change, nil
+}
