@@ -19,6 +19,8 @@ import (
 const (
 	maxIdleConnections = 1024
 	maxErrorBodyBytes  = 1 << 20
+	// waitResponseMargin is the time left for the error of a Wait to arrive.
+	waitResponseMargin = 100 * time.Millisecond
 )
 
 // Client calls one gateway. It is safe for concurrent use and never retries:
@@ -61,11 +63,16 @@ func (c *Client) Ingest(ctx context.Context, body io.Reader) (*IngestResponse, e
 }
 
 // Wait returns once default queries on this gateway show every change committed
-// at or below through; zero means before the call. Only ctx bounds the wait. It
-// fails with CodeBlocked if a quarantined page holds the watermark back.
+// at or below through; zero means before the call. It fails with CodeBlocked if a
+// quarantined page holds the watermark back. Only ctx bounds the wait: just before
+// its deadline the call fails with CodeTimeout, or with CodeBlocked if pages wait
+// for an unavailable shard.
 func (c *Client) Wait(ctx context.Context, through client.Timestamp) (*WaitResponse, error) {
 	query := url.Values{}
 	setTimestamp(query, "through", through)
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) > 2*waitResponseMargin {
+		query.Set("timeout", (time.Until(deadline) - waitResponseMargin).Round(time.Millisecond).String())
+	}
 	return call[WaitResponse](ctx, c, http.MethodPost, "/v1/wait", query, nil)
 }
 

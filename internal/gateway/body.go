@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// maxDiscardedBodyBytes and discardTimeout bound the reading of a refused body.
+	maxDiscardedBodyBytes = 64 << 20
+	discardTimeout        = 5 * time.Second
+)
+
+var errBodyClosed = errors.New("request body is closed")
+
+// discardBody reads the body of a refused request without parsing it. A client
+// that sends its whole body before it reads would otherwise see a connection
+// reset instead of the status and Retry-After.
+func discardBody(incoming *request) {
+	if incoming.ContentLength <= 0 || incoming.ContentLength > maxDiscardedBodyBytes || incoming.Header.Get("Expect") != "" {
+		return
+	}
+	if http.NewResponseController(incoming.writer).SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
+		// After an error the server closes the connection.
+		_, _ = io.Copy(io.Discard, incoming.Body)
+	}
+}
+
+// bodyReader reads a request body and fails if no byte arrives for idleTimeout.
+// One goroutine may read while another calls Close.
+type bodyReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+
+	mutex sync.Mutex
+	// readDone is not nil during a read, and is closed at its end.
+	readDone chan struct{}
+	err      error
+}
+
+func newBodyReader(incoming *request) *bodyReader {
+	reader := &bodyReader{body: incoming.Body, controller: http.NewResponseController(incoming.writer)}
+	if incoming.ContentLength == 0 {
+		// Past the end of the body, an expired read deadline would cancel the request.
+		reader.err = io.EOF
+	}
+	return reader
+}
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.err == nil {
+		r.err = r.controller.SetReadDeadline(time.Now().Add(idleTimeout))
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	r.readDone = make(chan struct{})
+	r.mutex.Unlock()
+	byteCount, err := r.body.Read(buffer)
+	r.mutex.Lock()
+	close(r.readDone)
+	r.readDone = nil
+	if r.err == nil {
+		r.err = err
+	}
+	return byteCount, err
+}
+
+// Close interrupts a read in progress and waits for it. Later reads fail, so the
+// body is not used after the handler returns.
+func (r *bodyReader) Close() error {
+	r.mutex.Lock()
+	readDone := r.readDone
+	r.err = errBodyClosed
+	r.mutex.Unlock()
+	if readDone == nil {
+		return nil
+	}
+	err := r.controller.SetReadDeadline(time.Now())
+	<-readDone
+	return err
+}
+
+// largeRecordDetector calls onLargeRecord once, before its reader returns data
+// that may decode to a record of more than maxLineBytes: a longer line, or the
+// start of a body that is not plain JSON Lines and so may be compressed.
+type largeRecordDetector struct {
+	reader       io.Reader
+	maxLineBytes int
+	// onLargeRecord may block. Its error fails the read. It is nil once called.
+	onLargeRecord func() error
+
+	hasStarted bool
+	lineBytes  int
+}
+
+func (d *largeRecordDetector) Read(buffer []byte) (int, error) {
+	if d.onLargeRecord == nil {
+		return d.reader.Read(buffer)
+	}
+	// A line that starts and ends within one read is then short enough.
+	byteCount, err := d.reader.Read(buffer[:min(len(buffer), d.maxLineBytes)])
+	if byteCount == 0 {
+		return 0, err
+	}
+	content := buffer[:byteCount]
+	// 0xEF starts a UTF-8 byte order mark.
+	isLarge := !d.hasStarted && bytes.IndexByte([]byte("{ \t\r\n\xEF"), content[0]) < 0
+	d.hasStarted = true
+	if newline := bytes.IndexByte(content, '\n'); newline < 0 {
+		d.lineBytes += byteCount
+	} else {
+		isLarge = isLarge || d.lineBytes+newline > d.maxLineBytes
+		d.lineBytes = byteCount - 1 - bytes.LastIndexByte(content, '\n')
+	}
+	if isLarge || d.lineBytes > d.maxLineBytes {
+		onLargeRecord := d.onLargeRecord
+		d.onLargeRecord = nil
+		if err := onLargeRecord(); err != nil {
+			return 0, err
+		}
+	}
+	return byteCount, err
+}

@@ -1,0 +1,141 @@
+// Package gateway serves the link index over HTTP: ingest, queries, export,
+// verification and status. It keeps no durable state. docs/http-api.md is the
+// reference, and package api has the types and a client.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+const (
+	maxConnections    = 8192
+	maxHeaderBytes    = 64 << 10
+	readHeaderTimeout = 10 * time.Second
+	// idleTimeout closes a connection that has no request, and fails a request
+	// whose peer neither sends its body nor reads the response.
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 5 * time.Second
+	// openTimeout bounds one attempt to open the index, so that its cause is logged.
+	openTimeout    = 30 * time.Second
+	openRetryDelay = 250 * time.Millisecond
+)
+
+// Config configures Run.
+type Config struct {
+	// ListenAddress is the host and port to serve on.
+	ListenAddress string
+	// Listener, if not nil, replaces ListenAddress. Run closes it.
+	Listener net.Listener
+	// Coordinators holds the addresses of the cluster's coordinators.
+	Coordinators []string
+	// Logger receives the log. nil means slog.Default().
+	Logger *slog.Logger
+}
+
+// Run serves the HTTP API until ctx ends, and then returns nil. It listens at
+// once and answers 503 until the index is open. It returns an error if it cannot
+// listen or if the cluster's index has an incompatible schema.
+func Run(ctx context.Context, config Config) error {
+	return runWithLimits(ctx, config, defaultIngestLimits)
+}
+
+func runWithLimits(ctx context.Context, config Config, limits ingestLimits) error {
+	logger := cmp.Or(config.Logger, slog.Default())
+	listener := config.Listener
+	if listener == nil {
+		var err error
+		if listener, err = new(net.ListenConfig).Listen(ctx, "tcp", config.ListenAddress); err != nil {
+			return fmt.Errorf("gateway: %w", err)
+		}
+	}
+	defer listener.Close()
+	cluster, err := client.Open(client.Config{Coordinators: config.Coordinators})
+	if err != nil {
+		return fmt.Errorf("gateway: %w", err)
+	}
+	defer cluster.Close()
+
+	// Requests outlive ctx by up to shutdownTimeout, so that ingests can finish.
+	requestContext, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancelRequests(errShuttingDown)
+	var current atomic.Pointer[service]
+	server := &http.Server{
+		Handler:           newHandler(&current, isLoopbackAddress(listener.Addr()), logger),
+		BaseContext:       func(net.Listener) context.Context { return requestContext },
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	logger.Info("gateway is listening", "address", listener.Addr().String())
+
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := server.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("gateway: %w", err)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		index, floor, err := openIndex(groupContext, cluster, logger)
+		if groupContext.Err() != nil {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("gateway: %w", err)
+		}
+		current.Store(newService(requestContext, cluster, index, floor, limits, logger))
+		logger.Info("gateway is ready")
+		return nil
+	})
+	<-groupContext.Done()
+	shutdownContext, cancelShutdown := context.WithTimeout(requestContext, shutdownTimeout)
+	defer cancelShutdown()
+	isIdle := server.Shutdown(shutdownContext) == nil
+	cancelRequests(errShuttingDown)
+	if !isIdle {
+		_ = server.Close()
+	}
+	err = group.Wait()
+	if service := current.Load(); service != nil {
+		service.batcher.waitForTransactions()
+	}
+	return err
+}
+
+// openIndex retries until the index is open, ctx ends or the schema is refused.
+// It also returns a fresh timestamp, which is above every snapshot that an
+// earlier run of this gateway can have reported.
+func openIndex(ctx context.Context, cluster *client.Client, logger *slog.Logger) (*linkindex.Index, client.Timestamp, error) {
+	for {
+		var floor client.Timestamp
+		attemptContext, cancel := context.WithTimeout(ctx, openTimeout)
+		index, err := linkindex.Open(attemptContext, cluster)
+		if err == nil {
+			floor, err = cluster.AllocateTimestamp(attemptContext)
+		}
+		cancel()
+		if err == nil || ctx.Err() != nil || errors.Is(err, linkindex.ErrIncompatibleSchema) {
+			return index, floor, err
+		}
+		logger.Info("gateway is waiting for the cluster", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil, 0, ctx.Err()
+		case <-time.After(openRetryDelay):
+		}
+	}
+}

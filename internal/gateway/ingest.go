@@ -1,0 +1,206 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// ingestLimits holds every bound on ingest. Sizes are of encoded pages.
+type ingestLimits struct {
+	// maxParsingRequests bounds the requests whose body is being read.
+	maxParsingRequests int64
+	// parseParallelism bounds the goroutines that parse one body.
+	parseParallelism int
+	// maxLargeRecordRequests bounds the requests that are compressed or have a line
+	// over largeRecordBytes. Each may buffer a few records of crawl.MaxRecordBytes.
+	maxLargeRecordRequests int64
+	largeRecordBytes       int
+	// largeRecordTimeout bounds the wait of a further such request.
+	largeRecordTimeout time.Duration
+
+	// admissionBytes is the queue size above which new requests are refused.
+	admissionBytes int64
+	// maxQueuedBytes is the queue size at which admitted requests stop reading.
+	maxQueuedBytes int64
+	// maxRequestBytes is one request's share, so that a stream cannot fill the queue.
+	maxRequestBytes int64
+	// maxBlockedBytes separately bounds the pages that wait for unavailable shards.
+	maxBlockedBytes int64
+
+	maxBatchPages int
+	maxBatchBytes int64
+	// maxTransactions bounds the concurrent transactions of the shared lane.
+	maxTransactions int
+	// maxBatchDelay bounds the wait for more pages to join a transaction.
+	maxBatchDelay time.Duration
+	// transactionTimeout bounds one attempt.
+	transactionTimeout time.Duration
+	// retryDelay separates the attempts on a failing shard.
+	retryDelay time.Duration
+	// retryTimeout bounds the retries of a page, from its first failure.
+	retryTimeout time.Duration
+}
+
+var defaultIngestLimits = ingestLimits{
+	maxParsingRequests:     128,
+	parseParallelism:       4,
+	maxLargeRecordRequests: 4,
+	largeRecordBytes:       512 << 10,
+	largeRecordTimeout:     10 * time.Second,
+
+	admissionBytes:  32 << 20,
+	maxQueuedBytes:  64 << 20,
+	maxRequestBytes: 8 << 20,
+	maxBlockedBytes: 64 << 20,
+
+	maxBatchPages:      512,
+	maxBatchBytes:      4 << 20,
+	maxTransactions:    8,
+	maxBatchDelay:      25 * time.Millisecond,
+	transactionTimeout: 10 * time.Second,
+	retryDelay:         100 * time.Millisecond,
+	retryTimeout:       5 * time.Second,
+}
+
+// ingestCounters counts what the batcher does not see.
+type ingestCounters struct {
+	skipped, rejected, droppedLinks, refusedRequests atomic.Int64
+}
+
+func (s *service) getIngestStatus() api.IngestStatus {
+	status := s.batcher.getStatus()
+	status.Skipped = s.counters.skipped.Load()
+	status.Rejected = s.counters.rejected.Load()
+	status.DroppedLinks = s.counters.droppedLinks.Load()
+	status.RefusedRequests = s.counters.refusedRequests.Load()
+	return status
+}
+
+func (s *service) handleIngest(ctx context.Context, incoming *request) (any, error) {
+	response, err := s.ingestBody(ctx, incoming)
+	if err != nil && classifyError(ctx, err).Code == api.CodeOverloaded {
+		s.counters.refusedRequests.Add(1)
+	}
+	return response, err
+}
+
+func (s *service) ingestBody(ctx context.Context, incoming *request) (*api.IngestResponse, error) {
+	// Overload is refused before parsing, so that it costs admitted requests little.
+	err := s.batcher.checkAdmission()
+	if err == nil && !s.ingestSlots.TryAcquire(1) {
+		err = newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent ingest requests", s.batcher.limits.maxParsingRequests)
+	}
+	if err != nil {
+		discardBody(incoming)
+		return nil, err
+	}
+	submission := s.batcher.newSubmission()
+	response, err := s.submitRecords(ctx, incoming, submission)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := submission.waitForPages(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response.CommitTimestamp, response.Committed, response.Unchanged = outcome.timestamp, outcome.committed, outcome.unchanged
+	return response, nil
+}
+
+// submitRecords parses the body into submission and releases the ingest slot. It
+// continues past a page on an unavailable shard, so that the other pages commit.
+func (s *service) submitRecords(ctx context.Context, incoming *request, submission *submission) (*api.IngestResponse, error) {
+	defer s.ingestSlots.Release(1)
+	limits := &s.batcher.limits
+	body := newBodyReader(incoming)
+	defer body.Close()
+	acquireSlot, releaseSlot := s.newLargeRecordSlot(ctx)
+	defer releaseSlot()
+	reader := &largeRecordDetector{reader: body, maxLineBytes: limits.largeRecordBytes, onLargeRecord: acquireSlot}
+
+	response := &api.IngestResponse{
+		SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}, Rejections: []api.Rejection{},
+	}
+	var submitErr error
+	err := input.ReadRecords(ctx, reader, input.Options{Parallelism: limits.parseParallelism}, func(record input.Record) error {
+		submitErr = s.submitRecord(ctx, record, submission, response)
+		return submitErr
+	})
+	if _, isClassified := errors.AsType[*api.Error](err); err != nil && !isClassified && submitErr == nil && ctx.Err() == nil {
+		err = newInvalidRequestError("read request body: %v", err)
+	}
+	return response, err
+}
+
+func (s *service) submitRecord(ctx context.Context, record input.Record, submission *submission, response *api.IngestResponse) error {
+	switch {
+	case record.Err != nil:
+		s.counters.rejected.Add(1)
+		reason := crawl.GetReason(record.Err)
+		response.Rejected++
+		response.RejectedByReason[reason]++
+		if len(response.Rejections) < api.MaxReportedRejections {
+			response.Rejections = append(response.Rejections, api.Rejection{
+				Line: record.Position.Line, Record: record.Position.RecordNumber, Reason: reason, Cause: record.Err.Error(),
+			})
+		}
+		return nil
+	case record.Change == nil:
+		s.counters.skipped.Add(1)
+		response.Skipped++
+		response.SkippedByReason[record.SkipReason]++
+		return nil
+	}
+	if droppedCount := int64(record.LinkStats.CountDropped()); droppedCount > 0 {
+		s.counters.droppedLinks.Add(droppedCount)
+		response.DroppedLinks += droppedCount
+	}
+	version, err := linkindex.NewVersion(record.Change)
+	if err != nil {
+		return fmt.Errorf("%s: %w", record.Position, err)
+	}
+	if err := submission.getError(); errors.Is(err, client.ErrOverloaded) {
+		return err
+	}
+	return submission.submitPage(ctx, version)
+}
+
+// newLargeRecordSlot returns functions that take and return one of
+// s.largeRecordSlots. release may run before, during or after acquire.
+func (s *service) newLargeRecordSlot(ctx context.Context) (acquire func() error, release func()) {
+	limits := &s.batcher.limits
+	ctx, cancel := context.WithCancel(ctx)
+	var mutex sync.Mutex
+	isHeld := false
+	acquire = func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		waitContext, cancelWait := context.WithTimeout(ctx, limits.largeRecordTimeout)
+		defer cancelWait()
+		if isHeld = s.largeRecordSlots.Acquire(waitContext, 1) == nil; isHeld || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return newError(api.CodeOverloaded,
+			"gateway is at its limit of %d concurrent requests that are compressed, are not JSON Lines or have a line over %d bytes",
+			limits.maxLargeRecordRequests, limits.largeRecordBytes)
+	}
+	release = func() {
+		cancel()
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isHeld {
+			s.largeRecordSlots.Release(1)
+		}
+	}
+	return acquire, release
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/observer"
+)
+
+// statusWatermarkTimeout bounds the watermark's part of a status request. The
+// watermark needs every shard, and status matters most when one is unavailable.
+const statusWatermarkTimeout = 2 * time.Second
+
+func (s *service) handleReady(context.Context, *request) (any, error) {
+	return struct{}{}, nil
+}
+
+func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {
+	cluster, err := s.cluster.GetStatus(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster status: %w", err)
+	}
+	response := api.StatusResponse{Cluster: cluster, Ingest: s.getIngestStatus()}
+	if response.Index, err = s.getIndexStatus(ctx); err != nil {
+		response.IndexError = fmt.Sprintf("read watermark: %v", err)
+	}
+	return response, nil
+}
+
+func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusWatermarkTimeout)
+	defer cancel()
+	watermark, err := observer.GetWatermark(ctx, s.cluster, s.index.Observer())
+	if err != nil {
+		return nil, err
+	}
+	return &api.IndexStatus{
+		Processed:       watermark.Processed,
+		LagMilliseconds: watermark.Visible.Time().Sub(watermark.Processed.Time()).Milliseconds(),
+		Backlog:         watermark.Backlog,
+		BlockedRows:     convertBlockedRows(watermark.BlockedRows),
+	}, nil
+}
+
+func (s *service) handleVerify(ctx context.Context, incoming *request) (any, error) {
+	compareReplicas, err := incoming.getBool("replicas")
+	if err != nil {
+		return nil, err
+	}
+	report, err := s.index.Verify(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := api.VerifyResponse{
+		Processed:            report.Processed,
+		RowCounts:            api.RowCounts(report.RowCounts),
+		PendingPages:         report.PendingPages,
+		Differences:          make([]api.Difference, len(report.Differences)),
+		DifferencesTruncated: report.IsTruncated,
+	}
+	for index, difference := range report.Differences {
+		response.Differences[index] = api.Difference(difference)
+	}
+	if compareReplicas {
+		if response.ReplicaMismatches, err = s.cluster.CompareReplicas(ctx); err != nil {
+			return nil, fmt.Errorf("compare replicas: %w", err)
+		}
+	}
+	response.OK = len(response.Differences) == 0 && len(response.ReplicaMismatches) == 0
+	response.Snapshot = describeSnapshot(report.Snapshot)
+	return response, nil
+}
+
+func (s *service) handleDrain(ctx context.Context, incoming *request) (any, error) {
+	return s.runStoreCommand(ctx, incoming, s.cluster.Drain)
+}
+
+func (s *service) handleDeclareLost(ctx context.Context, incoming *request) (any, error) {
+	return s.runStoreCommand(ctx, incoming, s.cluster.DeclareLost)
+}
+
+func (s *service) runStoreCommand(ctx context.Context, incoming *request, command func(context.Context, string) error) (any, error) {
+	storeName, err := incoming.getRequired("store")
+	if err != nil {
+		return nil, err
+	}
+	switch err := command(ctx, storeName); {
+	case err == nil:
+		return struct{}{}, nil
+	case isTransientError(err) || ctx.Err() != nil:
+		return nil, fmt.Errorf("store %q: %w", storeName, err)
+	default:
+		// The coordinator refused the command, for example for an unknown name.
+		return nil, newInvalidRequestError("store %q: %v", storeName, err)
+	}
+}

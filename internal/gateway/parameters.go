@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// parseQueryString sets r.parameters and returns the request's timeout. It
+// refuses a parameter that is not in accepted: a misspelt snapshot option, or an
+// unescaped "&" in a URL, would otherwise give a plausible wrong answer.
+func (r *request) parseQueryString(accepted []string, defaultTimeout time.Duration) (timeout time.Duration, err error) {
+	if r.parameters, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return 0, newInvalidRequestError("query string is not correctly percent-encoded: %v", err)
+	}
+	for name, values := range r.parameters {
+		if name != "timeout" && !slices.Contains(accepted, name) {
+			return 0, newInvalidRequestError("unknown parameter %.100q; %s accepts: %s",
+				name, r.URL.Path, strings.Join(append(slices.Clone(accepted), "timeout"), ", "))
+		}
+		if len(values) > 1 {
+			return 0, newInvalidRequestError("parameter %s is given %d times", name, len(values))
+		}
+	}
+	if !r.parameters.Has("timeout") {
+		return defaultTimeout, nil
+	}
+	text := r.parameters.Get("timeout")
+	if timeout, err = time.ParseDuration(text); err != nil || timeout <= 0 {
+		return 0, newInvalidRequestError("parameter timeout is %.100q, expected a positive duration such as 30s", text)
+	}
+	return timeout, nil
+}
+
+func (r *request) getRequired(name string) (string, error) {
+	value := r.parameters.Get(name)
+	if value == "" {
+		return "", newInvalidRequestError("parameter %s is required", name)
+	}
+	return value, nil
+}
+
+// getURL returns the parameter url, normalized.
+func (r *request) getURL() (string, error) {
+	rawURL, err := r.getRequired("url")
+	if err != nil {
+		return "", err
+	}
+	normalized, err := urlnorm.Normalize(urlnorm.EscapeInvalidUTF8(rawURL))
+	if err != nil {
+		return "", newInvalidRequestError("parameter url is %.200q: %v", rawURL, err)
+	}
+	return normalized, nil
+}
+
+func (r *request) getBool(name string) (bool, error) {
+	if !r.parameters.Has(name) {
+		return false, nil
+	}
+	value, err := strconv.ParseBool(r.parameters.Get(name))
+	if err != nil {
+		return false, newInvalidRequestError("parameter %s is %.100q, expected true or false", name, r.parameters.Get(name))
+	}
+	return value, nil
+}
+
+// getTimestamp returns zero for an absent parameter.
+func (r *request) getTimestamp(name string) (client.Timestamp, error) {
+	if !r.parameters.Has(name) {
+		return 0, nil
+	}
+	timestamp, err := client.ParseTimestamp(r.parameters.Get(name))
+	if err != nil {
+		return 0, newInvalidRequestError("parameter %s is %.100q, expected a decimal timestamp", name, r.parameters.Get(name))
+	}
+	return timestamp, nil
+}
+
+func (r *request) getReadOptions() (options api.ReadOptions, err error) {
+	if options.Fresh, err = r.getBool("fresh"); err != nil {
+		return options, err
+	}
+	if options.Minimum, err = r.getTimestamp("min_snapshot"); err != nil {
+		return options, err
+	}
+	if options.IndexedThrough, err = r.getTimestamp("indexed_through"); err != nil {
+		return options, err
+	}
+	if options.Exact, err = r.getTimestamp("snapshot"); err != nil {
+		return options, err
+	}
+	if r.parameters.Has("snapshot") && options.Exact == 0 {
+		return options, newInvalidRequestError("parameter snapshot is 0, expected the snapshot of an earlier answer")
+	}
+	if options.Exact != 0 && options != (api.ReadOptions{Exact: options.Exact}) {
+		return options, newInvalidRequestError("parameter snapshot excludes fresh, min_snapshot and indexed_through")
+	}
+	return options, nil
+}
+
+// listQuery asks for one page of the list of a view for url.
+type listQuery struct {
+	url string
+	// after is the last URL of the previous page, or empty.
+	after   string
+	limit   int
+	options api.ReadOptions
+}
+
+func (r *request) getListQuery(view string) (query listQuery, err error) {
+	if query.url, err = r.getURL(); err != nil {
+		return query, err
+	}
+	if query.options, err = r.getReadOptions(); err != nil {
+		return query, err
+	}
+	query.limit = api.DefaultListLimit
+	if text := r.parameters.Get("limit"); r.parameters.Has("limit") {
+		if query.limit, err = strconv.Atoi(text); err != nil || query.limit < 1 || query.limit > api.MaxListLimit {
+			return query, newInvalidRequestError("parameter limit is %.100q, expected 1 to %d", text, api.MaxListLimit)
+		}
+	}
+	if cursor := r.parameters.Get("cursor"); cursor != "" {
+		query.options = api.ReadOptions{}
+		query.options.Exact, query.after, err = decodeCursor(cursor, view, query.url)
+	}
+	return query, err
+}
+
+// A cursor is, in base64url: a checksum, the snapshot, and the last URL returned.
+// The checksum also covers the view and the queried URL, so that a cursor that is
+// cut or belongs to another list is refused instead of skipping items.
+const (
+	cursorChecksumBytes = 4
+	cursorHeaderBytes   = cursorChecksumBytes + 8
+)
+
+func encodeCursor(view, queriedURL string, snapshot client.Timestamp, after string) string {
+	content := make([]byte, cursorChecksumBytes, cursorHeaderBytes+len(after))
+	content = append(binary.BigEndian.AppendUint64(content, uint64(snapshot)), after...)
+	binary.BigEndian.PutUint32(content, computeCursorChecksum(view, queriedURL, content))
+	return base64.RawURLEncoding.EncodeToString(content)
+}
+
+func decodeCursor(cursor, view, queriedURL string) (snapshot client.Timestamp, after string, err error) {
+	content, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err != nil || len(content) <= cursorHeaderBytes ||
+		binary.BigEndian.Uint32(content) != computeCursorChecksum(view, queriedURL, content) {
+		return 0, "", newInvalidRequestError("parameter cursor is not a next_cursor of the %s of %s", view, queriedURL)
+	}
+	return client.Timestamp(binary.BigEndian.Uint64(content[cursorChecksumBytes:])), string(content[cursorHeaderBytes:]), nil
+}
+
+func computeCursorChecksum(view, queriedURL string, content []byte) uint32 {
+	return crc32.ChecksumIEEE(append([]byte(view+" "+queriedURL+" "), content[cursorChecksumBytes:]...))
+}

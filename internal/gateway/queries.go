@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+func (s *service) handleCount(ctx context.Context, incoming *request) (any, error) {
+	target, err := incoming.getURL()
+	if err != nil {
+		return nil, err
+	}
+	options, err := incoming.getReadOptions()
+	if err != nil {
+		return nil, err
+	}
+	var counts []int64
+	snapshot, err := s.readViews(ctx, options, func(reader client.Reader) (err error) {
+		counts, err = linkindex.CountInlinks(ctx, reader, []string{target})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return api.CountResponse{Target: target, Count: counts[0], Snapshot: snapshot}, nil
+}
+
+func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, error) {
+	query, err := incoming.getListQuery(api.ViewInlinks)
+	if err != nil {
+		return nil, err
+	}
+	var list *api.InlinkList
+	snapshot, err := s.readViews(ctx, query.options, func(reader client.Reader) error {
+		counts, err := linkindex.CountInlinks(ctx, reader, []string{query.url})
+		if err == nil {
+			list, err = readInlinkList(ctx, reader, query, counts[0])
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	paginateInlinks(list, query, snapshot.Timestamp)
+	return api.InlinksResponse{Target: query.url, InlinkList: *list, Snapshot: snapshot}, nil
+}
+
+// readInlinkList reads one item more than query.limit, for paginateInlinks.
+func readInlinkList(ctx context.Context, reader client.Reader, query listQuery, count int64) (*api.InlinkList, error) {
+	links, err := linkindex.ListInlinks(ctx, reader, query.url, query.after, query.limit+1)
+	list := &api.InlinkList{Count: count, Inlinks: make([]api.Inlink, len(links))}
+	for index, link := range links {
+		list.Inlinks[index] = api.Inlink{Source: link.Source, Anchor: link.Anchor, Rel: link.Rel.ListNames()}
+	}
+	return list, err
+}
+
+// paginateInlinks replaces the item past query.limit, if any, with a cursor.
+func paginateInlinks(list *api.InlinkList, query listQuery, snapshot client.Timestamp) {
+	if len(list.Inlinks) > query.limit {
+		list.Inlinks = list.Inlinks[:query.limit]
+		list.NextCursor = encodeCursor(api.ViewInlinks, query.url, snapshot, list.Inlinks[query.limit-1].Source)
+	}
+}
+
+func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any, error) {
+	query, err := incoming.getListQuery(api.ViewDuplicates)
+	if err != nil {
+		return nil, err
+	}
+	var cluster *api.Cluster
+	snapshot, err := s.readViews(ctx, query.options, func(reader client.Reader) error {
+		pages, err := linkindex.GetPageSummaries(ctx, reader, []string{query.url})
+		if err == nil {
+			cluster, err = readCluster(ctx, reader, query, pages[0].Indexed)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	paginateMembers(cluster, query, snapshot.Timestamp)
+	return api.DuplicatesResponse{URL: query.url, Cluster: *cluster, Snapshot: snapshot}, nil
+}
+
+// readCluster reads the cluster of page, which may be nil, with one member more
+// than query.limit, for paginateMembers.
+func readCluster(ctx context.Context, reader client.Reader, query listQuery, page *crawl.Change) (*api.Cluster, error) {
+	cluster := &api.Cluster{Members: []string{}}
+	if page == nil || page.Kind != crawl.KindLive || page.ContentHash == "" {
+		return cluster, nil
+	}
+	cluster.ContentHash = page.ContentHash
+	var err error
+	if cluster.Size, err = linkindex.GetClusterSize(ctx, reader, page.ContentHash); err != nil {
+		return nil, err
+	}
+	members, err := linkindex.ListClusterMembers(ctx, reader, page.ContentHash, query.after, query.limit+1)
+	cluster.Members = append(cluster.Members, members...)
+	if err == nil && query.after != "" {
+		members, err = linkindex.ListClusterMembers(ctx, reader, page.ContentHash, "", 1)
+	}
+	if len(members) > 0 {
+		cluster.CanonicalURL = members[0]
+	}
+	return cluster, err
+}
+
+// paginateMembers replaces the member past query.limit, if any, with a cursor.
+func paginateMembers(cluster *api.Cluster, query listQuery, snapshot client.Timestamp) {
+	if len(cluster.Members) > query.limit {
+		cluster.Members = cluster.Members[:query.limit]
+		cluster.NextCursor = encodeCursor(api.ViewDuplicates, query.url, snapshot, cluster.Members[query.limit-1])
+	}
+}
+
+func (s *service) handleDomain(ctx context.Context, incoming *request) (any, error) {
+	name, err := incoming.getRequired("name")
+	if err != nil {
+		return nil, err
+	}
+	host, err := domain.NormalizeName(name)
+	if err != nil {
+		return nil, newInvalidRequestError("parameter name is %.200q: %v", name, err)
+	}
+	options, err := incoming.getReadOptions()
+	if err != nil {
+		return nil, err
+	}
+	var summaries []linkindex.DomainSummary
+	snapshot, err := s.readViews(ctx, options, func(reader client.Reader) (err error) {
+		summaries, err = linkindex.GetDomainSummaries(ctx, reader, []string{s.index.GetDomain(host)})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return api.DomainResponse{DomainSummary: api.DomainSummary(summaries[0]), Snapshot: snapshot}, nil
+}
+
+func (s *service) handlePage(ctx context.Context, incoming *request) (any, error) {
+	url, err := incoming.getURL()
+	if err != nil {
+		return nil, err
+	}
+	options, err := incoming.getReadOptions()
+	if err != nil {
+		return nil, err
+	}
+	var page linkindex.Page
+	snapshot, err := s.readViews(ctx, options, func(reader client.Reader) (err error) {
+		page, err = linkindex.GetPage(ctx, reader, url)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	links := make([]api.Link, page.LinkCount)
+	for index := range links {
+		link := page.Indexed.Links[index]
+		links[index] = api.Link{URL: link.URL, Anchor: link.Anchor, Rel: link.Rel.ListNames()}
+	}
+	return api.PageResponse{URL: url, PageSummary: summarizePage(page), Links: links, Snapshot: snapshot}, nil
+}
+
+var stateByKind = map[crawl.Kind]string{
+	crawl.KindLive:     api.StateLive,
+	crawl.KindRedirect: api.StateRedirect,
+	crawl.KindDeleted:  api.StateDeleted,
+}
+
+func summarizePage(page linkindex.Page) api.PageSummary {
+	if page.Indexed == nil {
+		return api.PageSummary{State: api.StateAbsent, Pending: page.IsPending}
+	}
+	return api.PageSummary{
+		State:       stateByKind[page.Indexed.Kind],
+		FetchedAt:   page.Indexed.FetchedAt,
+		RedirectTo:  page.Indexed.RedirectTo,
+		ContentHash: page.Indexed.ContentHash,
+		LinkCount:   page.LinkCount,
+		Truncated:   page.Indexed.Truncated,
+		Pending:     page.IsPending,
+	}
+}

@@ -1,0 +1,217 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// queryTimeout bounds a query or status request that names no timeout.
+const queryTimeout = 30 * time.Second
+
+// service holds what the handlers use once the index is open.
+type service struct {
+	cluster *client.Client
+	index   *linkindex.Index
+	logger  *slog.Logger
+
+	// floor is the lowest timestamp that a default query may read at.
+	floor monotonicTimestamp
+	// processed is a watermark whose visible timestamp is at or below floor.
+	processed monotonicTimestamp
+
+	batcher          *batcher
+	ingestSlots      *semaphore.Weighted
+	largeRecordSlots *semaphore.Weighted
+	counters         ingestCounters
+}
+
+// newService returns a service whose ingest transactions run until ctx ends.
+func newService(ctx context.Context, cluster *client.Client, index *linkindex.Index, floor client.Timestamp, limits ingestLimits, logger *slog.Logger) *service {
+	s := &service{
+		cluster:          cluster,
+		index:            index,
+		logger:           logger,
+		batcher:          newBatcher(ctx, index, limits),
+		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
+		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
+	}
+	s.floor.raise(floor)
+	return s
+}
+
+// request is an HTTP request with its parsed query string.
+type request struct {
+	*http.Request
+	writer     http.ResponseWriter
+	parameters url.Values
+}
+
+// concurrencyLimit refuses requests of one kind past a fixed number.
+type concurrencyLimit struct {
+	kind  string
+	limit int64
+	slots *semaphore.Weighted
+}
+
+func newConcurrencyLimit(kind string, limit int64) *concurrencyLimit {
+	return &concurrencyLimit{kind: kind, limit: limit, slots: semaphore.NewWeighted(limit)}
+}
+
+type route struct {
+	method, path string
+	// handle returns the value of a JSON response, or nil if it has responded itself.
+	handle func(*service, context.Context, *request) (any, error)
+	// parameters lists the accepted query parameters besides "timeout".
+	parameters []string
+	// timeout applies unless the request names one. Zero means none.
+	timeout time.Duration
+	// concurrency is nil if the handler does its own admission.
+	concurrency *concurrencyLimit
+}
+
+func listRoutes() []route {
+	const get, post = http.MethodGet, http.MethodPost
+	queries := newConcurrencyLimit("queries", 1024)
+	waits := newConcurrencyLimit("waits and operator commands", 1024)
+	reading := func(names ...string) []string {
+		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through")
+	}
+	return []route{
+		{get, "/v1/ready", (*service).handleReady, nil, 0, nil},
+		{post, "/v1/ingest", (*service).handleIngest, nil, 0, nil},
+		{post, "/v1/wait", (*service).handleWait, []string{"through"}, 0, waits},
+		{get, "/v1/count", (*service).handleCount, reading("url"), queryTimeout, queries},
+		{get, "/v1/inlinks", (*service).handleInlinks, reading("url", "limit", "cursor"), queryTimeout, queries},
+		{get, "/v1/duplicates", (*service).handleDuplicates, reading("url", "limit", "cursor"), queryTimeout, queries},
+		{get, "/v1/domain", (*service).handleDomain, reading("name"), queryTimeout, queries},
+		{get, "/v1/page", (*service).handlePage, reading("url"), queryTimeout, queries},
+		{post, "/v1/lookup", (*service).handleLookup, reading(), queryTimeout, newConcurrencyLimit("lookups", 128)},
+		{get, "/v1/export/{file}", (*service).handleExport, reading(), 0, newConcurrencyLimit("export streams", 40)},
+		{post, "/v1/verify", (*service).handleVerify, []string{"replicas"}, 0, newConcurrencyLimit("verifications", 4)},
+		{get, "/v1/status", (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
+		{post, "/v1/drain", (*service).handleDrain, []string{"store"}, 0, waits},
+		{post, "/v1/declare-lost", (*service).handleDeclareLost, []string{"store"}, queryTimeout, waits},
+	}
+}
+
+// newHandler returns the handler of the whole API. It answers 503 while current
+// is nil. The API has no authentication, so it refuses requests that a web page
+// makes a browser send: cross-origin ones and, if isLoopback, those that reach it
+// through DNS rebinding and therefore carry a foreign Host.
+func newHandler(current *atomic.Pointer[service], isLoopback bool, logger *slog.Logger) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
+		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q", incoming.URL.Path))
+	})
+	for _, route := range listRoutes() {
+		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
+			response, failure := route.serveRequest(current.Load(), &request{Request: incoming, writer: writer})
+			switch {
+			case failure != nil:
+				if failure.Code == api.CodeInternal {
+					logger.Error("request failed", "path", incoming.URL.Path, "error", failure.Message)
+				}
+				writeError(writer, failure)
+			case response != nil:
+				writeJSON(writer, http.StatusOK, response)
+			}
+		})
+	}
+	crossOrigin := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		if isLoopback && !isLoopbackHost(incoming.Host) {
+			writeError(writer, newError(api.CodeForbidden,
+				"Host %.200q is refused: a gateway on a loopback address accepts only localhost and loopback addresses", incoming.Host))
+		} else if err := checkOrigin(crossOrigin, incoming); err != nil {
+			writeError(writer, newError(api.CodeForbidden, "%v", err))
+		} else {
+			mux.ServeHTTP(writer, incoming)
+		}
+	})
+}
+
+// checkOrigin applies protection to every method. It exempts GET, but a GET can
+// start an export, which scans a whole table.
+func checkOrigin(protection *http.CrossOriginProtection, incoming *http.Request) error {
+	asPost := *incoming
+	asPost.Method = http.MethodPost
+	return protection.Check(&asPost)
+}
+
+func (r *route) serveRequest(s *service, incoming *request) (any, *api.Error) {
+	if incoming.Method != r.method {
+		incoming.writer.Header().Set("Allow", r.method)
+		return nil, newError(api.CodeMethodNotAllowed, "%s takes method %s, not %s", r.path, r.method, incoming.Method)
+	}
+	timeout, err := incoming.parseQueryString(r.parameters, r.timeout)
+	if err != nil {
+		return nil, classifyError(incoming.Context(), err)
+	}
+	if s == nil {
+		discardBody(incoming)
+		return nil, newError(api.CodeUnavailable, "gateway is starting: the index is not open yet")
+	}
+	if limit := r.concurrency; limit != nil {
+		if !limit.slots.TryAcquire(1) {
+			return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent %s", limit.limit, limit.kind)
+		}
+		defer limit.slots.Release(1)
+	}
+	ctx := incoming.Context()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, timeoutError(timeout))
+		defer cancel()
+	}
+	response, err := r.handle(s, ctx, incoming)
+	if err != nil {
+		return nil, classifyError(ctx, err)
+	}
+	return response, nil
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		writeError(writer, newError(api.CodeInternal, "encode response: %v", err))
+		return
+	}
+	body = append(body, '\n')
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
+	// Both calls fail only if the connection is closed, and then nobody can be told.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(idleTimeout))
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body)
+}
+
+func isLoopbackAddress(address net.Addr) bool {
+	tcpAddress, ok := address.(*net.TCPAddr)
+	return ok && tcpAddress.IP.IsLoopback()
+}
+
+// isLoopbackHost reports whether the value of a Host header names this machine
+// without the help of DNS.
+func isLoopbackHost(hostAndPort string) bool {
+	host := (&url.URL{Host: hostAndPort}).Hostname()
+	if address, err := netip.ParseAddr(host); err == nil {
+		return address.IsLoopback() || address.IsUnspecified()
+	}
+	return strings.EqualFold(host, "localhost")
+}

@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/observer"
+)
+
+// monotonicTimestamp is a timestamp that never decreases.
+type monotonicTimestamp struct{ value atomic.Uint64 }
+
+func (m *monotonicTimestamp) load() client.Timestamp { return client.Timestamp(m.value.Load()) }
+
+func (m *monotonicTimestamp) raise(timestamp client.Timestamp) {
+	for current := m.value.Load(); current < uint64(timestamp); current = m.value.Load() {
+		m.value.CompareAndSwap(current, uint64(timestamp))
+	}
+}
+
+func describeSnapshot(timestamp client.Timestamp) api.Snapshot {
+	return api.Snapshot{Timestamp: timestamp, AgeMilliseconds: max(0, time.Since(timestamp.Time()).Milliseconds())}
+}
+
+func (s *service) handleWait(ctx context.Context, incoming *request) (any, error) {
+	through, err := incoming.getTimestamp("through")
+	if err == nil && through == 0 {
+		through, err = s.cluster.AllocateTimestamp(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.waitUntilIndexed(ctx, through); err != nil {
+		return nil, err
+	}
+	// Loading processed first keeps floor at or above its visible timestamp.
+	processed := s.processed.load()
+	return api.WaitResponse{Processed: processed, Snapshot: describeSnapshot(s.floor.load())}, nil
+}
+
+// waitUntilIndexed returns once every snapshot at or above s.floor reflects all
+// changes committed at or below through.
+func (s *service) waitUntilIndexed(ctx context.Context, through client.Timestamp) error {
+	if through <= s.processed.load() {
+		return nil
+	}
+	if err := s.refuseFutureTimestamp(ctx, through); err != nil {
+		return err
+	}
+	watermark, err := observer.Wait(ctx, s.cluster, s.index.Observer(), through)
+	if err != nil {
+		return fmt.Errorf("wait until the changes through timestamp %s are indexed: %w", through, err)
+	}
+	s.floor.raise(watermark.Visible)
+	s.processed.raise(watermark.Processed)
+	return nil
+}
+
+// refuseFutureTimestamp returns client.ErrFutureTimestamp for a timestamp that the
+// oracle has not allocated yet.
+func (s *service) refuseFutureTimestamp(ctx context.Context, timestamp client.Timestamp) (err error) {
+	if timestamp > s.floor.load() {
+		_, err = s.cluster.NewSnapshotAt(ctx, timestamp)
+	}
+	return err
+}
+
+// openSnapshot returns the exact snapshot that options names, or else a fresh one,
+// which satisfies every other option.
+func (s *service) openSnapshot(ctx context.Context, options api.ReadOptions) (*client.Snapshot, error) {
+	if options.Exact != 0 {
+		return s.cluster.NewSnapshotAt(ctx, options.Exact)
+	}
+	if err := s.refuseFutureTimestamp(ctx, options.Minimum); err != nil {
+		return nil, err
+	}
+	if err := s.waitUntilIndexed(ctx, options.IndexedThrough); err != nil {
+		return nil, err
+	}
+	return s.cluster.NewSnapshot(ctx)
+}
+
+// readViews runs read at the snapshot that options selects. read may run more
+// than once; the returned snapshot is that of its last run.
+func (s *service) readViews(ctx context.Context, options api.ReadOptions, read func(client.Reader) error) (api.Snapshot, error) {
+	if options.Exact != 0 || options.Fresh {
+		snapshot, err := s.openSnapshot(ctx, options)
+		if err != nil {
+			return api.Snapshot{}, err
+		}
+		err = read(snapshot)
+		return describeSnapshot(snapshot.Timestamp()), err
+	}
+	if err := s.waitUntilIndexed(ctx, options.IndexedThrough); err != nil {
+		return api.Snapshot{}, err
+	}
+	timestamp, err := s.cluster.View(ctx, max(options.Minimum, s.floor.load()), read)
+	return describeSnapshot(timestamp), err
+}

@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// pageOverheadBytes approximates the memory of a pendingPage and its references.
+const pageOverheadBytes = 192
+
+// pendingPage is a page change that is accepted and has no outcome yet.
+type pendingPage struct {
+	version    linkindex.Version
+	submission *submission
+	byteCount  int64
+	// firstFailure is zero until a transaction that the page waits for has failed.
+	firstFailure time.Time
+	// isBlocked reports that byteCount is charged to the batcher's blockedBytes,
+	// and no longer to its queue and to the submission.
+	isBlocked bool
+}
+
+// submissionOutcome sums up the committed pages of a submission.
+type submissionOutcome struct {
+	timestamp            client.Timestamp
+	committed, unchanged int64
+}
+
+// submission tracks the pages of one request. One goroutine calls submitPage and
+// then waitForPages.
+type submission struct {
+	batcher  *batcher
+	capacity *semaphore.Weighted
+
+	mutex sync.Mutex
+	// referenceCount is the number of pending pages, plus 1 until waitForPages.
+	referenceCount int
+	done           chan struct{}
+	outcome        submissionOutcome
+	failedCount    int
+	firstErr       error
+}
+
+func (b *batcher) newSubmission() *submission {
+	return &submission{
+		batcher:        b,
+		capacity:       semaphore.NewWeighted(b.limits.maxRequestBytes),
+		referenceCount: 1,
+		done:           make(chan struct{}),
+	}
+}
+
+// submitPage queues version. It blocks while the queue or the submission's share
+// of it is full, and fails only if ctx ends.
+func (s *submission) submitPage(ctx context.Context, version linkindex.Version) error {
+	page := &pendingPage{version: version, submission: s, byteCount: int64(version.CountBytes() + pageOverheadBytes)}
+	requestBytes, queueBytes := s.getCharges(page)
+	if err := s.capacity.Acquire(ctx, requestBytes); err != nil {
+		return err
+	}
+	if err := s.batcher.capacity.Acquire(ctx, queueBytes); err != nil {
+		s.capacity.Release(requestBytes)
+		return err
+	}
+	s.mutex.Lock()
+	s.referenceCount++
+	s.mutex.Unlock()
+	s.batcher.addPage(page)
+	return nil
+}
+
+// getCharges caps the size of page at each capacity, so that any page fits alone.
+func (s *submission) getCharges(page *pendingPage) (requestBytes, queueBytes int64) {
+	limits := &s.batcher.limits
+	return min(page.byteCount, limits.maxRequestBytes), min(page.byteCount, limits.maxQueuedBytes)
+}
+
+// releaseCapacity returns what submitPage acquired for page.
+func (s *submission) releaseCapacity(page *pendingPage) {
+	requestBytes, queueBytes := s.getCharges(page)
+	s.capacity.Release(requestBytes)
+	s.batcher.capacity.Release(queueBytes)
+}
+
+func (s *submission) recordCommit(timestamp client.Timestamp, isWritten bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outcome.timestamp = max(s.outcome.timestamp, timestamp)
+	s.outcome.committed++
+	if !isWritten {
+		s.outcome.unchanged++
+	}
+	s.releaseReference()
+}
+
+func (s *submission) recordFailure(page *pendingPage, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failedCount++
+	// A retryable cause must not hide one that a retry cannot remove.
+	if s.firstErr == nil || (isTransientError(s.firstErr) && !isTransientError(err)) {
+		s.firstErr = fmt.Errorf("page %s: %w", page.version.GetURL(), err)
+	}
+	s.releaseReference()
+}
+
+func (s *submission) releaseReference() {
+	if s.referenceCount--; s.referenceCount == 0 {
+		close(s.done)
+	}
+}
+
+// getError returns the failure of a page, or nil if none has failed so far.
+func (s *submission) getError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.firstErr
+}
+
+// waitForPages returns nil only once every submitted page is committed.
+func (s *submission) waitForPages(ctx context.Context) (submissionOutcome, error) {
+	s.mutex.Lock()
+	s.releaseReference()
+	s.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+		return submissionOutcome{}, ctx.Err()
+	case <-s.done:
+	}
+	if s.firstErr != nil {
+		return submissionOutcome{}, fmt.Errorf("%d of %d page changes are not confirmed as committed: %w",
+			s.failedCount, int64(s.failedCount)+s.outcome.committed, s.firstErr)
+	}
+	return s.outcome, nil
+}
