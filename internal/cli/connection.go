@@ -174,7 +174,7 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 			c.reportRetry(now, err)
 		}
 		// The next attempt reports the end of callContext.
-		_ = sleepContext(callContext, max(delay, api.GetRetryAfter(err))/2+rand.N(delay))
+		_ = sleepContext(callContext, max(delay/2, api.GetRetryAfter(err))+rand.N(delay))
 	}
 }
 

@@ -68,7 +68,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		}
 		options.logger.Info("starting", "role", command.Name(), "name", options.name, "pid", os.Getpid(), "version", readBuildInfo().Version)
 		err = run(ctx, options)
-		if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		if err != nil && !isInterruption(ctx, err) {
 			return err
 		}
 		options.logger.Info("stopped")

@@ -3,7 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
+	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ const (
 	defaultStoreAddress       = "127.0.0.1:7404"
 )
 
-const workerConcurrencyUsage = "batches that a worker processes at once (default: by the number of cores)"
+const workerConcurrencyUsage = "batches that a worker processes at once (default: its cores, at least 4)"
 
 func newCoordinatorCommand() *cobra.Command {
 	config := coordinator.Config{Node: node.Config{ListenAddress: defaultCoordinatorAddress}}
@@ -89,16 +90,34 @@ func newWorkerCommand() *cobra.Command {
 			return err
 		}
 		defer storage.Close()
-		index, err := linkindex.Open(ctx, storage)
+		index, err := openLinkIndex(ctx, storage, options.logger)
 		if err != nil {
-			return fmt.Errorf("open the link index: %w", err)
+			return err
 		}
-		options.logger.Info("opened the link index")
+		options.logger.Info("worker is ready")
 		observerOptions.Logger = options.logger
 		return observer.Run(ctx, storage, observerOptions, index.Observer())
 	})
 	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)
 	return command
+}
+
+// openLinkIndex waits for a cluster that is starting or failing over.
+func openLinkIndex(ctx context.Context, storage *client.Client, logger *slog.Logger) (*linkindex.Index, error) {
+	// attemptTimeout ends an attempt so that its cause is logged.
+	const attemptTimeout, retryDelay = 30 * time.Second, 250 * time.Millisecond
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		index, err := linkindex.Open(attemptContext, storage)
+		cancel()
+		if err == nil || errors.Is(err, linkindex.ErrIncompatibleSchema) {
+			return index, err
+		}
+		if err := sleepContext(ctx, retryDelay); err != nil {
+			return nil, err
+		}
+		logger.Info("worker is waiting for the cluster", "error", err)
+	}
 }
 
 func newGatewayCommand() *cobra.Command {

@@ -55,10 +55,10 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	rejectUnknownTopics(root)
 
 	// Every error that precedes RunE comes from parsing or validating the command line.
 	hasStarted := false
-	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -72,7 +72,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	if err == nil {
 		return exitSuccess
 	}
-	if ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))) {
+	if isInterruption(ctx, err) {
 		err = errInterrupted
 	}
 	lines := strings.Split(strings.TrimSpace(err.Error()), "\n")
@@ -85,6 +85,11 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		return exitUsage
 	}
 	return exitFailure
+}
+
+// isInterruption reports whether the end of ctx is the cause of err.
+func isInterruption(ctx context.Context, err error) bool {
+	return ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)))
 }
 
 func init() {
@@ -124,6 +129,26 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 	addGroup("Nodes", newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
 	root.AddCommand(newVersionCommand())
 	return root
+}
+
+// rejectUnknownTopics makes cobra's help and completion commands fail on an
+// argument that they do not know. By default they print help and succeed.
+func rejectUnknownTopics(root *cobra.Command) {
+	root.InitDefaultHelpCmd()
+	root.InitDefaultCompletionCmd()
+	for _, command := range root.Commands() {
+		switch command.Name() {
+		case "help":
+			command.Args = func(_ *cobra.Command, arguments []string) error {
+				_, _, err := root.Find(arguments)
+				return err
+			}
+		case "completion":
+			command.RunE = func(*cobra.Command, []string) error {
+				return newUsageError("missing argument: bash, zsh, fish or powershell")
+			}
+		}
+	}
 }
 
 // requireOneArgument accepts exactly one positional argument, called name in errors.

@@ -24,12 +24,9 @@ func newDeclareLostCommand() *cobra.Command {
 	return newStoreOperationCommand(&cobra.Command{
 		Use:   "declare-lost STORE",
 		Short: "Declare that the disk of a store is permanently lost",
-		Long: `Declare that the disk of the store named STORE is permanently lost.
-
-A restarted replica does not vote until it has heard from a leader or from all
-other replicas. This command lets it stop waiting for STORE. Use it only when that
-disk will never return: it removes the protection against a second store having
-been restored from an old copy.`,
+		Long: `Declare that the disk of the store named STORE, which is down, will not come back.
+Its replicas are rebuilt at once, and restarted replicas stop waiting to hear from
+it before they vote. Data is safe as long as no other disk has been rolled back.`,
 		Example: "  cutwater declare-lost store-2",
 	}, "declared lost", (*api.Client).DeclareLost)
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -51,7 +53,11 @@ func addVerifyRows(rows table, response *api.VerifyResponse, options api.VerifyO
 			difference.View, difference.Row, cmp.Or(difference.Expected, "no row"), cmp.Or(difference.Actual, "no row")))
 	}
 	for _, mismatch := range response.ReplicaMismatches {
-		rows.addRow(fmt.Sprintf("replicas: %+v", mismatch))
+		var checksums []string
+		for _, storeName := range slices.Sorted(maps.Keys(mismatch.Checksums)) {
+			checksums = append(checksums, storeName+" has "+mismatch.Checksums[storeName])
+		}
+		rows.addRow(fmt.Sprintf("replicas: shard %d: checksums differ: %s", mismatch.ShardID, strings.Join(checksums, ", ")))
 	}
 	if !response.OK {
 		return

@@ -37,7 +37,8 @@ func waitForIndex(ctx context.Context, connection *connection) (*api.WaitRespons
 	if err == nil {
 		return response, nil
 	}
-	if failure, ok := errors.AsType[*api.Error](err); ok {
+	if failure, ok := errors.AsType[*api.Error](err); ok && len(failure.BlockedRows) > 0 {
+		err = errors.New("these pages hold the watermark back")
 		for _, row := range failure.BlockedRows {
 			err = fmt.Errorf("%w\n  %s: %s", err, escapeText(row.URL), escapeText(row.Cause))
 		}

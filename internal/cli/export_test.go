@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// readDirectory returns the content of every entry of directory, each of which must be a file.
+func readDirectory(t *testing.T, directory string) map[string]string {
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	contents := map[string]string{}
+	for _, entry := range entries {
+		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+		require.NoError(t, err)
+		contents[entry.Name()] = string(content)
+	}
+	return contents
+}
+
+// truncateExport answers with one row and then closes the connection.
+func truncateExport(response http.ResponseWriter) {
+	response.Header().Set(api.HeaderSnapshot, "1")
+	response.Header().Set(api.HeaderSnapshotAge, "0")
+	fmt.Fprintln(response, `{"url":"https://truncated.example/"}`)
+	_ = http.NewResponseController(response).Flush()
+	panic(http.ErrAbortHandler)
+}
+
+func TestExportWritesAllFilesAndItsPagesCanBeIngested(t *testing.T) {
+	t.Parallel()
+	gateway, directory := startIndex(t), filepath.Join(t.TempDir(), "new", "export")
+	gateway.indexLines(t, sampleLines...)
+	result := decodeResult[exportResult](t, gateway.requireSuccess(t, "export", "--output-dir", directory, "--json"))
+
+	expected := map[string]int64{api.FilePages: 3, api.FileInlinks: 3, api.FileInlinkCounts: 2, api.FileClusters: 1, api.FileDomains: 2}
+	require.Equal(t, expected, result.RowCounts)
+	lineCounts := map[string]int64{}
+	for name, content := range readDirectory(t, directory) {
+		lineCounts[name] = int64(strings.Count(content, "\n"))
+	}
+	require.Equal(t, expected, lineCounts)
+
+	summary := decodeResult[ingestSummary](t, gateway.requireSuccess(t, "ingest", filepath.Join(directory, api.FilePages), "--json"))
+	require.EqualValues(t, 3, summary.Unchanged)
+}
+
+func TestFailedExportLeavesTheDirectoryUnchanged(t *testing.T) {
+	t.Parallel()
+	gateway, directory := startIndex(t), t.TempDir()
+	var failureCount atomic.Int64
+	proxy := gateway.interceptRequests(t, "/v1/export/"+api.FilePages, func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if failureCount.Add(-1) >= 0 {
+			truncateExport(response)
+		}
+		forward.ServeHTTP(response, request)
+	})
+	requireFailedExport := func() {
+		failureCount.Store(1)
+		before := readDirectory(t, directory)
+		result := proxy.runCommand(t, "export", "--output-dir", directory, "--retry-timeout", "0").requireExitCode(t, exitFailure)
+		require.Contains(t, result.stderr, "pages.jsonl is incomplete")
+		require.Equal(t, before, readDirectory(t, directory))
+	}
+
+	gateway.indexLines(t, sampleLines[0])
+	requireFailedExport()
+	gateway.requireSuccess(t, "export", "--output-dir", directory)
+	gateway.indexLines(t, sampleLines[1])
+	requireFailedExport()
+
+	failureCount.Store(1)
+	proxy.requireSuccess(t, "export", "--output-dir", directory)
+	pages := readDirectory(t, directory)[api.FilePages]
+	require.Equal(t, 2, strings.Count(pages, "\n"))
+	require.NotContains(t, pages, "truncated.example")
+}
+
+func TestConcurrentExportToOneDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
+	gateway, directory := startGateway(t), t.TempDir()
+	secondResult := make(chan commandResult, 1)
+	proxy := gateway.interceptRequests(t, "/v1/export/"+api.FilePages, func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		secondResult <- gateway.runCommand(t, "export", "--output-dir", directory)
+		forward.ServeHTTP(response, request)
+	})
+	proxy.requireSuccess(t, "export", "--output-dir", directory)
+	require.Contains(t, (<-secondResult).requireExitCode(t, exitFailure).stderr, "another export is writing to this directory")
+	require.Len(t, readDirectory(t, directory), len(api.ListExportFiles()))
+}

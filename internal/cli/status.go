@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// maxShardKeyLength bounds the start key that a row of the shard table shows.
+const maxShardKeyLength = 32
+
+func newStatusCommand() *cobra.Command {
+	var listsAllShards bool
+	command, options := newClientCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show nodes, shards, lag, backlog, locks and quarantined pages",
+		Long: `Show the index, the coordinators, the stores and the shards that are unavailable.
+Workers and gateways have no state and are not listed. The exit code is 0 whenever
+the status could be read, healthy or not.`,
+		Args: requireNoArguments,
+	}, func(ctx context.Context, connection *connection, _ []string) error {
+		status, err := callGateway(ctx, connection, connection.gateway.Status)
+		if err != nil {
+			return err
+		}
+		return connection.printResult(status, func(rows table) {
+			addSummaryRows(rows, status)
+			addNodeRows(rows, status.Cluster)
+			addShardRows(rows, status.Cluster.Shards, listsAllShards)
+			addBlockedRows(rows, status.Index)
+		})
+	})
+	options.timeout = defaultQueryTimeout
+	addDurationFlag(command, &options.timeout, "timeout", "fail after this long; 0 means never")
+	command.Flags().BoolVar(&listsAllShards, "shards", false, "list every shard")
+	return command
+}
+
+func addSummaryRows(rows table, status *api.StatusResponse) {
+	if index := status.Index; index == nil {
+		rows.addRow("index", "unknown: "+status.IndexError)
+	} else {
+		quarantinedCount := 0
+		for _, row := range index.BlockedRows {
+			if row.Quarantined {
+				quarantinedCount++
+			}
+		}
+		rows.addRow("index", fmt.Sprintf("lag %s, backlog %s, %d quarantined",
+			formatDuration(time.Duration(index.LagMilliseconds)*time.Millisecond), formatCount(index.Backlog, "page"), quarantinedCount))
+	}
+
+	var unavailableCount, lockCount int
+	var sizeBytes int64
+	for _, shard := range status.Cluster.Shards {
+		sizeBytes += shard.SizeBytes
+		lockCount += shard.LockCount
+		if !shard.Available {
+			unavailableCount++
+		}
+	}
+	rows.addRow("shards", fmt.Sprintf("%d of %d available, %s, %s",
+		len(status.Cluster.Shards)-unavailableCount, len(status.Cluster.Shards), humanize.IBytes(uint64(max(sizeBytes, 0))), formatCount(lockCount, "lock")))
+	if safePoint := status.Cluster.SafePoint; safePoint != 0 {
+		rows.addRow("safe point", fmt.Sprintf("%s (%s)", safePoint, safePoint.Time().UTC().Format(time.RFC3339)))
+	}
+	rows.addRow("gateway", fmt.Sprintf("%s committed, %s rejected, %s refused since its start",
+		formatCount(status.Ingest.Committed, "change"), humanize.Comma(status.Ingest.Rejected), formatCount(status.Ingest.RefusedRequests, "request")))
+}
+
+func addNodeRows(rows table, cluster *client.Status) {
+	rows.addRow()
+	rows.addRow("COORDINATOR", "STATE")
+	for _, coordinator := range cluster.Coordinators {
+		rows.addRow(coordinator.Address, coordinator.State)
+	}
+	rows.addRow()
+	rows.addRow("STORE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "FAILURE DOMAIN")
+	byName := func(left, right client.StoreStatus) int { return cmp.Compare(left.Name, right.Name) }
+	for _, store := range slices.SortedStableFunc(slices.Values(cluster.Stores), byName) {
+		rows.addRow(store.Name, store.Address, store.State, store.ReplicaCount, store.LeaderCount, cmp.Or(store.FailureDomain, "-"))
+	}
+	if len(cluster.Events) > 0 {
+		rows.addRow()
+		rows.addRow("EVENT", "COUNT")
+		for _, name := range slices.Sorted(maps.Keys(cluster.Events)) {
+			rows.addRow(name, cluster.Events[name])
+		}
+	}
+}
+
+func addShardRows(rows table, shards []client.ShardStatus, listsAllShards bool) {
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard client.ShardStatus) bool { return shard.Available && !listsAllShards })
+	if len(shards) == 0 {
+		return
+	}
+	rows.addRow()
+	rows.addRow("SHARD", "START", "LEADER", "REPLICAS", "SIZE", "ROWS/S", "LOCKS")
+	for _, shard := range shards {
+		start, leader, replicas := cmp.Or(shard.Start, "-"), shard.Leader, strings.Join(shard.Replicas, ",")
+		if characters := []rune(start); len(characters) > maxShardKeyLength {
+			start = string(characters[:maxShardKeyLength-1]) + "…"
+		}
+		if !shard.Available {
+			leader = "unavailable"
+		}
+		if len(shard.Learners) > 0 {
+			replicas += " +" + strings.Join(shard.Learners, ",")
+		}
+		rows.addRow(shard.ID, start, leader, replicas, humanize.IBytes(uint64(max(shard.SizeBytes, 0))), int64(shard.RowsPerSecond), shard.LockCount)
+	}
+}
+
+func addBlockedRows(rows table, index *api.IndexStatus) {
+	if index == nil || len(index.BlockedRows) == 0 {
+		return
+	}
+	rows.addRow()
+	rows.addRow("BLOCKED PAGE", "STATE", "CAUSE")
+	for _, row := range index.BlockedRows {
+		state := "waiting"
+		if row.Quarantined {
+			state = "quarantined"
+		}
+		rows.addRow(row.URL, state, row.Cause)
+	}
+}
