@@ -12,48 +12,48 @@ import (
 // as objects. ParseLine returns the same change for that line, with FetchedAt in
 // UTC. change must be in canonical form.
 func AppendLine(buffer []byte, change *crawl.Change) []byte {
-	buffer = appendString(append(buffer, `{"url":`...), change.URL)
-	buffer = change.FetchedAt.UTC().AppendFormat(append(buffer, `,"fetched_at":"`...), time.RFC3339Nano)
-	buffer = append(buffer, '"')
+	writer := &jx.Writer{Buf: buffer}
+	writeStringAfter(writer, `{"url":`, change.URL)
+	writer.RawStr(`,"fetched_at":"`)
+	writer.Buf = append(change.FetchedAt.UTC().AppendFormat(writer.Buf, time.RFC3339Nano), '"')
 	switch change.Kind {
 	case crawl.KindDeleted:
-		buffer = append(buffer, `,"deleted":true`...)
+		writer.RawStr(`,"deleted":true`)
 	case crawl.KindRedirect:
-		buffer = appendString(append(buffer, `,"redirect_to":`...), change.RedirectTo)
+		writeStringAfter(writer, `,"redirect_to":`, change.RedirectTo)
 	case crawl.KindLive:
 		if change.ContentHash != "" {
-			buffer = appendString(append(buffer, `,"content_hash":`...), change.ContentHash)
+			writeStringAfter(writer, `,"content_hash":`, change.ContentHash)
 		}
-		buffer = appendLinks(append(buffer, `,"links":`...), change.Links)
+		writeLinks(writer, change.Links)
 		if change.Truncated {
-			buffer = append(buffer, `,"truncated":true`...)
+			writer.RawStr(`,"truncated":true`)
 		}
 	}
-	return append(buffer, "}\n"...)
+	return append(writer.Buf, "}\n"...)
 }
 
-func appendLinks(buffer []byte, links []crawl.Link) []byte {
-	buffer = append(buffer, '[')
+func writeLinks(writer *jx.Writer, links []crawl.Link) {
+	writer.RawStr(`,"links":[`)
 	for index, link := range links {
 		if index > 0 {
-			buffer = append(buffer, ',')
+			writer.Comma()
 		}
-		buffer = appendString(append(buffer, `{"url":`...), link.URL)
-		buffer = appendString(append(buffer, `,"anchor":`...), link.Anchor)
-		buffer = append(buffer, `,"rel":[`...)
+		writeStringAfter(writer, `{"url":`, link.URL)
+		writeStringAfter(writer, `,"anchor":`, link.Anchor)
+		writer.RawStr(`,"rel":[`)
 		for nameIndex, name := range link.Rel.ListNames() {
 			if nameIndex > 0 {
-				buffer = append(buffer, ',')
+				writer.Comma()
 			}
-			buffer = appendString(buffer, name)
+			writer.Str(name)
 		}
-		buffer = append(buffer, "]}"...)
+		writer.RawStr("]}")
 	}
-	return append(buffer, ']')
+	writer.ArrEnd()
 }
 
-func appendString(buffer []byte, value string) []byte {
-	writer := jx.Writer{Buf: buffer}
+func writeStringAfter(writer *jx.Writer, rawPrefix, value string) {
+	writer.RawStr(rawPrefix)
 	writer.Str(value)
-	return writer.Buf
 }

@@ -94,6 +94,8 @@ def extract_links(record, page_url):
     body = read_body(record)
     declared_charset = re.search(r"charset=\"?([\w-]+)", record.http_headers.get_header("Content-Type"), re.I)
     is_utf8 = body.decode("utf-8", "ignore").encode() == body
+    # The parser clones a misnested a element. The offset identifies the clones of one tag.
+    body = re.sub(rb"(?i)<a(?=\s)", lambda match: b"<a offset=%d" % match.start(), body)
     parser = html5lib.HTMLParser()
     tree = parser.parse(
         body,
@@ -112,6 +114,11 @@ def extract_links(record, page_url):
     directives.append(record.http_headers.get_header("X-Robots-Tag", ""))
     is_nofollow = {"nofollow", "none"} & set(re.split(r"[,\s]+", ",".join(directives).lower()))
 
+    anchors_by_offset = {}
+    for element in list_elements("a"):
+        if get_text(element).strip():
+            anchors_by_offset.setdefault(element.get("offset"), get_text(element))
+
     links = {}
     for element in list_elements("a", "area"):
         target = "href" in element.attrib and normalize_url(encode_query(element.get("href"), codec), base_url)
@@ -120,7 +127,8 @@ def extract_links(record, page_url):
         flags = set(element.get("rel", "").lower().split()) & {"nofollow", "ugc", "sponsored"}
         if is_nofollow:
             flags.add("nofollow")
-        anchor = element.get("alt", "") if get_local_name(element) == "area" else get_text(element)
+        is_area = get_local_name(element) == "area"
+        anchor = element.get("alt", "") if is_area else anchors_by_offset.get(element.get("offset"), "")
         first_anchor, first_flags = links.get(target, (anchor, flags))
         links[target] = (first_anchor, (flags | first_flags) - ({"nofollow"} - (flags & first_flags)))
     return links
