@@ -38,7 +38,8 @@ type Shard struct {
 	// Leader is the ID of the leader's store, or 0 if it is unknown.
 	Leader    uint64
 	SizeBytes int64
-	// Load is in rows per second.
+	// Load is in rows per second. It should be smoothed, and carried over a
+	// change of leader: a shard that seems idle after a transfer may move again.
 	Load float64
 	// MergeableWithPrevious is the caller's verdict that this shard and its
 	// predecessor in key order are both nearly empty and idle.

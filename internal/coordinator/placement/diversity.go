@@ -1,0 +1,46 @@
+package placement
+
+// planDiversity moves voters out of failure domains that hold more of a shard's
+// voters than necessary, and marks the other healthy shards as settled.
+func (p *planner) planDiversity() {
+	var liveDomains []int
+	for domain, count := range p.liveCounts {
+		if count > 0 {
+			liveDomains = append(liveDomains, domain)
+		}
+	}
+	for i := range p.shards {
+		s := &p.shards[i]
+		if !s.healthy || s.leader == noStore {
+			continue
+		}
+		s.settled = !p.canImproveDiversity(s, liveDomains)
+		if !s.settled && !s.occupied {
+			p.planReplacement(s, p.chooseLeastUsefulVoter(s), maxOptionalMovesPerStore)
+		}
+	}
+}
+
+// canImproveDiversity reports whether a domain with an unused live store holds
+// at least two voters fewer than another domain. s must be healthy.
+func (p *planner) canImproveDiversity(s *shardView, liveDomains []int) bool {
+	maxConflicts := 0
+	for _, voter := range s.voters[1:] {
+		maxConflicts = max(maxConflicts, p.countConflicts(s, voter, voter))
+	}
+	if maxConflicts == 0 {
+		return false
+	}
+	for _, domain := range liveDomains {
+		if count := p.countDomainVoters(s, domain, noStore); count < maxConflicts && count < p.liveCounts[domain] {
+			return true
+		}
+	}
+	return false
+}
+
+// computeConflictChange returns by how much the number of pairs of voters that
+// share a failure domain grows if to replaces from.
+func (p *planner) computeConflictChange(s *shardView, from, to storeIndex) int {
+	return p.countConflicts(s, from, to) - p.countConflicts(s, from, from)
+}

@@ -1,0 +1,84 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newStores returns one store per letter of states: live, suspect, x for dead, or draining.
+func newStores(states string) []Store {
+	byLetter := map[rune]StoreState{'l': StoreLive, 's': StoreSuspect, 'x': StoreDead, 'd': StoreDraining}
+	var stores []Store
+	for i, letter := range states {
+		stores = append(stores, Store{ID: uint64(i + 1), State: byLetter[letter]})
+	}
+	return stores
+}
+
+func addLearner(shard Shard, store uint64) Shard {
+	shard.Replicas = append(slices.Clip(shard.Replicas), Replica{Store: store, Learner: true})
+	return shard
+}
+
+func TestPlanForOneShard(t *testing.T) {
+	newMove := func(from, to uint64) []Operation { return []Operation{{MoveReplica, 1, from, to}} }
+	full := newShard(1, 1, 2, 3)
+	busy := full
+	busy.Busy = true
+	for name, test := range map[string]struct {
+		states   string
+		shard    Shard
+		expected []Operation
+	}{
+		"healthy":                      {"llll", full, nil},
+		"dead voter":                   {"llxl", full, newMove(3, 4)},
+		"dead voter, no replacement":   {"llx", full, nil},
+		"dead voter, suspect target":   {"llxs", full, nil},
+		"dead voter, busy":             {"llxl", busy, nil},
+		"dead voter, live learner":     {"llxll", addLearner(full, 5), newMove(0, 5)},
+		"dead before draining":         {"ldxl", full, newMove(3, 4)},
+		"unknown store":                {"lll", newShard(1, 1, 2, 9), newMove(9, 3)},
+		"no quorum":                    {"lxxll", full, nil},
+		"suspect voter":                {"llsl", full, nil},
+		"draining voter":               {"lldl", full, newMove(3, 4)},
+		"draining leader, no target":   {"dll", full, []Operation{{TransferLeader, 1, 1, 2}}},
+		"too few voters":               {"lll", newShard(1, 1, 2), newMove(0, 3)},
+		"surplus dead voter":           {"llxl", newShard(1, 1, 2, 3, 4), newMove(3, 0)},
+		"surplus draining voter":       {"ldll", newShard(1, 1, 2, 3, 4), newMove(2, 0)},
+		"surplus with a suspect voter": {"llsl", newShard(1, 1, 2, 3, 4), nil},
+		"leftover learner":             {"llll", addLearner(full, 4), newMove(4, 0)},
+		"suspect learner":              {"llls", addLearner(full, 4), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.expected, Plan(newStores(test.states), []Shard{test.shard}, nil, 3))
+		})
+	}
+}
+
+func TestRepairPrecedesDrainWithinMoveLimit(t *testing.T) {
+	var shards []Shard
+	for id := uint64(1); id <= 20; id++ {
+		shards = append(shards, newShard(id, 1, 2, 3+id/11))
+	}
+	stores := newStores("lldxl")
+	var moves []Operation
+	for _, operation := range Plan(stores, shards, nil, 3) {
+		if operation.Kind == MoveReplica {
+			require.Equal(t, uint64(4), operation.From)
+			moves = append(moves, operation)
+		}
+	}
+	require.Len(t, moves, maxUrgentMovesPerStore)
+	for _, operation := range Plan(stores, shards, moves, 3) {
+		require.Equal(t, TransferLeader, operation.Kind)
+	}
+}
+
+func TestChooseInitialStores(t *testing.T) {
+	stores := []Store{{1, "a", StoreLive}, {2, "a", StoreLive}, {3, "b", StoreLive}, {4, "c", StoreSuspect}, {5, "d", StoreLive}}
+	require.Equal(t, []uint64{1, 3, 5}, ChooseInitialStores(stores, 3))
+	require.Equal(t, []uint64{1, 2, 3}, ChooseInitialStores(stores[:4], 3))
+	require.Nil(t, ChooseInitialStores(stores, 5))
+}

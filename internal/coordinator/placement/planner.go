@@ -1,0 +1,255 @@
+package placement
+
+import "slices"
+
+// storeIndex is an index into planner.stores.
+type storeIndex int32
+
+const noStore storeIndex = -1
+
+// storeView is a store as it will be once all running and planned operations end.
+type storeView struct {
+	id     uint64
+	state  StoreState
+	domain int
+	// The totals omit shards that are about to be merged into their
+	// predecessors, so that colocating those provokes no balancing.
+	replicaCount, sizeBytes int64
+	replicaLoad             float64
+
+	moveCount, transferCount, mergeCount int
+}
+
+// isAvailable reports whether the store's voters count toward a quorum.
+func (s *storeView) isAvailable() bool { return s.state == StoreLive || s.state == StoreDraining }
+
+// shardView is a shard with its store IDs resolved.
+type shardView struct {
+	*Shard
+	voters, learners []storeIndex
+	// leader is an available voter or noStore. It reflects transfers.
+	leader    storeIndex
+	hasQuorum bool
+	// occupied means that no further operation may be planned.
+	occupied bool
+	// healthy means exactly replicaCount voters, all live, and no learner.
+	healthy bool
+	// settled means healthy, with a leader, and as diverse as possible.
+	settled bool
+}
+
+func (s *shardView) hasReplica(store storeIndex) bool {
+	return slices.Contains(s.voters, store) || slices.Contains(s.learners, store)
+}
+
+// planner holds the state of one call of Plan.
+type planner struct {
+	replicaCount int
+	stores       []storeView
+	storeIndexes map[uint64]storeIndex
+	liveStores   []storeIndex
+	// liveCounts holds the number of live stores in each failure domain.
+	liveCounts []int
+	shards     []shardView
+	// replicaTolerance is the difference in replica counts that is left alone.
+	replicaTolerance int64
+	// peers is a lazily built matrix of the stores that share a shard.
+	peers      []bool
+	operations []Operation
+}
+
+func newPlanner(stores []Store, shards []Shard, running []Operation, replicaCount int) *planner {
+	p := &planner{replicaCount: replicaCount, storeIndexes: make(map[uint64]storeIndex, len(stores))}
+	domains := map[string]int{}
+	for _, store := range stores {
+		domain, known := domains[store.FailureDomain]
+		if !known || store.FailureDomain == "" {
+			domain = p.addDomain()
+			domains[store.FailureDomain] = domain
+		}
+		p.addStore(store.ID, store.State, domain)
+	}
+	p.addShards(shards)
+	p.applyRunning(running)
+	var total int64
+	for i := range p.stores {
+		total += p.stores[i].replicaCount
+	}
+	p.replicaTolerance = computeTolerance(total, len(p.liveStores))
+	return p
+}
+
+// computeTolerance returns 5% of the mean count, and at least 1.
+func computeTolerance(total int64, storeCount int) int64 {
+	return max(1, total/int64(20*max(1, storeCount)))
+}
+
+func (p *planner) addDomain() int {
+	p.liveCounts = append(p.liveCounts, 0)
+	return len(p.liveCounts) - 1
+}
+
+func (p *planner) addStore(id uint64, state StoreState, domain int) storeIndex {
+	index := storeIndex(len(p.stores))
+	p.stores = append(p.stores, storeView{id: id, state: state, domain: domain})
+	p.storeIndexes[id] = index
+	if state == StoreLive {
+		p.liveStores = append(p.liveStores, index)
+		p.liveCounts[domain]++
+	}
+	return index
+}
+
+// resolveStore returns noStore for the ID 0, and a dead store for an unknown ID.
+func (p *planner) resolveStore(id uint64) storeIndex {
+	if index, known := p.storeIndexes[id]; known {
+		return index
+	}
+	if id == 0 {
+		return noStore
+	}
+	return p.addStore(id, StoreDead, p.addDomain())
+}
+
+func (p *planner) getStoreID(store storeIndex) uint64 {
+	if store == noStore {
+		return 0
+	}
+	return p.stores[store].id
+}
+
+func (p *planner) addShards(shards []Shard) {
+	p.shards = make([]shardView, len(shards))
+	voters := make([]storeIndex, 0, len(shards)*p.replicaCount)
+	for i := range shards {
+		s := &p.shards[i]
+		s.Shard, s.leader = &shards[i], noStore
+		start, liveCount, availableCount := len(voters), 0, 0
+		for _, replica := range s.Replicas {
+			store := p.resolveStore(replica.Store)
+			p.addReplicaTotals(s, store, 1)
+			if replica.Learner {
+				s.learners = append(s.learners, store)
+				continue
+			}
+			voters = append(voters, store)
+			if p.stores[store].state == StoreLive {
+				liveCount++
+			}
+			if p.stores[store].isAvailable() {
+				availableCount++
+				if replica.Store == s.Leader {
+					s.leader = store
+				}
+			}
+		}
+		s.voters = voters[start:len(voters):len(voters)]
+		s.hasQuorum = 2*availableCount > len(s.voters)
+		s.occupied = s.Busy || !s.hasQuorum
+		s.healthy = liveCount == p.replicaCount && len(s.Replicas) == p.replicaCount
+	}
+}
+
+// addReplicaTotals adds (sign 1) or subtracts (sign -1) a replica of s on store.
+func (p *planner) addReplicaTotals(s *shardView, store storeIndex, sign int64) {
+	if !s.MergeableWithPrevious {
+		view := &p.stores[store]
+		view.replicaCount += sign
+		view.sizeBytes += sign * s.SizeBytes
+		view.replicaLoad += float64(sign) * s.Load
+	}
+}
+
+func (p *planner) applyRunning(running []Operation) {
+	if len(running) == 0 {
+		return
+	}
+	byShard := make(map[uint64]Operation, len(running))
+	for _, operation := range running {
+		byShard[operation.Shard] = operation
+	}
+	for i := range p.shards {
+		s := &p.shards[i]
+		operation, found := byShard[s.ID]
+		if !found {
+			continue
+		}
+		from, to := p.resolveStore(operation.From), p.resolveStore(operation.To)
+		switch operation.Kind {
+		case MoveReplica:
+			p.applyMove(s, from, to)
+		case TransferLeader:
+			p.applyTransfer(s, from, to)
+		case MergeWithNext:
+			p.applyMerge(i)
+		}
+	}
+}
+
+// listParticipants returns the stores that a move keeps busy, padded with noStore.
+func (p *planner) listParticipants(s *shardView, from, to storeIndex) [3]storeIndex {
+	if from == s.leader || (from != noStore && p.stores[from].state == StoreDead) {
+		from = noStore
+	}
+	if to == s.leader {
+		to = noStore
+	}
+	return [3]storeIndex{s.leader, from, to}
+}
+
+// hasMoveCapacity reports whether each participant of a move has fewer than limit moves.
+func (p *planner) hasMoveCapacity(s *shardView, from, to storeIndex, limit int) bool {
+	for _, store := range p.listParticipants(s, from, to) {
+		if store != noStore && p.stores[store].moveCount >= limit {
+			return false
+		}
+	}
+	return true
+}
+
+// applyMove accounts for a move, which may be partly done already.
+func (p *planner) applyMove(s *shardView, from, to storeIndex) {
+	s.occupied = true
+	for _, store := range p.listParticipants(s, from, to) {
+		if store != noStore {
+			p.stores[store].moveCount++
+		}
+	}
+	if s.hasReplica(from) {
+		p.addReplicaTotals(s, from, -1)
+	}
+	if to != noStore && !s.hasReplica(to) {
+		p.addReplicaTotals(s, to, 1)
+	}
+}
+
+func (p *planner) applyTransfer(s *shardView, from, to storeIndex) {
+	s.occupied, s.leader = true, to
+	for _, store := range [2]storeIndex{from, to} {
+		if store != noStore {
+			p.stores[store].transferCount++
+		}
+	}
+}
+
+func (p *planner) applyMerge(left int) {
+	p.shards[left].occupied = true
+	if left+1 < len(p.shards) {
+		p.shards[left+1].occupied = true
+	}
+	for _, store := range p.shards[left].voters {
+		p.stores[store].mergeCount++
+	}
+}
+
+// planMove plans a move unless a participant already has limit moves.
+func (p *planner) planMove(s *shardView, from, to storeIndex, limit int) {
+	if !p.hasMoveCapacity(s, from, to, limit) {
+		return
+	}
+	p.applyMove(s, from, to)
+	if to != noStore && p.peers != nil {
+		p.addPeers(s, from, to)
+	}
+	p.operations = append(p.operations, Operation{MoveReplica, s.ID, p.getStoreID(from), p.getStoreID(to)})
+}
