@@ -127,6 +127,7 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 	addGroup("Queries", newCountCommand(), newInlinksCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(), newExportCommand())
 	addGroup("Operations", newStatusCommand(), newVerifyCommand(), newDrainCommand(), newDeclareLostCommand())
 	addGroup("Nodes", newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
+	addGroup("Benchmarks", newGenerateCommand(), newBenchCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }
