@@ -9,6 +9,7 @@ package synthetic
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -23,9 +24,7 @@ const firstFetchMilliseconds = 1_420_070_400_000
 // stream defines a workload, except for its fetch times.
 type stream interface {
 	getChange(index int64) crawl.Change
-	// getNextIndex returns the index of the next change to the page of change
-	// number index, or a value of at least MaxChangeCount if there is none.
-	getNextIndex(index int64) int64
+	getSchedule() schedule
 }
 
 // Generator produces one stream of changes. It is immutable and safe for
@@ -55,7 +54,32 @@ func (g *Generator) GetChange(index int64) crawl.Change {
 // IsSuperseded panics unless 0 <= index < MaxChangeCount.
 func (g *Generator) IsSuperseded(index, changeCount int64) bool {
 	checkIndex(index)
-	return g.stream.getNextIndex(index) < min(changeCount, MaxChangeCount)
+	visits := g.stream.getSchedule()
+	current := visits.getVisit(index)
+	return visits.getIndex(current.page, current.version+1) < min(changeCount, MaxChangeCount)
+}
+
+// CountLinkChanges returns the number of links that change number index adds to
+// its page or removes from it. It panics unless 0 <= index < MaxChangeCount.
+func (g *Generator) CountLinkChanges(index int64) int {
+	links, visits := g.GetChange(index).Links, g.stream.getSchedule()
+	count := len(links)
+	if current := visits.getVisit(index); current.version > 0 {
+		for _, link := range g.GetChange(visits.getIndex(current.page, current.version-1)).Links {
+			if _, isKept := slices.BinarySearchFunc(links, link, compareTargets); isKept {
+				count--
+			} else {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// GetPreloadLength returns the length of a prefix that leaves livePageCount live
+// pages, or up to 600 more. For a workload with a base it returns the base.
+func (g *Generator) GetPreloadLength(livePageCount int64) int64 {
+	return g.stream.getSchedule().getPreloadLength(livePageCount)
 }
 
 func checkIndex(index int64) {

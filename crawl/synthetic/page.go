@@ -17,11 +17,11 @@ const (
 	externalTemplatePermille = 80
 	externalBodyPermille     = 142
 	// knownDomainFactor is the ratio of linked domains to crawled domains.
-	knownDomainFactor = 2
+	knownDomainFactor = 8
 	// knownPageFactor is the ratio of a domain's linkable URLs to its crawled pages.
-	knownPageFactor = 4
+	knownPageFactor = 3
 	// homePagePermille is the share of external links that go to a home page.
-	homePagePermille = 400
+	homePagePermille = 550
 	// erasPerTemplateRevision sets how often a site changes its template.
 	erasPerTemplateRevision = 64
 	// templateLinkLifetime is the number of revisions that a template link lasts.
@@ -37,7 +37,12 @@ type model struct {
 	seed       uint64
 	schedule   schedule
 	population *population
-	vocabulary []string
+	vocabulary *vocabulary
+
+	// The other workloads set these fields; the default crawl leaves them zero.
+	extraBodySize  int64
+	isSingleDomain bool
+	hasFixedLinks  bool
 }
 
 func newModel(seed uint64, visits schedule) *model {
@@ -47,7 +52,14 @@ func newModel(seed uint64, visits schedule) *model {
 func (m *model) getChange(index int64) crawl.Change {
 	current := m.schedule.getVisit(index)
 	source := m.population.getAddress(m.seed, current.page)
-	page := pageBuilder{model: m, visit: current, source: source, site: m.describeSite(source.domain)}
+	if m.isSingleDomain {
+		source = address{index: current.page}
+	}
+	linkVersion := current
+	if m.hasFixedLinks {
+		linkVersion.version, index = 0, m.schedule.getIndex(current.page, 0)
+	}
+	page := pageBuilder{model: m, visit: linkVersion, source: source, site: m.describeSite(source.domain)}
 	change := crawl.Change{URL: string(m.appendURL(make([]byte, 0, 256), &page.site, source)), Kind: crawl.KindDeleted}
 	if !current.isDeletion {
 		change.Kind, change.ContentHash, change.Links = crawl.KindLive, m.getContentHash(current), page.buildLinks(index)
@@ -55,9 +67,8 @@ func (m *model) getChange(index int64) crawl.Change {
 	return change
 }
 
-func (m *model) getNextIndex(index int64) int64 {
-	current := m.schedule.getVisit(index)
-	return m.schedule.getIndex(current.page, current.version+1)
+func (m *model) getSchedule() schedule {
+	return m.schedule
 }
 
 // getEpoch returns the epoch in which the given version of page is fetched.
@@ -114,8 +125,8 @@ type linkSpan struct {
 // that moves by a few at every second re-crawl.
 func (b *pageBuilder) buildLinks(index int64) []crawl.Link {
 	layout := newRandom(b.seed, purposeLayout, b.visit.page)
-	bodySize := drawBodySize(&layout)
-	editSize, editPhase := 1+layout.drawBelow(5), layout.drawBelow(2)
+	bodySize := drawBodySize(&layout) + b.extraBodySize
+	editSize, editPhase := 1+layout.drawBelow(7), layout.drawBelow(2)
 	editCount := (b.visit.version + editPhase) / 2
 	window := newRandom(b.seed, purposeWindow, b.visit.page, editCount)
 	const maxExtraLinks = 2
@@ -125,7 +136,7 @@ func (b *pageBuilder) buildLinks(index int64) []crawl.Link {
 	linkCount := b.site.templateSize + end - start
 	b.targets = make(map[address]struct{}, linkCount+1)
 	b.targets[b.source] = struct{}{}
-	b.text, b.spans = make([]byte, 0, 112*linkCount), make([]linkSpan, 0, linkCount)
+	b.text, b.spans = make([]byte, 0, 128*linkCount), make([]linkSpan, 0, linkCount)
 	b.addTemplateLinks(index)
 
 	// A link keeps the target that it drew among the URLs of the version that
@@ -136,7 +147,11 @@ func (b *pageBuilder) buildLinks(index int64) []crawl.Link {
 		if edit := max(0, number-bodySize-maxExtraLinks+editSize) / editSize; edit != knownEdit {
 			known, knownEdit = b.getEpoch(b.visit.page, max(0, 2*edit-editPhase)), edit
 		}
-		internalCount := max(knownPageFactor*known.getSize(bucket), 2*(bodySize+maxExtraLinks+b.site.templateSize))
+		domainSize := known.getSize(bucket)
+		if b.isSingleDomain {
+			domainSize = known.pageEnd
+		}
+		internalCount := max(knownPageFactor*domainSize, 2*(bodySize+maxExtraLinks+b.site.templateSize))
 		b.addBodyLink(number, known, internalCount)
 	}
 	return b.listLinks()

@@ -67,15 +67,15 @@ var getPopulation = sync.OnceValue(func() *population {
 })
 
 // computeSizes returns a domain size for each bucket, with a total just under
-// pageCount. Sizes fall as rank^-7/8, below a cap of 1% of pageCount times
-// rank^-1/4. Square roots, products and quotients are exact in IEEE 754, and no
+// pageCount. Sizes fall as rank^-9/8, below a cap of 1% of pageCount times
+// rank^-1/8. Square roots, products and quotients are exact in IEEE 754, and no
 // product feeds a floating-point sum, so no platform computes another result.
 func (p *population) computeSizes(pageCount int64) []int64 {
 	weights, caps := make([]float64, len(p.bucketEnds)), make([]float64, len(p.bucketEnds))
 	for bucket, end := range p.bucketEnds {
 		rank := float64(p.getBucketStart(bucket)+end+1) / 2
-		fourthRoot := math.Sqrt(math.Sqrt(rank))
-		weights[bucket], caps[bucket] = math.Sqrt(fourthRoot)/rank, float64(pageCount)/100/fourthRoot
+		eighthRoot := math.Sqrt(math.Sqrt(math.Sqrt(rank)))
+		weights[bucket], caps[bucket] = 1/rank/eighthRoot, float64(pageCount)/100/eighthRoot
 	}
 	sizes := make([]int64, len(p.bucketEnds))
 	exceedsPageCount := func(scale float64) bool {
@@ -86,8 +86,8 @@ func (p *population) computeSizes(pageCount int64) []int64 {
 		}
 		return total > pageCount
 	}
-	const stepCount = 1 << 16
-	stepSize := float64(pageCount) / stepCount
+	const stepCount = 1 << 18
+	stepSize := 4 * float64(pageCount) / stepCount
 	step := sort.Search(stepCount, func(step int) bool { return exceedsPageCount(float64(step) * stepSize) })
 	exceedsPageCount(float64(step-1) * stepSize)
 	return sizes

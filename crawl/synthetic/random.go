@@ -20,7 +20,6 @@ const (
 	purposeCluster
 	purposeClusterHash
 	purposeUniqueHash
-	purposeWorkload
 )
 
 // random is a SplitMix64 sequence. It uses integer arithmetic only, so it is the

@@ -22,6 +22,8 @@ type schedule interface {
 	getIndex(page, version int64) int64
 	// countPages estimates the number of pages that the first index changes create.
 	countPages(index int64) int64
+	// getPreloadLength implements Generator.GetPreloadLength.
+	getPreloadLength(livePageCount int64) int64
 }
 
 // pageClass is a set of pages with one re-crawl policy. In each round, version v
@@ -39,9 +41,9 @@ type pageClass struct {
 // The rates of a class fall about geometrically, as the visits of a crawler that
 // picks uniformly among all its pages would.
 var crawlClasses = []pageClass{
-	{rates: []int64{100, 36, 5, 1}},
+	{rates: []int64{100, 36, 19, 11, 5, 1}},
 	{rates: []int64{100, 61, 20, 7, 2, 1}},
-	{rates: []int64{90, 77, 36, 17, 8, 4, 2, 1}},
+	{rates: []int64{90, 36, 22, 17, 14, 11, 8, 4, 2, 1}},
 	{rates: []int64{80, 51, 30, 18, 11, 6, 4, 2, 1}},
 	{rates: []int64{70, 57, 39, 26, 18, 12, 8, 6, 4, 3, 2, 1}},
 	{rates: []int64{50, 46, 36, 28, 22, 17, 13, 10, 8, 6, 5, 4, 3, 2, 1}},
@@ -128,4 +130,14 @@ func (s *roundSchedule) getIndex(page, version int64) int64 {
 
 func (s *roundSchedule) countPages(index int64) int64 {
 	return index * int64(len(s.creations)) / int64(len(s.slots))
+}
+
+func (s *roundSchedule) getPreloadLength(livePageCount int64) int64 {
+	growthPerRound := int64(len(s.creations))
+	for _, class := range s.classes {
+		if class.isDeleted {
+			growthPerRound -= class.rates[len(class.rates)-1]
+		}
+	}
+	return (livePageCount + growthPerRound - 1) / growthPerRound * int64(len(s.slots))
 }

@@ -7,33 +7,49 @@ import (
 
 const (
 	vocabularySize = 20_000
+	maxWordBytes   = 9
 	consonants     = "bcdfghjklmnprstvwxyz"
 	vowels         = "aeiou"
 	// nameSpace is the number of distinct four-syllable names.
 	nameSpace = 100 * 100 * 100 * 100
 )
 
-// getVocabulary returns invented words, the frequent and short ones first.
-var getVocabulary = sync.OnceValue(func() []string {
+// word has a fixed size, so that copying one needs no call and no pointer.
+type word struct {
+	letters [maxWordBytes]byte
+	length  uint8
+}
+
+// vocabulary holds invented words with Zipf frequencies.
+type vocabulary struct {
+	// words has the frequent and short words first.
+	words [vocabularySize]word
+	// draws holds indexes into words, each as often as its frequency says.
+	draws [1 << 16]uint16
+}
+
+var getVocabulary = sync.OnceValue(func() *vocabulary {
 	// Repeated letters approximate the letter frequencies of English.
 	const onsets, nuclei, codas = "bccddffghhjkllmmnnpprrrssstttvwyz", "aaaeeeeiiiooou", "cdlmnnrrsstt"
-	r := newRandom(0, purposeVocabulary)
-	words := make([]string, vocabularySize)
-	for rank := range words {
+	r, v := newRandom(0, purposeVocabulary), &vocabulary{}
+	for rank := range v.words {
 		syllableCount := 1 + r.drawBelow(2)
 		if rank >= 50 {
-			syllableCount = 2 + r.drawBelow(2)
+			syllableCount++
 		}
-		var word []byte
+		letters := v.words[rank].letters[:0]
 		for range syllableCount {
-			word = append(word, r.drawLetter(onsets), r.drawLetter(nuclei))
+			letters = append(letters, r.drawLetter(onsets), r.drawLetter(nuclei))
 			if r.drawChance(400) {
-				word = append(word, r.drawLetter(codas))
+				letters = append(letters, r.drawLetter(codas))
 			}
 		}
-		words[rank] = string(word)
+		v.words[rank].length = uint8(len(letters))
 	}
-	return words
+	for index := range v.draws {
+		v.draws[index] = uint16(r.drawZipf(vocabularySize))
+	}
+	return v
 })
 
 func (r *random) drawLetter(alphabet string) byte {
@@ -88,7 +104,7 @@ func (m *model) describeSite(domain int64) site {
 		if r.drawChance(250) {
 			name = append(name, '-')
 		}
-		name = append(name, m.drawWord(&r)...)
+		name = m.appendWords(name, &r, 1, 0)
 	}
 	if domain >= nameSpace {
 		name = strconv.AppendInt(name, domain/nameSpace, 10)
@@ -114,17 +130,14 @@ func (m *model) describeSite(domain int64) site {
 	return result
 }
 
-func (m *model) drawWord(r *random) string {
-	return m.vocabulary[r.drawZipf(vocabularySize)]
-}
-
 // appendWords appends wordCount words with separator between them.
 func (m *model) appendWords(buffer []byte, r *random, wordCount int64, separator byte) []byte {
 	for index := range wordCount {
 		if index > 0 {
 			buffer = append(buffer, separator)
 		}
-		buffer = append(buffer, m.drawWord(r)...)
+		next := &m.vocabulary.words[m.vocabulary.draws[uint16(r.drawBits())]]
+		buffer = append(buffer, next.letters[:]...)[:len(buffer)+int(next.length)]
 	}
 	return buffer
 }
@@ -140,7 +153,7 @@ func (m *model) appendURL(buffer []byte, owner *site, target address) []byte {
 	r := newRandom(m.seed, purposePath, target.domain, target.index)
 	section := newRandom(m.seed, purposePath, target.domain, -1-r.drawZipf(owner.sectionCount))
 	if owner.hasSubdomains && section.drawChance(500) {
-		buffer = append(append(buffer, m.drawWord(&section)...), '.')
+		buffer = append(m.appendWords(buffer, &section, 1, 0), '.')
 	} else {
 		buffer = append(buffer, owner.hostPrefix...)
 	}
@@ -148,8 +161,8 @@ func (m *model) appendURL(buffer []byte, owner *site, target address) []byte {
 	buffer = append(m.appendWords(buffer, &section, 1+section.drawBelow(3), '/'), '/')
 
 	title := newRandom(m.seed, purposeTitle, target.domain, target.index)
-	wordCount := 1 + r.drawBelow(4)
-	if r.drawChance(100) {
+	wordCount := 2 + r.drawBelow(4)
+	if r.drawChance(220) {
 		wordCount += r.drawBelow(14)
 	}
 	ending := ""
@@ -183,7 +196,7 @@ func (m *model) appendAnchor(buffer []byte, r *random, source *site, target addr
 	}
 	wordCount := 1 + r.drawBelow(4)
 	if r.drawChance(100) {
-		wordCount += r.drawBelow(9)
+		wordCount += r.drawBelow(12)
 	}
 	start := len(buffer)
 	buffer = m.appendWords(buffer, &words, wordCount, ' ')

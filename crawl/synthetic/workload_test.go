@@ -1,0 +1,116 @@
+package synthetic_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/synthetic"
+)
+
+func TestWorkloads(t *testing.T) {
+	t.Parallel()
+	const baseCount, changeCount = 160, 800
+	checks := map[string]func(*testing.T, *replay, summary){
+		"crawl": func(t *testing.T, r *replay, _ summary) {
+			require.InEpsilon(t, 0.35*changeCount, r.newCount, 0.1)
+		},
+		"first-crawl": func(t *testing.T, r *replay, _ summary) {
+			require.Equal(t, changeCount, r.newCount)
+		},
+		"large-pages": func(t *testing.T, _ *replay, s summary) {
+			require.Greater(t, slices.Min(s.outlinkCounts), 2000)
+		},
+		"viral-target": func(t *testing.T, _ *replay, s summary) {
+			require.Equal(t, s.livePageCount, s.inlinkCounts[0])
+		},
+		"hot-domain": func(t *testing.T, _ *replay, s summary) {
+			require.Equal(t, []int{s.livePageCount}, s.domainSizes)
+		},
+		"text-recrawl": func(t *testing.T, r *replay, _ summary) {
+			require.Equal(t, changeCount-baseCount, r.textOnlyCount)
+		},
+		"mass-deletion": func(t *testing.T, r *replay, _ summary) {
+			require.Equal(t, []int{3 * baseCount, 2 * baseCount}, []int{r.newCount, r.deletionCount})
+		},
+		"hot-pages": func(t *testing.T, r *replay, _ summary) {
+			recrawledCount := 0
+			for _, page := range r.pages {
+				if page.lastIndex >= baseCount {
+					recrawledCount++
+				}
+			}
+			require.Equal(t, []int{16, changeCount - baseCount}, []int{recrawledCount, r.recrawlCount})
+		},
+		"giant-cluster": func(t *testing.T, _ *replay, s summary) {
+			require.Equal(t, []int{baseCount}, s.clusterSizes)
+		},
+	}
+	for _, workload := range synthetic.ListWorkloads() {
+		t.Run(workload.Name, func(t *testing.T) {
+			t.Parallel()
+			generator, err := synthetic.NewWorkload(workload.Name, 5, baseCount)
+			require.NoError(t, err)
+			r := replayChanges(t, generator, changeCount)
+			requireSupersededMatchesReplay(t, generator, r)
+			linkChangeCount := 0
+			for index := range int64(changeCount) {
+				linkChangeCount += generator.CountLinkChanges(index)
+			}
+			require.Equal(t, r.linkChangeCount, linkChangeCount)
+			require.Contains(t, checks, workload.Name)
+			checks[workload.Name](t, r, r.computeSummary(t))
+		})
+	}
+}
+
+func requireSupersededMatchesReplay(t *testing.T, generator *synthetic.Generator, r *replay) {
+	t.Helper()
+	var expected, actual []int64
+	for _, page := range r.pages {
+		expected = append(expected, page.lastIndex)
+	}
+	slices.Sort(expected)
+	for index := range int64(r.changeCount) {
+		if !generator.IsSuperseded(index, int64(r.changeCount)) {
+			actual = append(actual, index)
+		}
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestPreloadLengthLeavesRequestedLivePages(t *testing.T) {
+	t.Parallel()
+	generator := synthetic.New(1)
+	require.Zero(t, generator.GetPreloadLength(0))
+	require.Equal(t, 1200, replayChanges(t, generator, generator.GetPreloadLength(1000)).computeSummary(t).livePageCount)
+}
+
+func TestGiantClusterDeletesItsCanonicalPage(t *testing.T) {
+	t.Parallel()
+	generator, err := synthetic.NewWorkload("giant-cluster", 1, 10)
+	require.NoError(t, err)
+	var members []string
+	for index := range int64(110) {
+		change := generator.GetChange(index)
+		if change.Kind == crawl.KindLive {
+			members = append(members, change.URL)
+			require.Len(t, change.URL, len(members[0]))
+			continue
+		}
+		slices.Sort(members)
+		require.Equal(t, members[0], change.URL)
+		members = members[1:]
+	}
+	require.Len(t, members, 10)
+}
+
+func TestNewWorkloadRejectsInvalidArguments(t *testing.T) {
+	t.Parallel()
+	_, err := synthetic.NewWorkload("missing", 1, 1)
+	require.ErrorContains(t, err, `unknown workload "missing"`)
+	_, err = synthetic.NewWorkload("mass-deletion", 1, 0)
+	require.ErrorContains(t, err, "base pages, got 0")
+}
