@@ -1,0 +1,153 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/crawl/synthetic"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// pageDigest identifies a set of page versions, in any order.
+type pageDigest struct {
+	count, checksum atomic.Uint64
+}
+
+func (d *pageDigest) addPage(change *crawl.Change) {
+	d.count.Add(1)
+	d.checksum.Add(xxh3.Hash(jsonl.AppendLine(make([]byte, 0, 8<<10), change)))
+}
+
+func (d *pageDigest) String() string {
+	return fmt.Sprintf("%d pages with checksum %016x", d.count.Load(), d.checksum.Load())
+}
+
+// forEachIndex calls visit concurrently for the indexes from start to end.
+func forEachIndex(ctx context.Context, start, end int64, visit func(index int64)) error {
+	workerCount := int64(runtime.GOMAXPROCS(0))
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := start + worker; index < end && ctx.Err() == nil; index += workerCount {
+				visit(index)
+			}
+		})
+	}
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+func countLinkChanges(ctx context.Context, generator *synthetic.Generator, start, end int64) (int64, error) {
+	var total atomic.Int64
+	err := forEachIndex(ctx, start, end, func(index int64) { total.Add(int64(generator.CountLinkChanges(index))) })
+	return total.Load(), err
+}
+
+// requireEmptyIndex fails if the index has a page, which checkStoredPages would
+// not expect and which could turn changes into replays.
+func (s *session) requireEmptyIndex(ctx context.Context) error {
+	if err := s.waitForIndex(ctx); err != nil {
+		return err
+	}
+	stream, err := s.gateway.OpenExport(ctx, api.FilePages, api.ReadOptions{})
+	if err != nil {
+		return fmt.Errorf("export pages: %w", err)
+	}
+	defer stream.Close()
+	if _, err := io.ReadFull(stream, make([]byte, 1)); err == nil {
+		return errors.New("the index already has pages; the benchmark needs an empty cluster")
+	} else if !errors.Is(err, io.EOF) {
+		return fmt.Errorf("export pages: %w", err)
+	}
+	return nil
+}
+
+// waitForIndex returns once default queries show every acknowledged change.
+func (s *session) waitForIndex(ctx context.Context) error {
+	_, _, err := retryRequest(ctx, func(ctx context.Context) (*api.WaitResponse, error) { return s.gateway.Wait(ctx, 0) })
+	if err != nil {
+		return fmt.Errorf("wait for the index: %w", err)
+	}
+	return nil
+}
+
+// checkViews adds the result of the gateway's verification to the report.
+func (s *session) checkViews(ctx context.Context) error {
+	response, err := s.gateway.Verify(ctx, api.VerifyOptions{})
+	if err != nil {
+		return fmt.Errorf("verify: %w", err)
+	}
+	detail := fmt.Sprintf("%d pages, %d links", response.RowCounts.Pages, response.RowCounts.Inlinks)
+	if len(response.Differences) > 0 {
+		first := response.Differences[0]
+		detail = fmt.Sprintf("at least %d rows differ; %s row %q is %q, expected %q", len(response.Differences), first.View, first.Row, first.Actual, first.Expected)
+	}
+	s.report.addCheck("verify", response.OK, detail)
+	return nil
+}
+
+// checkStoredPages adds to the report whether the exported pages are the result of
+// the first changeCount changes, which must all be acknowledged and indexed.
+func (s *session) checkStoredPages(ctx context.Context, changeCount int64) error {
+	var expected, actual pageDigest
+	err := forEachIndex(ctx, 0, changeCount, func(index int64) {
+		if !s.generator.IsSuperseded(index, changeCount) {
+			change := s.generator.GetChange(index)
+			expected.addPage(&change)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	stream, err := s.gateway.OpenExport(ctx, api.FilePages, api.ReadOptions{})
+	if err != nil {
+		return fmt.Errorf("export pages: %w", err)
+	}
+	defer stream.Close()
+	err = input.ReadRecords(ctx, stream, input.Options{}, func(record input.Record) error {
+		if record.Change == nil {
+			return fmt.Errorf("%s is no page: %w", record.Position, record.Err)
+		}
+		actual.addPage(record.Change)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("export pages: %w", err)
+	}
+	detail := actual.String()
+	if detail != expected.String() {
+		detail += ", expected " + expected.String()
+	}
+	s.report.addCheck("stored pages", actual.String() == expected.String(), detail)
+	return nil
+}
+
+// checkNoRestart adds to the report whether every node has run since the start.
+// A process that exits takes its last resource usage with it.
+func (s *session) checkNoRestart() {
+	if s.cluster == nil {
+		return
+	}
+	var exitedNames []string
+	processes := s.cluster.ListProcesses()
+	for _, process := range processes {
+		if process.RestartCount > 0 || !process.Running {
+			exitedNames = append(exitedNames, process.Name)
+		}
+	}
+	detail := fmt.Sprintf("%d processes", len(processes))
+	if len(exitedNames) > 0 {
+		detail = fmt.Sprintf("exited: %v", exitedNames)
+	}
+	s.report.addCheck("no node exited", len(exitedNames) == 0, detail)
+}

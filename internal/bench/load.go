@@ -1,0 +1,142 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/crawl/synthetic"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+const (
+	// An open loop sends requestsPerSecond requests, or more if they would exceed
+	// maxRequestChanges.
+	requestsPerSecond = 50
+	maxRequestChanges = 250
+	// The senders bound the requests in flight. When all are busy, later requests
+	// leave late, and freshness still counts from their scheduled time.
+	openLoopSenderCount   = 256
+	saturatingSenderCount = 64
+	// maxSendDelay is how long after its end an open loop that is behind schedule
+	// still takes requests from the schedule.
+	maxSendDelay = 2 * time.Second
+	// probesPerRequest is the number of sampled changes in each request.
+	probesPerRequest = 2
+)
+
+// load sends a contiguous range of a stream.
+type load struct {
+	gateway   *api.Client
+	generator *synthetic.Generator
+	// firstIndex and endIndex bound the range.
+	firstIndex, endIndex int64
+	// isPreload omits the changes that a later one in the range supersedes.
+	isPreload bool
+	// rate is the scheduled number of changes per second from startTime. Zero
+	// sends without pause.
+	rate      int
+	startTime time.Time
+	// stopTime, unless zero, cuts the range short.
+	stopTime time.Time
+	// prober, unless nil, gets sampled changes once they are acknowledged.
+	prober *prober
+
+	claimedCount atomic.Int64
+	// acknowledgedCount counts the changes sent and committed, and liveCount those
+	// of them that are live pages.
+	acknowledgedCount, liveCount atomic.Int64
+	// unchangedCount counts the acknowledged changes that needed no write, because
+	// a later change to their page overtook them.
+	unchangedCount atomic.Int64
+	retryCount     atomic.Int64
+}
+
+// sendChanges returns once every change before getSentEnd is acknowledged.
+func (l *load) sendChanges(ctx context.Context) error {
+	senderCount, requestSize := saturatingSenderCount, int64(maxRequestChanges)
+	if l.rate > 0 {
+		senderCount, requestSize = openLoopSenderCount, int64(min(max(l.rate/requestsPerSecond, 1), maxRequestChanges))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for range senderCount {
+		group.Go(func() error {
+			for l.stopTime.IsZero() || time.Now().Before(l.stopTime) {
+				start := l.firstIndex + l.claimedCount.Add(requestSize) - requestSize
+				if start >= l.endIndex {
+					break
+				}
+				if err := l.sendRequest(ctx, start, min(start+requestSize, l.endIndex)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// getSentEnd returns the index after the last change that a sender has taken.
+func (l *load) getSentEnd() int64 {
+	return min(l.firstIndex+l.claimedCount.Load(), l.endIndex)
+}
+
+func (l *load) sendRequest(ctx context.Context, start, end int64) error {
+	var samples []probe
+	isSampled := map[int64]bool{}
+	for range probesPerRequest {
+		isSampled[start+rand.N(end-start)] = true
+	}
+	// The HTTP transport may read a body after its request has returned, so a body
+	// is never reused. Its capacity suits the mean line of the default crawl.
+	body := make([]byte, 0, (end-start)*6500)
+	var changeCount, liveCount int64
+	for index := start; index < end; index++ {
+		if l.isPreload && l.generator.IsSuperseded(index, l.endIndex) {
+			continue
+		}
+		change := l.generator.GetChange(index)
+		body = jsonl.AppendLine(body, &change)
+		if changeCount++; change.Kind == crawl.KindLive {
+			liveCount++
+		}
+		if isSampled[index] {
+			samples = append(samples, probe{url: change.URL, fetchedAt: change.FetchedAt})
+		}
+	}
+
+	scheduledTime := time.Now()
+	if l.rate > 0 {
+		scheduledTime = getScheduledTime(l.startTime, start-l.firstIndex, l.rate)
+	}
+	if err := sleepUntil(ctx, scheduledTime); err != nil || changeCount == 0 {
+		return err
+	}
+	response, retryCount, err := retryRequest(ctx, func(ctx context.Context) (*api.IngestResponse, error) {
+		return l.gateway.Ingest(ctx, bytes.NewReader(body))
+	})
+	if err != nil {
+		return fmt.Errorf("ingest changes %d to %d: %w", start, end-1, err)
+	}
+	if response.Committed != changeCount {
+		return fmt.Errorf("ingest changes %d to %d: the gateway committed %d of %d; rejected: %v",
+			start, end-1, response.Committed, changeCount, response.RejectedByReason)
+	}
+	l.acknowledgedCount.Add(changeCount)
+	l.liveCount.Add(liveCount)
+	l.retryCount.Add(retryCount)
+	if retryCount == 0 { // Otherwise an earlier attempt may have written them.
+		l.unchangedCount.Add(response.Unchanged)
+	}
+	if l.prober != nil {
+		l.prober.addProbes(samples, scheduledTime)
+	}
+	return nil
+}

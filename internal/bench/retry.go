@@ -1,0 +1,47 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+	// stallTimeout ends a run in which one request or probe makes no progress.
+	stallTimeout = 10 * time.Minute
+)
+
+// retryRequest repeats attempt as "cutwater ingest" does, with jittered backoff
+// and Retry-After. It also returns the number of failed attempts.
+func retryRequest[Response any](ctx context.Context, attempt func(context.Context) (Response, error)) (Response, int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	for delay, retryCount := minRetryDelay, int64(0); ; delay, retryCount = min(2*delay, maxRetryDelay), retryCount+1 {
+		response, err := attempt(ctx)
+		if err == nil || !api.IsRetryable(err) {
+			return response, retryCount, err
+		}
+		if cause := sleepUntil(ctx, time.Now().Add(max(delay, api.GetRetryAfter(err))/2+rand.N(delay))); cause != nil {
+			return response, retryCount, fmt.Errorf("%w; last error: %w", cause, err)
+		}
+	}
+}
+
+// sleepUntil returns nil at wakeTime, or the cause of ctx if that ends first.
+func sleepUntil(ctx context.Context, wakeTime time.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(wakeTime)):
+	}
+	return context.Cause(ctx)
+}
+
+// getScheduledTime returns when event number number of a schedule is due.
+func getScheduledTime(startTime time.Time, number int64, ratePerSecond int) time.Time {
+	return startTime.Add(time.Duration(float64(number) / float64(ratePerSecond) * float64(time.Second)))
+}

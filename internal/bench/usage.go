@@ -1,0 +1,184 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/launcher"
+)
+
+const (
+	usageSampleInterval = 500 * time.Millisecond
+	// A cluster has settled once it writes less than settledBytesPerSecond for one
+	// second: no flush or compaction is running.
+	settledBytesPerSecond = 1 << 20
+	maxSettleTime         = 2 * time.Minute
+)
+
+// processUsage holds the totals of one process since it started.
+type processUsage struct {
+	role             launcher.Role
+	cpuTime          time.Duration
+	diskBytesWritten int64
+	// residentBytes is the current value, not a total.
+	residentBytes int64
+}
+
+// socketUsage holds the totals of one end of a TCP connection since it opened.
+type socketUsage struct {
+	localPort                              uint16
+	sentBytes, receivedBytes, sentSegments int64
+}
+
+// usageSnapshot holds the last totals of every process and socket seen so far.
+type usageSnapshot struct {
+	processes map[int]processUsage
+	// sockets is keyed by the kernel's socket cookie, and nil if it is unavailable.
+	sockets           map[uint64]socketUsage
+	loadGeneratorTime time.Duration
+}
+
+// usageMeter samples the resource usage of the nodes of a local cluster. It is
+// safe for concurrent use.
+type usageMeter struct {
+	cluster *launcher.Cluster
+
+	mutex             sync.Mutex
+	latest            usageSnapshot
+	peakResidentBytes int64
+}
+
+// newUsageMeter returns nil, and logs why, if usage cannot be measured.
+func (s *session) newUsageMeter() *usageMeter {
+	if s.cluster == nil {
+		s.Logf("CPU, disk, network and memory are not measured with an endpoint")
+		return nil
+	}
+	if _, err := readProcessUsage(os.Getpid()); err != nil {
+		s.Logf("CPU, disk, network and memory are not measured: %v", err)
+		return nil
+	}
+	meter := &usageMeter{cluster: s.cluster, latest: usageSnapshot{processes: map[int]processUsage{}}}
+	if _, err := readSocketUsage(nil); err != nil {
+		s.Logf("Network usage is not measured: %v", err)
+	} else {
+		meter.latest.sockets = map[uint64]socketUsage{}
+	}
+	return meter
+}
+
+// takeSnapshot samples all nodes. A process or socket that is gone keeps its last totals.
+func (m *usageMeter) takeSnapshot() usageSnapshot {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var pids []int
+	var residentBytes int64
+	for _, process := range m.cluster.ListProcesses() {
+		if usage, err := readProcessUsage(process.PID); err == nil && process.Running {
+			usage.role = process.Role
+			m.latest.processes[process.PID], pids = usage, append(pids, process.PID)
+			residentBytes += usage.residentBytes
+		}
+	}
+	m.peakResidentBytes = max(m.peakResidentBytes, residentBytes)
+	if sockets, err := readSocketUsage(pids); err == nil && m.latest.sockets != nil {
+		maps.Copy(m.latest.sockets, sockets)
+	}
+	if usage, err := readProcessUsage(os.Getpid()); err == nil {
+		m.latest.loadGeneratorTime = usage.cpuTime
+	}
+	return usageSnapshot{processes: maps.Clone(m.latest.processes), sockets: maps.Clone(m.latest.sockets), loadGeneratorTime: m.latest.loadGeneratorTime}
+}
+
+// startWindow resets the peak memory and samples until the returned function is
+// called. That function returns the totals at both ends of the window.
+func (m *usageMeter) startWindow(ctx context.Context) (endWindow func() (first, last usageSnapshot)) {
+	m.peakResidentBytes = 0
+	first := m.takeSnapshot()
+	ctx, cancel := context.WithCancel(ctx)
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		for sleepUntil(ctx, time.Now().Add(usageSampleInterval)) == nil {
+			m.takeSnapshot()
+		}
+	})
+	return sync.OnceValues(func() (usageSnapshot, usageSnapshot) {
+		cancel()
+		sampler.Wait()
+		return first, m.takeSnapshot()
+	})
+}
+
+// waitUntilSettled returns how long the nodes kept writing, at most about maxSettleTime.
+func (m *usageMeter) waitUntilSettled(ctx context.Context) (time.Duration, error) {
+	startTime, previousBytes := time.Now(), m.takeSnapshot().sumDiskBytes()
+	for {
+		elapsed := time.Since(startTime)
+		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+			return 0, err
+		}
+		currentBytes := m.takeSnapshot().sumDiskBytes()
+		if currentBytes-previousBytes < settledBytesPerSecond || elapsed >= maxSettleTime {
+			return elapsed.Round(time.Second), nil
+		}
+		previousBytes = currentBytes
+	}
+}
+
+func (s usageSnapshot) sumDiskBytes() (total int64) {
+	for _, usage := range s.processes {
+		total += usage.diskBytesWritten
+	}
+	return total
+}
+
+// addMetrics reports the usage between two snapshots, for changeCount changes in elapsed.
+func (m *usageMeter) addMetrics(report *Report, first, last usageSnapshot, changeCount float64, elapsed time.Duration) {
+	var cpuTime time.Duration
+	cpuTimeByRole := map[launcher.Role]time.Duration{}
+	for pid, usage := range last.processes {
+		cpuTime += usage.cpuTime - first.processes[pid].cpuTime
+		cpuTimeByRole[usage.role] += usage.cpuTime - first.processes[pid].cpuTime
+	}
+	report.addMetric(metricChangesPerCPUSecond, "Changes per CPU-second", changeCount/cpuTime.Seconds(), "")
+	report.addMetric("cpu_s", "Cluster CPU time", cpuTime.Seconds(), "s")
+	report.addMetric("cpu_cores", "Cluster CPU, mean", cpuTime.Seconds()/elapsed.Seconds(), "cores")
+	for _, role := range []launcher.Role{launcher.RoleStore, launcher.RoleWorker, launcher.RoleGateway, launcher.RoleCoordinator} {
+		report.addMetric(fmt.Sprintf("cpu_%s_us_per_change", role), fmt.Sprintf("CPU per change, %ss", role), float64(cpuTimeByRole[role].Microseconds())/changeCount, "µs")
+	}
+	report.addMetric("load_generator_cpu_s", "Load generator CPU time, not counted", (last.loadGeneratorTime - first.loadGeneratorTime).Seconds(), "s")
+	report.addMetric("disk_bytes_per_change", "Disk writes per change", float64(last.sumDiskBytes()-first.sumDiskBytes())/changeCount, "bytes")
+	if last.sockets != nil {
+		m.addNetworkMetrics(report, first, last, changeCount)
+	}
+	report.addMetric("peak_memory_mib", "Peak resident memory, all nodes", float64(m.peakResidentBytes)/(1<<20), "MiB")
+}
+
+// addNetworkMetrics counts each byte once: between nodes at its sender, and
+// between the gateway and its clients at the gateway.
+func (m *usageMeter) addNetworkMetrics(report *Report, first, last usageSnapshot, changeCount float64) {
+	var gatewayPort uint16
+	for _, process := range m.cluster.ListProcesses() {
+		if address, err := netip.ParseAddrPort(process.Address); err == nil && process.Role == launcher.RoleGateway {
+			gatewayPort = address.Port()
+		}
+	}
+	var clientBytes, nodeBytes, nodeSegments int64
+	for cookie, usage := range last.sockets {
+		before := first.sockets[cookie]
+		if usage.localPort == gatewayPort {
+			clientBytes += usage.sentBytes - before.sentBytes + usage.receivedBytes - before.receivedBytes
+		} else {
+			nodeBytes += usage.sentBytes - before.sentBytes
+			nodeSegments += usage.sentSegments - before.sentSegments
+		}
+	}
+	report.addMetric("network_bytes_per_change", "Network per change, between nodes", float64(nodeBytes)/changeCount, "bytes")
+	report.addMetric("network_segments_per_change", "TCP data segments per change, between nodes", float64(nodeSegments)/changeCount, "")
+	report.addMetric("client_bytes_per_change", "Network per change, with clients", float64(clientBytes)/changeCount, "bytes")
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package bench
+
+import "errors"
+
+var errUsageUnsupported = errors.New("resource usage can be read only on Linux")
+
+func readProcessUsage(int) (processUsage, error) {
+	return processUsage{}, errUsageUnsupported
+}
+
+func readSocketUsage([]int) (map[uint64]socketUsage, error) {
+	return nil, errUsageUnsupported
+}

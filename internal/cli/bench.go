@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/bench"
+)
+
+// benchClusterFlags configure the cluster that bench starts, so --endpoint excludes them.
+var benchClusterFlags = []string{
+	"data-dir", "stores", "workers", "replicas", "gc-retention", "dead-store-timeout",
+	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "debug",
+}
+
+func newBenchCommand() *cobra.Command {
+	options := bench.NewDefaultOptions()
+	var outputFile string
+	var isSaturating, isSustained, isJSON bool
+	command := &cobra.Command{
+		Use:   "bench [SCENARIO]",
+		Short: "Measure throughput, CPU cost and freshness",
+		Long: `Start a local cluster, preload it, run a scenario through the HTTP API, and check
+the views and the stored pages. The last line is the headline figure. A run that
+fails a check exits with 1.
+
+` + describeScenarios() + "\n" + describeWorkloads("--preload"),
+		Example: "  cutwater bench\n  cutwater bench --saturate\n  cutwater bench --sustained --rate 10000",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 {
+				options.Scenario = arguments[0]
+			}
+			if isSaturating {
+				options.Rate = 0
+			}
+			if isSustained {
+				options.PreloadPages, options.Duration = bench.SustainedPreloadPages, bench.SustainedDuration
+			}
+			if options.Endpoint != "" && !strings.Contains(options.Endpoint, "://") {
+				options.Endpoint = "http://" + options.Endpoint
+			}
+			return runBenchmark(command, options, outputFile, isJSON)
+		},
+	}
+	flags := command.Flags()
+	addIntegerFlag(command, &options.Rate, 1, "rate", "scheduled page changes per second")
+	flags.BoolVar(&isSaturating, "saturate", false, "send as fast as the cluster accepts, to find the peak throughput")
+	addDurationFlag(command, &options.Duration, "duration", "how long to send changes")
+	addIntegerFlag(command, &options.PreloadPages, 0, "preload", "live pages to index before the measurement")
+	flags.BoolVar(&isSustained, "sustained", false, fmt.Sprintf("use --preload %d --duration %s", bench.SustainedPreloadPages, bench.SustainedDuration))
+	addIntegerFlag(command, &options.QueryRate, 0, "query-rate", "background queries per second")
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the synthetic crawl")
+	flags.StringVar(&options.Workload, "workload", options.Workload, "mix of changes")
+	flags.StringVar(&outputFile, "output", "bench-result.json", "`file` for the result as JSON; empty writes none")
+	flags.BoolVar(&isJSON, "json", false, "print the result as JSON instead of a table")
+	flags.StringVar(&options.Endpoint, "endpoint", "", "`URL` of the gateway of an empty cluster to use; its resource usage is not measured")
+
+	config := &options.Cluster
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` in which to keep the cluster's data and logs (default temporary)")
+	addIntegerFlag(command, &config.StoreCount, 1, "stores", "number of stores")
+	addIntegerFlag(command, &config.WorkerCount, 1, "workers", "number of workers")
+	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3, or 1 with fewer than 3 stores)")
+	addCoordinatorTuningFlags(command, &config.Retention, &config.DeadStoreTimeout)
+	flags.Lookup("gc-retention").Usage = "how long old snapshots stay readable"
+	addStoreTuningFlags(command, &config.StoreMemoryBytes, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
+	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
+	flags.BoolVar(&config.EnableDebug, "debug", false, "serve /debug/pprof/ on every node; cluster.json lists the addresses")
+
+	command.MarkFlagsMutuallyExclusive("rate", "saturate")
+	command.MarkFlagsMutuallyExclusive("sustained", "preload")
+	command.MarkFlagsMutuallyExclusive("sustained", "duration")
+	for _, name := range benchClusterFlags {
+		command.MarkFlagsMutuallyExclusive("endpoint", name)
+	}
+	return command
+}
+
+func describeScenarios() string {
+	text := "Scenarios:\n"
+	for _, scenario := range bench.ListScenarios() {
+		text += fmt.Sprintf("  %-14s  %s\n", scenario.Name, scenario.Description)
+	}
+	return text
+}
+
+func runBenchmark(command *cobra.Command, options bench.Options, outputFile string, isJSON bool) error {
+	options.Logf = newConsole(command.ErrOrStderr()).printLine
+	options.Cluster.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	report, err := bench.Run(command.Context(), options)
+	if errors.Is(err, bench.ErrInvalidOptions) {
+		return usageError{err}
+	} else if err != nil {
+		return err
+	}
+	// A file that cannot be written does not cost the printed result.
+	var fileErr error
+	if outputFile != "" {
+		if fileErr = writeReportFile(outputFile, report); fileErr == nil {
+			options.Logf("Wrote %s\n", outputFile)
+		}
+	}
+	if isJSON {
+		err = writeJSONLine(command.OutOrStdout(), report)
+	} else {
+		err = report.WriteTable(command.OutOrStdout())
+	}
+	if !report.Passed {
+		err = errors.Join(err, errors.New("the run failed a check"))
+	}
+	return errors.Join(err, fileErr)
+}
+
+func writeReportFile(path string, report *bench.Report) error {
+	text, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
