@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/observer"
+)
+
+// testGateway is a running gateway and a client of it.
+type testGateway struct {
+	*api.Client
+	t        *testing.T
+	endpoint string
+	stop     func()
+}
+
+// startInBackground runs run until stop is called or the test ends.
+func startInBackground(t *testing.T, run func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-result)
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func listenOnLoopback(t *testing.T) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// launchGateway does not wait until the gateway is ready.
+func launchGateway(t *testing.T, coordinators []string, limits ingestLimits) *testGateway {
+	t.Helper()
+	config := Config{Listener: listenOnLoopback(t), Coordinators: coordinators, Logger: slog.New(slog.DiscardHandler)}
+	gateway := &testGateway{t: t, endpoint: "http://" + config.Listener.Addr().String()}
+	gateway.stop = startInBackground(t, func(ctx context.Context) error { return runWithLimits(ctx, config, limits) })
+	var err error
+	gateway.Client, err = api.NewClient(gateway.endpoint)
+	require.NoError(t, err)
+	t.Cleanup(gateway.Close)
+	return gateway
+}
+
+func startGateway(t *testing.T, cluster *clustertest.Cluster, limits ingestLimits) *testGateway {
+	t.Helper()
+	gateway := launchGateway(t, cluster.Coordinators(), limits)
+	waitUntil(t, func() bool { return gateway.CheckReady(t.Context()) == nil })
+	return gateway
+}
+
+func openTestIndex(t *testing.T, cluster *clustertest.Cluster) (*client.Client, *linkindex.Index) {
+	t.Helper()
+	clusterClient := cluster.NewClient()
+	index, err := linkindex.Open(t.Context(), clusterClient)
+	require.NoError(t, err)
+	return clusterClient, index
+}
+
+func startWorker(t *testing.T, cluster *clustertest.Cluster) (stop func()) {
+	t.Helper()
+	clusterClient, index := openTestIndex(t, cluster)
+	return startInBackground(t, func(ctx context.Context) error {
+		return observer.Run(ctx, clusterClient, observer.Options{Logger: slog.New(slog.DiscardHandler)}, index.Observer())
+	})
+}
+
+// startSystem starts a cluster with a worker and a ready gateway.
+func startSystem(t *testing.T) (*testGateway, *clustertest.Cluster) {
+	t.Helper()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	startWorker(t, cluster)
+	return startGateway(t, cluster, defaultIngestLimits), cluster
+}
+
+// waitUntil polls condition. Its timeout only turns a hang into a failure.
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, 2*time.Minute, 5*time.Millisecond)
+}
+
+// formatLine returns a JSON line with a fetch time of fetchSecond Unix seconds.
+func formatLine(url string, fetchSecond int, fields string) string {
+	return fmt.Sprintf(`{"url":%q,"fetched_at":%q,%s}`+"\n", url, time.Unix(int64(fetchSecond), 0).UTC().Format(time.RFC3339), fields)
+}
+
+func (g *testGateway) ingestLines(lines ...string) *api.IngestResponse {
+	g.t.Helper()
+	response, err := g.Ingest(g.t.Context(), strings.NewReader(strings.Join(lines, "")))
+	require.NoError(g.t, err)
+	return response
+}
+
+// indexLines ingests lines, which must be valid, and waits until they are indexed.
+func (g *testGateway) indexLines(lines ...string) *api.WaitResponse {
+	g.t.Helper()
+	require.Empty(g.t, g.ingestLines(lines...).Rejections)
+	response, err := g.Wait(g.t.Context(), 0)
+	require.NoError(g.t, err)
+	return response
+}
+
+func (g *testGateway) getCount(target string, options api.ReadOptions) *api.CountResponse {
+	g.t.Helper()
+	response, err := g.Count(g.t.Context(), target, options)
+	require.NoError(g.t, err)
+	return response
+}
+
+func (g *testGateway) getStatus() *api.StatusResponse {
+	g.t.Helper()
+	response, err := g.Status(g.t.Context())
+	require.NoError(g.t, err)
+	return response
+}
+
+// sendRaw sends a request without package api. headers alternates names and values.
+func (g *testGateway) sendRaw(method, target, body string, headers ...string) (statusCode int, responseBody string) {
+	g.t.Helper()
+	request, err := http.NewRequestWithContext(g.t.Context(), method, g.endpoint+target, strings.NewReader(body))
+	require.NoError(g.t, err)
+	request.Close = true
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
+	if host := request.Header.Get("Host"); host != "" {
+		request.Host = host
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(g.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(g.t, err)
+	return response.StatusCode, string(content)
+}
+
+// requireRefusal sends a request that must fail with code, and returns the error.
+func (g *testGateway) requireRefusal(code, method, target, body string, headers ...string) api.Error {
+	g.t.Helper()
+	statusCode, responseBody := g.sendRaw(method, target, body, headers...)
+	var response api.ErrorResponse
+	require.NoError(g.t, json.Unmarshal([]byte(responseBody), &response), responseBody)
+	require.NotNil(g.t, response.Error, "%s %s answered %s", method, target, responseBody)
+	response.Error.StatusCode = statusCode
+	return requireErrorCode(g.t, code, response.Error)
+}

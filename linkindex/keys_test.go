@@ -1,0 +1,123 @@
+package linkindex
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// generateBytes draws short strings over alphabet, so that equal strings and
+// shared prefixes are frequent.
+func generateBytes(alphabet string) *rapid.Generator[string] {
+	return rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]byte(alphabet)), 0, 10), func(content []byte) string { return string(content) })
+}
+
+// anyURL covers more than normalized URLs: every string that splitURL accepts.
+var anyURL = rapid.Custom(func(t *rapid.T) string {
+	return rapid.SampledFrom([]string{httpPrefix, httpsPrefix}).Draw(t, "scheme") +
+		generateBytes("ahs.-:/[]?\x01\xff").Draw(t, "afterScheme")
+})
+
+var anyContentHash = generateBytes("a\x00\x01\x02\xfe\xff")
+
+func TestURLKeyFormat(t *testing.T) {
+	for url, expected := range map[string]string{
+		"https://www.example.com/a?b=c.d": "com.example.www/s/a?b=c.d",
+		"http://example.com:8080/":        "com.example/h:8080/",
+		"http://localhost/":               "localhost/h/",
+		"http://192.0.2.1/":               "1.2.0.192/h/",
+		"https://[2001:db8::1]/":          "[2001:db8::1]/s/",
+		"https://[2001:db8::1]:8/":        "[2001:db8::1]/s:8/",
+	} {
+		require.Equal(t, expected, encodeURLKey(url))
+	}
+}
+
+func TestURLKeyRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		url := anyURL.Draw(t, "url")
+		key := encodeURLKey(url)
+		require.Less(t, len(key), len(url))
+		require.NotContains(t, key, "\x00")
+		decoded, ok := decodeURLKey(key)
+		require.True(t, ok)
+		require.Equal(t, url, decoded)
+	})
+}
+
+func TestDecodeURLKeyAcceptsOnlyCanonicalKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		part := generateBytes("a.:/[]\x00")
+		key := part.Draw(t, "host") + rapid.SampledFrom([]string{"/s", "/h", "/x", ""}).Draw(t, "marker") + part.Draw(t, "remainder")
+		if url, ok := decodeURLKey(key); ok {
+			require.Equal(t, key, encodeURLKey(url))
+		}
+	})
+}
+
+func TestURLKeysOfHostAndSubdomainsFormOneRange(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		host := rapid.StringMatching(`([ab-]{1,2}\.){0,2}[ab-]{1,2}\.(com|co)`).Draw(t, "host")
+		key := encodeURLKey("https://" + host + rapid.SampledFrom([]string{"/", ":81/x"}).Draw(t, "remainder"))
+		require.Equal(t, host == "a.com" || strings.HasSuffix(host, ".a.com"), key >= "com.a." && key < "com.a0")
+	})
+}
+
+func TestInlinkRowsSortByTargetThenSource(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var writer inlinkWriter
+		targets, sources := rapid.SliceOfN(anyURL, 2, 2).Draw(t, "targets"), rapid.SliceOfN(anyURL, 2, 2).Draw(t, "sources")
+		if rapid.Bool().Draw(t, "hasSameTarget") {
+			targets[1] = targets[0]
+		}
+		linkA, countA := writer.buildKeys(encodeURLKey(sources[0]), targets[0])
+		linkB, countB := writer.buildKeys(encodeURLKey(sources[1]), targets[1])
+		require.Equal(t, encodeURLKey(targets[0]), countA.Row)
+		require.Equal(t,
+			cmp.Or(cmp.Compare(countA.Row, countB.Row), cmp.Compare(encodeURLKey(sources[0]), encodeURLKey(sources[1]))),
+			cmp.Compare(linkA.Row, linkB.Row))
+		require.Equal(t, targets[0] == targets[1], strings.HasPrefix(linkB.Row, countA.Row+inlinkSeparator))
+	})
+}
+
+func TestMemberKeysRoundTripAndSortByHashLengthAndURL(t *testing.T) {
+	// The padding puts the bytes of the cluster terminator into the length field.
+	paddedURL := rapid.Custom(func(t *rapid.T) string {
+		return anyURL.Draw(t, "url") + strings.Repeat("x", rapid.SampledFrom([]int{0, 245, 500}).Draw(t, "padding"))
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		hashes, urls := rapid.SliceOfN(anyContentHash, 2, 2).Draw(t, "hashes"), rapid.SliceOfN(paddedURL, 2, 2).Draw(t, "urls")
+		if rapid.Bool().Draw(t, "hasSameHash") {
+			hashes[1] = hashes[0]
+		}
+		keyA, keyB := encodeMemberKey(hashes[0], urls[0]), encodeMemberKey(hashes[1], urls[1])
+		contentHash, url, ok := decodeMemberKey(keyA)
+		require.Equal(t, []any{hashes[0], urls[0], true}, []any{contentHash, url, ok})
+		require.Equal(t,
+			cmp.Or(cmp.Compare(hashes[0], hashes[1]), cmp.Compare(len(urls[0]), len(urls[1])), cmp.Compare(urls[0], urls[1])),
+			cmp.Compare(keyA, keyB))
+		require.Equal(t, hashes[0] == hashes[1], strings.HasPrefix(keyB, encodeClusterKey(hashes[0])))
+	})
+}
+
+func TestDecodeMemberKeyAcceptsOnlyCanonicalKeys(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		row := anyContentHash.Draw(t, "hash") + clusterTerminator + rapid.SampledFrom([]string{"", "\x00", "\x00\x01a", "\x00\x02a"}).Draw(t, "member")
+		if contentHash, url, ok := decodeMemberKey(row); ok {
+			require.Equal(t, row, encodeMemberKey(contentHash, url))
+		}
+	})
+}
+
+func TestArenaStringsSurviveLaterAllocations(t *testing.T) {
+	var arena stringArena
+	var expected, actual []string
+	for index := range 200 {
+		text := strings.Repeat(string(rune('a'+index%26)), index*index)
+		expected, actual = append(expected, text), append(actual, arena.copyBytes([]byte(text)))
+	}
+	require.Equal(t, expected, actual)
+}
