@@ -170,7 +170,7 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte,
 		if !isSelected || !isInFamily(mutation, family) {
 			continue
 		}
-		index, isStored := slices.BinarySearchFunc(stored, cell, compareAddresses)
+		index, isStored := slices.BinarySearchFunc(stored, cell, (*pb.Cell).CompareAddress)
 		merged, stored = append(merged, stored[:index]...), stored[index:]
 		if isStored {
 			cell, stored = stored[0], stored[1:]

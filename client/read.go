@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -80,10 +79,6 @@ func getFirst[T any](results []T, err error) (first T, _ error) {
 	return results[0], nil
 }
 
-func compareAddresses(first, second *pb.Cell) int {
-	return cmp.Or(bytes.Compare(first.Row, second.Row), bytes.Compare(first.Column, second.Column))
-}
-
 func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Family, convert func(Key, *pb.Cell) T) ([]T, error) {
 	addresses := make([]pb.Cell, len(keys))
 	order := make([]int, len(keys))
@@ -94,7 +89,7 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Famil
 		addresses[index].Row, addresses[index].Column = encodeRowKey(key.Table, key.Row), []byte(key.Column)
 		order[index] = index
 	}
-	slices.SortFunc(order, func(first, second int) int { return compareAddresses(&addresses[first], &addresses[second]) })
+	slices.SortFunc(order, func(first, second int) int { return addresses[first].CompareAddress(&addresses[second]) })
 	sorted := make([]*pb.Cell, len(keys))
 	call := routing.RowsCall{Rows: make([][]byte, len(keys))}
 	for position, index := range order {

@@ -1,11 +1,11 @@
 version: v2
 plugins:
   - local: protoc-gen-go
-    out: pb
-    opt: paths=source_relative
+    out: .
+    opt: module=github.com/cutwater/cutwater/proto
   - local: protoc-gen-go-grpc
-    out: pb
-    opt: paths=source_relative
+    out: .
+    opt: module=github.com/cutwater/cutwater/proto
   - local: protoc-gen-go-vtproto
-    out: pb
-    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal
+    out: .
+    opt: module=github.com/cutwater/cutwater/proto,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal

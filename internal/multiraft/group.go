@@ -168,7 +168,7 @@ func (g *Group) Stop() Standing {
 // GetID returns the group and replica IDs.
 func (g *Group) GetID() raftlog.ID { return g.id }
 
-// GetLeaderNodeID returns the node that this replica follows, or zero.
+// GetLeaderNodeID returns the leader, if this replica has heard from it lately, or zero.
 func (g *Group) GetLeaderNodeID() uint64 { return g.leaderNodeID.Load() }
 
 // Stopping returns a channel that is closed when Stop is called.

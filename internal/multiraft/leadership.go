@@ -88,7 +88,11 @@ func (g *Group) ConfirmLeadership(term uint64) error {
 // updateLeadership follows Raft's role, and submits what the leader has queued.
 func (g *Group) updateLeadership() {
 	status := g.node.BasicStatus()
-	g.leaderNodeID.Store(g.findNodeID(status.Lead))
+	if g.isActive(status.Lead) {
+		g.leaderNodeID.Store(g.findNodeID(status.Lead))
+	} else {
+		g.leaderNodeID.Store(0)
+	}
 	if status.RaftState != raft.StateLeader {
 		g.endLeadership()
 		return

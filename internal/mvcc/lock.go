@@ -28,11 +28,11 @@ type Lock struct {
 // NewLock returns the lock of a record, which must have at least one row.
 func NewLock(record *pb.LockRecord) *Lock {
 	lock := Lock{StartTimestamp: record.StartTimestamp, Bound: record.Bound, PrimaryRow: record.PrimaryRow}
-	return lock.withRows(record.Rows)
+	return lock.WithRows(record.Rows)
 }
 
-// withRows returns a lock of the same transaction, or nil if rows is empty.
-func (l *Lock) withRows(rows Batch) *Lock {
+// WithRows returns a lock of the same transaction, or nil if rows is empty.
+func (l *Lock) WithRows(rows Batch) *Lock {
 	if len(rows) == 0 {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (l *Lock) Partition(start, end []byte) (inside, outside *Lock) {
 	if len(within) == 0 {
 		return nil, l
 	}
-	return l.withRows(within), l.withRows(slices.Concat(below, above))
+	return l.WithRows(within), l.WithRows(slices.Concat(below, above))
 }
 
 func (l *Lock) encodeKey() []byte {

@@ -10,6 +10,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// LongSumLength is the number of terms from which a counter is worth a rollup.
+const LongSumLength = 32
+
 const (
 	// stepsBeforeSeek is how many keys a scan steps over before a seek is cheaper.
 	stepsBeforeSeek = 8
@@ -21,8 +24,8 @@ const (
 // not check locks. Engine errors make reads come back empty and are returned
 // by Close, so no result may be used until Close has succeeded.
 type Reader struct {
-	// OnSum, if set, is told how many deltas each counter read had to add.
-	OnSum func(row, column []byte, deltaCount int)
+	// OnLongSum, if set, is called for each counter whose read was a long sum.
+	OnLongSum func(row, column []byte)
 
 	iterator     *pebble.Iterator
 	err          error
@@ -87,14 +90,14 @@ func (r *Reader) GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTim
 }
 
 // ComputeRollup returns the engine entry that records the sum of a counter at
-// timestamp, or nil if it would replace no more than one entry. Nothing may
+// timestamp, or nil if that is not a long sum. Nothing may
 // commit to the counter at or below timestamp any more.
 func (r *Reader) ComputeRollup(row, column []byte, timestamp uint64) *pb.KeyValue {
 	if !r.seekVersion(FamilyCounter, row, column, timestamp) {
 		return nil
 	}
 	newest := r.getKey().getTimestamp()
-	if r.sumDeltas() <= 1 {
+	if r.sumDeltas() < LongSumLength {
 		return nil
 	}
 	return &pb.KeyValue{Key: appendVersion(bytes.Clone(r.columnPrefix), newest, kindRollup), Value: r.sum.AppendEncoded(nil)}
@@ -188,10 +191,10 @@ func (r *Reader) readColumn(family Family) (value []byte, timestamp uint64) {
 		return bytes.Clone(r.getValue()), timestamp
 	}
 	deltaCount := r.sumDeltas()
-	if r.OnSum != nil && deltaCount > 1 {
+	if r.OnLongSum != nil && deltaCount >= LongSumLength {
 		row, rest := cutEscaped(r.columnPrefix[1:])
 		column, _ := cutEscaped(rest[1:])
-		r.OnSum(row, column, deltaCount)
+		r.OnLongSum(row, column)
 	}
 	if value = r.sum.AppendEncoded(nil); len(value) == 0 {
 		return nil, 0

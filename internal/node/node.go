@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
@@ -19,7 +20,10 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const defaultLogRetentionBytes = 256 << 20
+const (
+	defaultLogRetentionBytes = 256 << 20
+	shutdownTimeout          = 20 * time.Second
+)
 
 // Config configures a node. Only DataDirectory and ListenAddress are required.
 type Config struct {
@@ -88,18 +92,29 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	if n.log, err = raftlog.Open(n.FS, n.GetPath(logDirectoryName)); err != nil {
 		return fmt.Errorf("open the Raft log in %s: %w", n.DataDirectory, err)
 	}
-	defer func() { err = cmp.Or(err, n.log.Close()) }()
 	n.Server = rpc.NewServer(n.ServerOptions)
 	pb.RegisterRaftServer(n.Server, &n.raftService)
 
 	ctx, n.cancel = context.WithCancelCause(ctx)
 	defer n.cancel(nil)
-	err = runRole(ctx, n)
+	result := make(chan error, 1)
+	go func() {
+		err := runRole(ctx, n)
+		if ctx.Err() != nil {
+			err = nil
+		}
+		result <- cmp.Or(err, n.log.Close())
+	}()
+	// A failed disk can block a write, and with it the shutdown, for ever.
+	expired := make(chan struct{})
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, func() { close(expired) }) })()
+	select {
+	case err = <-result:
+	case <-expired:
+		err = fmt.Errorf("%s did not stop within %s", role, shutdownTimeout)
+	}
 	if fatal, isFatal := errors.AsType[fatalError](context.Cause(ctx)); isFatal {
 		return fatal.error
-	}
-	if ctx.Err() != nil {
-		return nil
 	}
 	return err
 }

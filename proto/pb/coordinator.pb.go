@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: coordinator.proto
+// source: cutwater/coordinator.proto
 
 package pb
 
@@ -29,7 +29,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_coordinator_proto_msgTypes[0]
+	mi := &file_cutwater_coordinator_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +41,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[0]
+	mi := &file_cutwater_coordinator_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +54,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{0}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{0}
 }
 
 type IdentifyResponse struct {
@@ -69,7 +69,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_coordinator_proto_msgTypes[1]
+	mi := &file_cutwater_coordinator_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -81,7 +81,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[1]
+	mi := &file_cutwater_coordinator_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -94,7 +94,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *IdentifyResponse) GetNodeId() uint64 {
@@ -127,7 +127,7 @@ type TimestampRequest struct {
 
 func (x *TimestampRequest) Reset() {
 	*x = TimestampRequest{}
-	mi := &file_coordinator_proto_msgTypes[2]
+	mi := &file_cutwater_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +139,7 @@ func (x *TimestampRequest) String() string {
 func (*TimestampRequest) ProtoMessage() {}
 
 func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[2]
+	mi := &file_cutwater_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +152,7 @@ func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampRequest.ProtoReflect.Descriptor instead.
 func (*TimestampRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimestampRequest) GetCount() uint32 {
@@ -172,7 +172,7 @@ type TimestampResponse struct {
 
 func (x *TimestampResponse) Reset() {
 	*x = TimestampResponse{}
-	mi := &file_coordinator_proto_msgTypes[3]
+	mi := &file_cutwater_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +184,7 @@ func (x *TimestampResponse) String() string {
 func (*TimestampResponse) ProtoMessage() {}
 
 func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[3]
+	mi := &file_cutwater_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +197,7 @@ func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampResponse.ProtoReflect.Descriptor instead.
 func (*TimestampResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TimestampResponse) GetFirst() uint64 {
@@ -223,7 +223,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_coordinator_proto_msgTypes[4]
+	mi := &file_cutwater_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +235,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[4]
+	mi := &file_cutwater_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +248,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreRecord) GetNodeId() uint64 {
@@ -303,7 +303,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +315,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +328,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Directory) GetVersion() uint64 {
@@ -357,7 +357,7 @@ type LocateShardsRequest struct {
 
 func (x *LocateShardsRequest) Reset() {
 	*x = LocateShardsRequest{}
-	mi := &file_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +369,7 @@ func (x *LocateShardsRequest) String() string {
 func (*LocateShardsRequest) ProtoMessage() {}
 
 func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +382,7 @@ func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsRequest.ProtoReflect.Descriptor instead.
 func (*LocateShardsRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LocateShardsRequest) GetStart() []byte {
@@ -417,7 +417,7 @@ type LocateShardsResponse struct {
 
 func (x *LocateShardsResponse) Reset() {
 	*x = LocateShardsResponse{}
-	mi := &file_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +429,7 @@ func (x *LocateShardsResponse) String() string {
 func (*LocateShardsResponse) ProtoMessage() {}
 
 func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +442,7 @@ func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsResponse.ProtoReflect.Descriptor instead.
 func (*LocateShardsResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateShardsResponse) GetLocations() []*ShardLocation {
@@ -468,7 +468,7 @@ type AllocateShardIDResponse struct {
 
 func (x *AllocateShardIDResponse) Reset() {
 	*x = AllocateShardIDResponse{}
-	mi := &file_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +480,7 @@ func (x *AllocateShardIDResponse) String() string {
 func (*AllocateShardIDResponse) ProtoMessage() {}
 
 func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +493,7 @@ func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateShardIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateShardIDResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AllocateShardIDResponse) GetShardId() uint64 {
@@ -509,14 +509,16 @@ type ShardReport struct {
 	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	ByteCount int64                  `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// Rows per second.
-	Load          float64 `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`
+	Load float64 `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`
+	// The shard has been nearly empty and idle for a while.
+	IsUnderused   bool `protobuf:"varint,5,opt,name=is_underused,json=isUnderused,proto3" json:"is_underused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +530,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +543,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardReport) GetShard() *ShardDescriptor {
@@ -572,6 +574,13 @@ func (x *ShardReport) GetLoad() float64 {
 	return 0
 }
 
+func (x *ShardReport) GetIsUnderused() bool {
+	if x != nil {
+		return x.IsUnderused
+	}
+	return false
+}
+
 type HeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero for a store that has not joined a cluster.
@@ -591,7 +600,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +612,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +625,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -677,7 +686,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +698,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +711,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -751,7 +760,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +772,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +785,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinRequest) GetPinId() uint64 {
@@ -804,7 +813,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +825,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +838,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -858,7 +867,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +879,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +892,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -925,7 +934,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +946,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +959,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -985,7 +994,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1006,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1019,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -1044,7 +1053,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1065,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1078,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -1105,7 +1114,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1126,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1139,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -1210,7 +1219,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1231,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1244,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -1273,12 +1282,11 @@ func (x *CoordinatorCommand) GetShards() []*ShardDescriptor {
 	return nil
 }
 
-var File_coordinator_proto protoreflect.FileDescriptor
+var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
-const file_coordinator_proto_rawDesc = "" +
+const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x11coordinator.proto\x12\bcutwater\x1a\n" +
-	"raft.proto\x1a\vshard.proto\x1a\vstore.proto\"\a\n" +
+	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\"\a\n" +
 	"\x05Empty\"t\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
@@ -1308,13 +1316,14 @@ const file_coordinator_proto_rawDesc = "" +
 	"\tlocations\x18\x01 \x03(\v2\x17.cutwater.ShardLocationR\tlocations\x121\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\"4\n" +
 	"\x17AllocateShardIDResponse\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\x85\x01\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\xa8\x01\n" +
 	"\vShardReport\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xe0\x02\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
+	"\fis_underused\x18\x05 \x01(\bR\visUnderused\"\xe0\x02\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -1392,19 +1401,19 @@ const file_coordinator_proto_rawDesc = "" +
 	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
-	file_coordinator_proto_rawDescOnce sync.Once
-	file_coordinator_proto_rawDescData []byte
+	file_cutwater_coordinator_proto_rawDescOnce sync.Once
+	file_cutwater_coordinator_proto_rawDescData []byte
 )
 
-func file_coordinator_proto_rawDescGZIP() []byte {
-	file_coordinator_proto_rawDescOnce.Do(func() {
-		file_coordinator_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_coordinator_proto_rawDesc), len(file_coordinator_proto_rawDesc)))
+func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
+	file_cutwater_coordinator_proto_rawDescOnce.Do(func() {
+		file_cutwater_coordinator_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)))
 	})
-	return file_coordinator_proto_rawDescData
+	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
-var file_coordinator_proto_goTypes = []any{
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
 	(*TimestampRequest)(nil),        // 2: cutwater.TimestampRequest
@@ -1431,7 +1440,7 @@ var file_coordinator_proto_goTypes = []any{
 	(*ShardDescriptor)(nil),         // 23: cutwater.ShardDescriptor
 	(*Membership)(nil),              // 24: cutwater.Membership
 }
-var file_coordinator_proto_depIdxs = []int32{
+var file_cutwater_coordinator_proto_depIdxs = []int32{
 	4,  // 0: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
 	22, // 1: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	5,  // 2: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
@@ -1478,29 +1487,29 @@ var file_coordinator_proto_depIdxs = []int32{
 	0,  // [0:23] is the sub-list for field type_name
 }
 
-func init() { file_coordinator_proto_init() }
-func file_coordinator_proto_init() {
-	if File_coordinator_proto != nil {
+func init() { file_cutwater_coordinator_proto_init() }
+func file_cutwater_coordinator_proto_init() {
+	if File_cutwater_coordinator_proto != nil {
 		return
 	}
-	file_raft_proto_init()
-	file_shard_proto_init()
-	file_store_proto_init()
+	file_cutwater_raft_proto_init()
+	file_cutwater_shard_proto_init()
+	file_cutwater_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_coordinator_proto_rawDesc), len(file_coordinator_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_coordinator_proto_goTypes,
-		DependencyIndexes: file_coordinator_proto_depIdxs,
-		MessageInfos:      file_coordinator_proto_msgTypes,
+		GoTypes:           file_cutwater_coordinator_proto_goTypes,
+		DependencyIndexes: file_cutwater_coordinator_proto_depIdxs,
+		MessageInfos:      file_cutwater_coordinator_proto_msgTypes,
 	}.Build()
-	File_coordinator_proto = out.File
-	file_coordinator_proto_goTypes = nil
-	file_coordinator_proto_depIdxs = nil
+	File_cutwater_coordinator_proto = out.File
+	file_cutwater_coordinator_proto_goTypes = nil
+	file_cutwater_coordinator_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: coordinator.proto
+// source: cutwater/coordinator.proto
 
 package pb
 
@@ -386,5 +386,5 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "coordinator.proto",
+	Metadata: "cutwater/coordinator.proto",
 }

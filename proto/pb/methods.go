@@ -1,5 +1,5 @@
 // Package pb holds the wire and disk formats, generated from the .proto files
-// in the parent directory, and the few methods that belong with them.
+// in proto/cutwater, and the few methods that belong with them.
 package pb
 
 import (
@@ -94,4 +94,12 @@ func MustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
 		panic(err)
 	}
 	return data
+}
+
+// CompareAddress orders cells by row and then by column.
+func (c *Cell) CompareAddress(other *Cell) int {
+	if order := bytes.Compare(c.Row, other.Row); order != 0 {
+		return order
+	}
+	return bytes.Compare(c.Column, other.Column)
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: shard.proto
+// source: cutwater/shard.proto
 
 package pb
 
@@ -65,11 +65,11 @@ func (x MergeCommand_Step) String() string {
 }
 
 func (MergeCommand_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_shard_proto_enumTypes[0].Descriptor()
+	return file_cutwater_shard_proto_enumTypes[0].Descriptor()
 }
 
 func (MergeCommand_Step) Type() protoreflect.EnumType {
-	return &file_shard_proto_enumTypes[0]
+	return &file_cutwater_shard_proto_enumTypes[0]
 }
 
 func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -100,7 +100,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_shard_proto_msgTypes[0]
+	mi := &file_cutwater_shard_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -112,7 +112,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[0]
+	mi := &file_cutwater_shard_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -125,7 +125,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -183,7 +183,7 @@ type ObservedColumn struct {
 
 func (x *ObservedColumn) Reset() {
 	*x = ObservedColumn{}
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_cutwater_shard_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +195,7 @@ func (x *ObservedColumn) String() string {
 func (*ObservedColumn) ProtoMessage() {}
 
 func (x *ObservedColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_cutwater_shard_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +208,7 @@ func (x *ObservedColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedColumn.ProtoReflect.Descriptor instead.
 func (*ObservedColumn) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ObservedColumn) GetObserver() string {
@@ -259,7 +259,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_cutwater_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +271,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_cutwater_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +284,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{2}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardState) GetShard() *ShardDescriptor {
@@ -374,7 +374,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_cutwater_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +386,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_cutwater_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +399,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Usage) GetKeyCount() int64 {
@@ -429,7 +429,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_cutwater_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +441,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_cutwater_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +454,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MergeIntent) GetLeft() *ShardDescriptor {
@@ -493,7 +493,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_cutwater_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +505,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_cutwater_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +518,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LockRecord) GetStartTimestamp() uint64 {
@@ -572,7 +572,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +584,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +597,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetEpoch() uint64 {
@@ -754,7 +754,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +766,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +779,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -833,7 +833,7 @@ type MaintenanceCommand struct {
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +845,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +858,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MaintenanceCommand) GetSets() []*KeyValue {
@@ -906,7 +906,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +918,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +931,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -958,7 +958,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +970,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +983,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -1013,7 +1013,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1025,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1038,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -1079,7 +1079,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1091,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1104,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1131,7 +1131,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1143,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1156,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -1166,12 +1166,11 @@ func (x *ChecksumCommand) GetChecksumId() uint64 {
 	return 0
 }
 
-var File_shard_proto protoreflect.FileDescriptor
+var File_cutwater_shard_proto protoreflect.FileDescriptor
 
-const file_shard_proto_rawDesc = "" +
+const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\bcutwater\x1a\n" +
-	"raft.proto\"\xbd\x01\n" +
+	"\x14cutwater/shard.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\xbd\x01\n" +
 	"\x0fShardDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1271,20 +1270,20 @@ const file_shard_proto_rawDesc = "" +
 	"checksumIdB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
-	file_shard_proto_rawDescOnce sync.Once
-	file_shard_proto_rawDescData []byte
+	file_cutwater_shard_proto_rawDescOnce sync.Once
+	file_cutwater_shard_proto_rawDescData []byte
 )
 
-func file_shard_proto_rawDescGZIP() []byte {
-	file_shard_proto_rawDescOnce.Do(func() {
-		file_shard_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)))
+func file_cutwater_shard_proto_rawDescGZIP() []byte {
+	file_cutwater_shard_proto_rawDescOnce.Do(func() {
+		file_cutwater_shard_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)))
 	})
-	return file_shard_proto_rawDescData
+	return file_cutwater_shard_proto_rawDescData
 }
 
-var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
-var file_shard_proto_goTypes = []any{
+var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),     // 0: cutwater.MergeCommand.Step
 	(*ShardDescriptor)(nil),    // 1: cutwater.ShardDescriptor
 	(*ObservedColumn)(nil),     // 2: cutwater.ObservedColumn
@@ -1302,7 +1301,7 @@ var file_shard_proto_goTypes = []any{
 	(*ChecksumCommand)(nil),    // 14: cutwater.ChecksumCommand
 	(*Membership)(nil),         // 15: cutwater.Membership
 }
-var file_shard_proto_depIdxs = []int32{
+var file_cutwater_shard_proto_depIdxs = []int32{
 	15, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
 	1,  // 1: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
 	2,  // 2: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
@@ -1333,13 +1332,13 @@ var file_shard_proto_depIdxs = []int32{
 	0,  // [0:23] is the sub-list for field type_name
 }
 
-func init() { file_shard_proto_init() }
-func file_shard_proto_init() {
-	if File_shard_proto != nil {
+func init() { file_cutwater_shard_proto_init() }
+func file_cutwater_shard_proto_init() {
+	if File_cutwater_shard_proto != nil {
 		return
 	}
-	file_raft_proto_init()
-	file_shard_proto_msgTypes[6].OneofWrappers = []any{
+	file_cutwater_raft_proto_init()
+	file_cutwater_shard_proto_msgTypes[6].OneofWrappers = []any{
 		(*Command_Lock)(nil),
 		(*Command_Release)(nil),
 		(*Command_Maintenance)(nil),
@@ -1353,18 +1352,18 @@ func file_shard_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_shard_proto_goTypes,
-		DependencyIndexes: file_shard_proto_depIdxs,
-		EnumInfos:         file_shard_proto_enumTypes,
-		MessageInfos:      file_shard_proto_msgTypes,
+		GoTypes:           file_cutwater_shard_proto_goTypes,
+		DependencyIndexes: file_cutwater_shard_proto_depIdxs,
+		EnumInfos:         file_cutwater_shard_proto_enumTypes,
+		MessageInfos:      file_cutwater_shard_proto_msgTypes,
 	}.Build()
-	File_shard_proto = out.File
-	file_shard_proto_goTypes = nil
-	file_shard_proto_depIdxs = nil
+	File_cutwater_shard_proto = out.File
+	file_cutwater_shard_proto_goTypes = nil
+	file_cutwater_shard_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: store.proto
+// source: cutwater/store.proto
 
 package pb
 
@@ -69,11 +69,11 @@ func (x Failure_Code) String() string {
 }
 
 func (Failure_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_store_proto_enumTypes[0].Descriptor()
+	return file_cutwater_store_proto_enumTypes[0].Descriptor()
 }
 
 func (Failure_Code) Type() protoreflect.EnumType {
-	return &file_store_proto_enumTypes[0]
+	return &file_cutwater_store_proto_enumTypes[0]
 }
 
 func (x Failure_Code) Number() protoreflect.EnumNumber {
@@ -82,7 +82,7 @@ func (x Failure_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Code.Descriptor instead.
 func (Failure_Code) EnumDescriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type DecideRequest_Action int32
@@ -126,11 +126,11 @@ func (x DecideRequest_Action) String() string {
 }
 
 func (DecideRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_store_proto_enumTypes[1].Descriptor()
+	return file_cutwater_store_proto_enumTypes[1].Descriptor()
 }
 
 func (DecideRequest_Action) Type() protoreflect.EnumType {
-	return &file_store_proto_enumTypes[1]
+	return &file_cutwater_store_proto_enumTypes[1]
 }
 
 func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
@@ -139,7 +139,7 @@ func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideRequest_Action.Descriptor instead.
 func (DecideRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type DecideResponse_Outcome int32
@@ -179,11 +179,11 @@ func (x DecideResponse_Outcome) String() string {
 }
 
 func (DecideResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_store_proto_enumTypes[2].Descriptor()
+	return file_cutwater_store_proto_enumTypes[2].Descriptor()
 }
 
 func (DecideResponse_Outcome) Type() protoreflect.EnumType {
-	return &file_store_proto_enumTypes[2]
+	return &file_cutwater_store_proto_enumTypes[2]
 }
 
 func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
@@ -192,7 +192,7 @@ func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideResponse_Outcome.Descriptor instead.
 func (DecideResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type RequestBatch struct {
@@ -204,7 +204,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_store_proto_msgTypes[0]
+	mi := &file_cutwater_store_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +216,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[0]
+	mi := &file_cutwater_store_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +229,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -248,7 +248,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_cutwater_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +260,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_cutwater_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +273,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -316,7 +316,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_cutwater_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +328,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_cutwater_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +341,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetId() uint64 {
@@ -665,7 +665,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_cutwater_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +677,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_cutwater_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +690,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Response) GetId() uint64 {
@@ -763,7 +763,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_cutwater_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +775,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_cutwater_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +788,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Failure) GetCode() Failure_Code {
@@ -830,7 +830,7 @@ type ShardLocation struct {
 
 func (x *ShardLocation) Reset() {
 	*x = ShardLocation{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_cutwater_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +842,7 @@ func (x *ShardLocation) String() string {
 func (*ShardLocation) ProtoMessage() {}
 
 func (x *ShardLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_cutwater_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +855,7 @@ func (x *ShardLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLocation.ProtoReflect.Descriptor instead.
 func (*ShardLocation) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardLocation) GetShard() *ShardDescriptor {
@@ -886,7 +886,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_cutwater_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +898,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_cutwater_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +911,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cell) GetRow() []byte {
@@ -962,7 +962,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_cutwater_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +974,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_cutwater_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +987,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetTimestamp() uint64 {
@@ -1047,7 +1047,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_cutwater_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1059,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_cutwater_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1072,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadResponse) GetTimestamp() uint64 {
@@ -1115,7 +1115,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_cutwater_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1127,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_cutwater_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1140,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -1176,7 +1176,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_cutwater_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1188,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_cutwater_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1201,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DecideRequest) GetAction() DecideRequest_Action {
@@ -1235,7 +1235,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1247,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1260,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
@@ -1289,7 +1289,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1301,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1314,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -1341,7 +1341,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1353,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1366,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClaimRequest) GetObserver() string {
@@ -1393,7 +1393,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1405,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1418,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClaimResponse) GetClaimId() uint64 {
@@ -1451,7 +1451,7 @@ type NotifiedRow struct {
 
 func (x *NotifiedRow) Reset() {
 	*x = NotifiedRow{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1463,7 @@ func (x *NotifiedRow) String() string {
 func (*NotifiedRow) ProtoMessage() {}
 
 func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1476,7 @@ func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifiedRow.ProtoReflect.Descriptor instead.
 func (*NotifiedRow) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NotifiedRow) GetRow() []byte {
@@ -1516,7 +1516,7 @@ type RenewClaimRequest struct {
 
 func (x *RenewClaimRequest) Reset() {
 	*x = RenewClaimRequest{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1528,7 @@ func (x *RenewClaimRequest) String() string {
 func (*RenewClaimRequest) ProtoMessage() {}
 
 func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1541,7 @@ func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewClaimRequest.ProtoReflect.Descriptor instead.
 func (*RenewClaimRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RenewClaimRequest) GetClaimId() uint64 {
@@ -1562,7 +1562,7 @@ type FinishClaimRequest struct {
 
 func (x *FinishClaimRequest) Reset() {
 	*x = FinishClaimRequest{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1574,7 @@ func (x *FinishClaimRequest) String() string {
 func (*FinishClaimRequest) ProtoMessage() {}
 
 func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1587,7 @@ func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishClaimRequest.ProtoReflect.Descriptor instead.
 func (*FinishClaimRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinishClaimRequest) GetObserver() string {
@@ -1621,7 +1621,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1633,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1646,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -1671,7 +1671,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1683,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1696,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -1747,7 +1747,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1759,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1772,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -1813,7 +1813,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1825,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1838,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -1858,7 +1858,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1870,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1883,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -1908,7 +1908,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1920,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +1933,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -1973,7 +1973,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +1985,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +1998,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -2008,11 +2008,11 @@ func (x *TransferLeaderRequest) GetToNodeId() uint64 {
 	return 0
 }
 
-var File_store_proto protoreflect.FileDescriptor
+var File_cutwater_store_proto protoreflect.FileDescriptor
 
-const file_store_proto_rawDesc = "" +
+const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\bcutwater\x1a\vshard.proto\"=\n" +
+	"\x14cutwater/store.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"=\n" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\"A\n" +
 	"\rResponseBatch\x120\n" +
@@ -2167,20 +2167,20 @@ const file_store_proto_rawDesc = "" +
 	"\aExecute\x12\x16.cutwater.RequestBatch\x1a\x17.cutwater.ResponseBatch(\x010\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
-	file_store_proto_rawDescOnce sync.Once
-	file_store_proto_rawDescData []byte
+	file_cutwater_store_proto_rawDescOnce sync.Once
+	file_cutwater_store_proto_rawDescData []byte
 )
 
-func file_store_proto_rawDescGZIP() []byte {
-	file_store_proto_rawDescOnce.Do(func() {
-		file_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)))
+func file_cutwater_store_proto_rawDescGZIP() []byte {
+	file_cutwater_store_proto_rawDescOnce.Do(func() {
+		file_cutwater_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)))
 	})
-	return file_store_proto_rawDescData
+	return file_cutwater_store_proto_rawDescData
 }
 
-var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
-var file_store_proto_goTypes = []any{
+var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),             // 0: cutwater.Failure.Code
 	(DecideRequest_Action)(0),     // 1: cutwater.DecideRequest.Action
 	(DecideResponse_Outcome)(0),   // 2: cutwater.DecideResponse.Outcome
@@ -2216,7 +2216,7 @@ var file_store_proto_goTypes = []any{
 	(*MergeIntent)(nil),           // 32: cutwater.MergeIntent
 	(*ShardDescriptor)(nil),       // 33: cutwater.ShardDescriptor
 }
-var file_store_proto_depIdxs = []int32{
+var file_cutwater_store_proto_depIdxs = []int32{
 	5,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
 	6,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
 	10, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
@@ -2264,13 +2264,13 @@ var file_store_proto_depIdxs = []int32{
 	0,  // [0:38] is the sub-list for field type_name
 }
 
-func init() { file_store_proto_init() }
-func file_store_proto_init() {
-	if File_store_proto != nil {
+func init() { file_cutwater_store_proto_init() }
+func file_cutwater_store_proto_init() {
+	if File_cutwater_store_proto != nil {
 		return
 	}
-	file_shard_proto_init()
-	file_store_proto_msgTypes[2].OneofWrappers = []any{
+	file_cutwater_shard_proto_init()
+	file_cutwater_store_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Prewrite)(nil),
 		(*Request_Decide)(nil),
@@ -2294,18 +2294,18 @@ func file_store_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      3,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_store_proto_goTypes,
-		DependencyIndexes: file_store_proto_depIdxs,
-		EnumInfos:         file_store_proto_enumTypes,
-		MessageInfos:      file_store_proto_msgTypes,
+		GoTypes:           file_cutwater_store_proto_goTypes,
+		DependencyIndexes: file_cutwater_store_proto_depIdxs,
+		EnumInfos:         file_cutwater_store_proto_enumTypes,
+		MessageInfos:      file_cutwater_store_proto_msgTypes,
 	}.Build()
-	File_store_proto = out.File
-	file_store_proto_goTypes = nil
-	file_store_proto_depIdxs = nil
+	File_cutwater_store_proto = out.File
+	file_cutwater_store_proto_goTypes = nil
+	file_cutwater_store_proto_depIdxs = nil
 }

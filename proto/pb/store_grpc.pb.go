@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: store.proto
+// source: cutwater/store.proto
 
 package pb
 
@@ -121,5 +121,5 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "store.proto",
+	Metadata: "cutwater/store.proto",
 }

@@ -1,0 +1,132 @@
+// Package clustertest runs a whole cluster inside a test process, on loopback
+// sockets and in-memory disks, for testing transactions and observers.
+package clustertest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/coordinator"
+	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/store"
+)
+
+// startTimeout only ends a test whose cluster will never serve.
+const startTimeout = 2 * time.Minute
+
+// Options configures a Cluster. Zero values select the defaults.
+type Options struct {
+	// CoordinatorCount and StoreCount are 1 by default.
+	CoordinatorCount, StoreCount int
+	// ReplicaCount is by default 3, or StoreCount if that is less.
+	ReplicaCount int
+
+	// These are the settings of the same names of coordinators and stores.
+	Retention, DeadStoreTimeout, MergeDelay time.Duration
+	SplitBytes, LogRetentionBytes           int64
+	SplitLoad                               float64
+	MaxBacklog                              int
+	Clock                                   func() time.Time
+
+	// GetServerOptions and GetDialOptions return the gRPC options of the node with
+	// a name. Interceptors can delay, drop and rewrite its messages.
+	GetServerOptions func(nodeName string) []grpc.ServerOption
+	GetDialOptions   func(nodeName string) []grpc.DialOption
+	// LogLevel is the least level that is written to the test's output. The
+	// default is warnings.
+	LogLevel slog.Leveler
+}
+
+// Cluster is a running cluster. It stops when its test ends.
+type Cluster struct {
+	// CoordinatorNodes are named coordinator-1 and up; StoreNodes, store-1 and up.
+	CoordinatorNodes, StoreNodes []*Node
+
+	t       testing.TB
+	options Options
+}
+
+// Start returns a cluster that is serving.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.CoordinatorCount, options.StoreCount = cmp.Or(options.CoordinatorCount, 1), cmp.Or(options.StoreCount, 1)
+	options.ReplicaCount = cmp.Or(options.ReplicaCount, min(options.StoreCount, 3))
+	if options.LogLevel == nil {
+		options.LogLevel = slog.LevelWarn
+	}
+	c := &Cluster{t: t, options: options}
+	t.Cleanup(c.stop)
+	for index := range options.CoordinatorCount {
+		c.CoordinatorNodes = append(c.CoordinatorNodes, c.newNode(fmt.Sprintf("coordinator-%d", index+1), c.runCoordinator))
+	}
+	for _, n := range c.CoordinatorNodes {
+		n.Start()
+	}
+	for range options.StoreCount {
+		c.AddStore()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	if _, err := c.NewClient().GetStableTimestamp(ctx); err != nil {
+		t.Fatalf("cluster did not start: %v", err)
+	}
+	return c
+}
+
+// AddStore starts one more store.
+func (c *Cluster) AddStore() *Node {
+	n := c.newNode(fmt.Sprintf("store-%d", len(c.StoreNodes)+1), c.runStore)
+	c.StoreNodes = append(c.StoreNodes, n)
+	n.Start()
+	return n
+}
+
+// Coordinators returns the addresses of the coordinators.
+func (c *Cluster) Coordinators() []string {
+	var addresses []string
+	for _, n := range c.CoordinatorNodes {
+		addresses = append(addresses, n.Address)
+	}
+	return addresses
+}
+
+// NewClient returns a client that is closed when the test ends.
+func (c *Cluster) NewClient(dialOptions ...grpc.DialOption) *client.Client {
+	c.t.Helper()
+	opened, err := client.Open(client.Config{Coordinators: c.Coordinators(), DialOptions: dialOptions})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error {
+	return coordinator.Run(ctx, coordinator.Config{
+		Node: config, Peers: c.Coordinators(), ReplicaCount: c.options.ReplicaCount,
+		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock,
+	})
+}
+
+func (c *Cluster) runStore(ctx context.Context, config node.Config) error {
+	return store.Run(ctx, store.Config{
+		Node: config, Coordinators: c.Coordinators(), MemoryBytes: 64 << 20,
+		SplitBytes: c.options.SplitBytes, SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, MaxBacklog: c.options.MaxBacklog,
+	})
+}
+
+func (c *Cluster) stop() {
+	var group sync.WaitGroup
+	for _, n := range append(c.StoreNodes, c.CoordinatorNodes...) {
+		group.Go(n.close)
+	}
+	group.Wait()
+}

@@ -1,0 +1,125 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	planInterval = 500 * time.Millisecond
+	// A move copies a shard; the other operations only exchange messages.
+	moveTimeout      = 10 * time.Minute
+	operationTimeout = 10 * time.Second
+	// reportDelay keeps a finished operation on the books until its effect has
+	// been reported, so that it is not planned twice.
+	reportDelay = 500 * time.Millisecond
+)
+
+// balancer carries out what package placement plans. Operations are soft state:
+// a new leader plans again from the shards' memberships.
+type balancer struct {
+	*leader
+	running map[placement.Operation]*runningOperation
+}
+
+type runningOperation struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	// shardIDs has both sides of a merge.
+	shardIDs []uint64
+}
+
+func newBalancer(l *leader) *balancer {
+	return &balancer{leader: l, running: map[placement.Operation]*runningOperation{}}
+}
+
+func (b *balancer) run() {
+	// Until every live store has reported, the picture is incomplete.
+	if rpc.Sleep(b.ctx, suspectTimeout) == nil {
+		rpc.Repeat(b.ctx, planInterval, b.plan)
+	}
+}
+
+func (b *balancer) plan() {
+	stores := b.listPlacementStores()
+	states := map[uint64]placement.StoreState{}
+	for _, store := range stores {
+		states[store.ID] = store.State
+	}
+	isBusy := map[uint64]bool{}
+	for operation, running := range b.running {
+		if operation.To != 0 && states[operation.To] != placement.StoreLive {
+			running.cancel()
+		}
+		if running.ctx.Err() != nil {
+			delete(b.running, operation)
+		}
+		for _, shardID := range running.shardIDs {
+			isBusy[shardID] = true
+		}
+	}
+	statuses := b.listShardStatuses(nil, math.MaxInt)
+	shards := make([]placement.Shard, len(statuses))
+	indexes := make(map[uint64]int, len(statuses))
+	for index, status := range statuses {
+		shards[index] = newPlacementShard(status, statuses[max(index-1, 0)].Report)
+		shards[index].Busy, indexes[shards[index].ID] = isBusy[shards[index].ID], index
+		if state := states[status.LeaderNodeId]; state == placement.StoreSuspect || state == placement.StoreDead {
+			shards[index].Leader = 0
+		}
+	}
+	b.mutex.Lock()
+	maps.DeleteFunc(b.reports, func(shardID uint64, status *pb.ShardStatus) bool {
+		_, exists := indexes[shardID]
+		return !exists && !b.replica.isNewShard(status.Report.Shard)
+	})
+	b.mutex.Unlock()
+	for _, operation := range placement.Plan(stores, shards, slices.Collect(maps.Keys(b.running)), b.config.ReplicaCount) {
+		b.start(operation, statuses[indexes[operation.Shard]:])
+	}
+}
+
+func newPlacementShard(status *pb.ShardStatus, previous *pb.ShardReport) placement.Shard {
+	report := status.Report
+	shard := placement.Shard{
+		ID: report.Shard.Id, Leader: status.LeaderNodeId, SizeBytes: report.ByteCount, Load: report.Load,
+		MergeableWithPrevious: report.IsUnderused && previous.IsUnderused && !report.Shard.IsStartPinned && bytes.Equal(previous.Shard.End, report.Shard.Start),
+	}
+	for _, member := range report.Shard.Membership.Members {
+		shard.Replicas = append(shard.Replicas, placement.Replica{Store: member.NodeId, Learner: member.IsLearner})
+	}
+	return shard
+}
+
+// start runs an operation on the first of the shards.
+func (b *balancer) start(operation placement.Operation, shards []*pb.ShardStatus) {
+	shard := shards[0].Report.Shard
+	running := &runningOperation{shardIDs: []uint64{shard.Id}}
+	request, timeout := &pb.Request{}, operationTimeout
+	switch operation.Kind {
+	case placement.MoveReplica:
+		move := &pb.MoveRequest{ShardId: shard.Id, FromNodeId: operation.From, ToNodeId: operation.To, MinVoterCount: uint32(b.config.ReplicaCount)}
+		request.Body, timeout = &pb.Request_Move{Move: move}, moveTimeout
+	case placement.TransferLeader:
+		request.Body = &pb.Request_TransferLeader{TransferLeader: &pb.TransferLeaderRequest{ToNodeId: operation.To}}
+	case placement.MergeWithNext:
+		right := shards[1].Report.Shard
+		request.Body, running.shardIDs = &pb.Request_Merge{Merge: &pb.MergeRequest{Right: right}}, append(running.shardIDs, right.Id)
+	}
+	running.ctx, running.cancel = context.WithTimeout(b.ctx, timeout)
+	b.running[operation] = running
+	b.tasks.Go(func() {
+		defer running.cancel()
+		_, err := b.router.CallRow(running.ctx, shard.Start, request)
+		b.Logger.Debug("shard operation ended", "operation", operation, "error", err)
+		_ = rpc.Sleep(running.ctx, reportDelay)
+	})
+}

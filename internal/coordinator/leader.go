@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// leader is the soft state of one term of leadership, and runs its background work.
+type leader struct {
+	*coordinator
+	replica   *replica
+	term      uint64
+	startTime time.Time
+	// ctx ends with the term.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	oracle    *oracle
+	collector *collector
+
+	// directoryMutex is held from reading the directory until its change is applied.
+	directoryMutex sync.Mutex
+
+	mutex      sync.Mutex
+	heartbeats map[uint64]heartbeat
+	reports    map[uint64]*pb.ShardStatus
+}
+
+func startLeader(r *replica, term uint64) *leader {
+	c := r.coordinator
+	l := &leader{coordinator: c, replica: r, term: term, startTime: time.Now(), heartbeats: map[uint64]heartbeat{}, reports: map[uint64]*pb.ShardStatus{}}
+	l.ctx, l.cancel = context.WithCancel(c.ctx)
+	l.oracle = newOracle(l, r.state.TimestampCeiling)
+	l.collector = &collector{leader: l, pins: map[uint64]pin{}}
+	c.tasks.Go(l.collector.run)
+	c.tasks.Go(newBalancer(l).run)
+	c.tasks.Go(func() { rpc.Repeat(l.ctx, peerPollInterval, l.replaceLostPeers) })
+	c.Logger.Info("coordinator leads", "term", term)
+	return l
+}
+
+// propose replicates a command, and returns once it is applied here.
+func (l *leader) propose(command *pb.CoordinatorCommand, attachment any) error {
+	if l.replica.group.Propose(l.term, pb.MustMarshal(command), attachment) != nil {
+		return errNotLeader
+	}
+	return nil
+}
+
+// confirm returns once a quorum has confirmed, after the call, that the term lasts.
+func (l *leader) confirm() error {
+	if l.replica.group.ConfirmLeadership(l.term) != nil {
+		return errNotLeader
+	}
+	return nil
+}

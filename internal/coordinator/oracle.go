@@ -1,0 +1,97 @@
+package coordinator
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// ceilingWindow is how far the ceiling is committed ahead of the clock. A new
+	// leader's timestamps can be that far ahead.
+	ceilingWindow = uint64(time.Second/time.Millisecond) << pb.TimestampCounterBits
+	// ceilingMargin keeps the ceiling ahead of the timestamps while the clock is behind them.
+	ceilingMargin = 10 << pb.TimestampCounterBits
+)
+
+// oracle allocates the timestamps of one term, from memory, below a ceiling that
+// has been committed. Each term starts above the ceilings of all earlier ones.
+type oracle struct {
+	leader    *leader
+	isRaising atomic.Bool
+
+	mutex         sync.Mutex
+	last, ceiling uint64
+}
+
+func newOracle(l *leader, committedCeiling uint64) *oracle {
+	return &oracle{leader: l, last: committedCeiling, ceiling: committedCeiling}
+}
+
+// allocate returns the first of count consecutive timestamps.
+func (o *oracle) allocate(count uint64) (uint64, error) {
+	// Without this, a deposed leader would hand out timestamps below ones that its
+	// successor has handed out already.
+	if err := o.leader.confirm(); err != nil {
+		return 0, err
+	}
+	for {
+		now := uint64(max(o.leader.config.Clock().UnixMilli(), 0)) << pb.TimestampCounterBits
+		o.mutex.Lock()
+		first := max(o.last+1, now)
+		last, ceiling := first+count-1, o.ceiling
+		if last <= ceiling {
+			o.last = last
+		}
+		o.mutex.Unlock()
+		nextCeiling := max(now+ceilingWindow, last+ceilingMargin)
+		if last > ceiling {
+			if err := o.raiseCeiling(nextCeiling); err != nil {
+				return 0, err
+			}
+			continue
+		}
+		if now+ceilingWindow/2 > ceiling && o.isRaising.CompareAndSwap(false, true) {
+			go func() {
+				defer o.isRaising.Store(false)
+				_ = o.raiseCeiling(nextCeiling)
+			}()
+		}
+		return first, nil
+	}
+}
+
+func (o *oracle) raiseCeiling(ceiling uint64) error {
+	if err := o.leader.propose(&pb.CoordinatorCommand{TimestampCeiling: ceiling}, nil); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.ceiling = max(o.ceiling, ceiling)
+	return nil
+}
+
+// AllocateTimestamps implements pb.CoordinatorServer.
+func (c *coordinator) AllocateTimestamps(stream grpc.BidiStreamingServer[pb.TimestampRequest, pb.TimestampResponse]) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		l, err := c.getLeader()
+		if err != nil {
+			return err
+		}
+		first, err := l.oracle.allocate(uint64(max(request.Count, 1)))
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(&pb.TimestampResponse{First: first}); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/fnv"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	peerPollInterval = 500 * time.Millisecond
+	// startupPollInterval applies to a peer that is down or has no cluster yet.
+	startupPollInterval = 50 * time.Millisecond
+	peerPollTimeout     = 2 * time.Second
+)
+
+// peerTracker knows which node answers at each coordinator address. Members are
+// known by node ID alone, so an address can change, or pass to a new disk.
+type peerTracker struct {
+	cancel context.CancelFunc
+	mutex  sync.Mutex
+	peers  []peer
+}
+
+type peer struct {
+	address string
+	// identity is the last answer, and isUp says whether it is current.
+	identity *pb.IdentifyResponse
+	isUp     bool
+}
+
+func newPeerTracker(addresses []string, options []grpc.DialOption) (*peerTracker, error) {
+	t := &peerTracker{peers: make([]peer, len(addresses))}
+	var ctx context.Context
+	ctx, t.cancel = context.WithCancel(context.Background())
+	for index, address := range addresses {
+		connection, err := rpc.Dial(address, options)
+		if err != nil {
+			t.close()
+			return nil, err
+		}
+		t.peers[index].address = address
+		go t.poll(ctx, connection, &t.peers[index])
+	}
+	return t, nil
+}
+
+func (t *peerTracker) close() { t.cancel() }
+
+func (t *peerTracker) poll(ctx context.Context, connection *grpc.ClientConn, p *peer) {
+	defer func() { _ = connection.Close() }()
+	for {
+		callContext, cancel := context.WithTimeout(ctx, peerPollTimeout)
+		identity, err := pb.NewCoordinatorClient(connection).Identify(callContext, &pb.Empty{})
+		cancel()
+		t.mutex.Lock()
+		if p.isUp = err == nil; p.isUp {
+			p.identity = identity
+		}
+		t.mutex.Unlock()
+		interval := peerPollInterval
+		if identity.GetClusterId() == 0 {
+			interval = startupPollInterval
+		}
+		if rpc.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+func (t *peerTracker) listPeers() []peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.peers)
+}
+
+// ResolveAddress implements multiraft.Owner.
+func (c *coordinator) ResolveAddress(nodeID uint64) string {
+	for _, p := range c.peers.listPeers() {
+		if p.identity.GetNodeId() == nodeID {
+			return p.address
+		}
+	}
+	return ""
+}
+
+// IsLost implements multiraft.Owner. A node is lost if others answer at every address.
+func (c *coordinator) IsLost(nodeID uint64) bool {
+	return !slices.ContainsFunc(c.peers.listPeers(), func(p peer) bool { return !p.isUp || p.identity.NodeId == nodeID })
+}
+
+// Identify implements pb.CoordinatorServer.
+func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
+	return c.identity.Load(), nil
+}
+
+func (c *coordinator) publishIdentity(state *pb.CoordinatorState) {
+	identity := &pb.IdentifyResponse{NodeId: c.GetID(), ClusterId: c.GetClusterID(), FounderNodeIds: state.GetFounderNodeIds()}
+	if state != nil {
+		identity.ClusterId = deriveClusterID(state.FounderNodeIds)
+	}
+	c.identity.Store(identity)
+}
+
+// deriveClusterID lets the founders agree on an ID without a leader.
+func deriveClusterID(founderNodeIDs []uint64) uint64 {
+	hash := fnv.New64a()
+	_ = binary.Write(hash, binary.BigEndian, founderNodeIDs)
+	return hash.Sum64() | 1
+}
+
+// findCluster binds the node to a cluster, and returns its state, which is nil
+// for a node that has to wait until the leader adds it.
+//
+// A cluster is founded only when every peer answers and none has a cluster, so a
+// coordinator whose disk was wiped joins as a new member and founds nothing.
+func (c *coordinator) findCluster(state *pb.CoordinatorState) (*pb.CoordinatorState, error) {
+	clusterID := c.identity.Load().ClusterId
+	for clusterID == 0 {
+		if err := rpc.Sleep(c.ctx, startupPollInterval/5); err != nil {
+			return nil, err
+		}
+		var founders []uint64
+		if founders, clusterID = chooseCluster(c.GetID(), c.peers.listPeers()); founders != nil {
+			state = &pb.CoordinatorState{
+				AppliedTerm: multiraft.InitialPosition.Term, AppliedIndex: multiraft.InitialPosition.Index,
+				Membership: pb.NewMembership(founders), FounderNodeIds: founders, Directory: &pb.Directory{},
+			}
+			if err := c.saveState(state); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := c.JoinCluster(clusterID); err != nil {
+		return nil, err
+	}
+	c.publishIdentity(state)
+	return state, nil
+}
+
+// chooseCluster returns zero if it is too early to tell, and the founders if this
+// node is one of them.
+func chooseCluster(nodeID uint64, peers []peer) (founders []uint64, clusterID uint64) {
+	peerCounts := map[uint64]int{}
+	for _, p := range peers {
+		if !p.isUp {
+			continue
+		}
+		clusterID := p.identity.ClusterId
+		if slices.Contains(p.identity.FounderNodeIds, nodeID) {
+			return p.identity.FounderNodeIds, clusterID
+		}
+		if peerCounts[clusterID]++; clusterID != 0 && peerCounts[clusterID] > len(peers)/2 {
+			return nil, clusterID
+		}
+		founders = append(founders, p.identity.NodeId)
+	}
+	if peerCounts[0] < len(peers) {
+		return nil, 0
+	}
+	slices.Sort(founders)
+	return founders, deriveClusterID(founders)
+}
+
+// replaceLostPeers takes one step toward a group whose voters are the nodes that
+// answer at the peer addresses.
+func (l *leader) replaceLostPeers() {
+	membership := l.replica.getMembership()
+	move := multiraft.Move{MinVoterCount: len(l.config.Peers)}
+	for _, member := range membership.Members {
+		// A lost learner goes first, since it has no bearing on the quorum.
+		if l.IsLost(member.NodeId) && (move.FromNodeID == 0 || member.IsLearner) {
+			move.FromNodeID = member.NodeId
+		}
+	}
+	for _, p := range l.peers.listPeers() {
+		if member := membership.FindNode(p.identity.GetNodeId()); p.isUp && p.identity.ClusterId == l.GetClusterID() && (member == nil || member.IsLearner) {
+			move.ToNodeID = p.identity.NodeId
+		}
+	}
+	if move.FromNodeID != 0 || move.ToNodeID != 0 {
+		if _, err := l.replica.group.AdvanceMove(l.term, move); err != nil {
+			l.Logger.Debug("coordinator was not replaced", "error", err)
+		}
+	}
+}

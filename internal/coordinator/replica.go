@@ -1,0 +1,208 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/shardmap"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// stateFileName holds a pb.CoordinatorState followed by its CRC-32.
+const stateFileName = "STATE"
+
+// replica is this node's copy of the metadata. It lives in memory, and is written
+// to a file before the log that leads up to it is truncated.
+type replica struct {
+	coordinator *coordinator
+	group       *multiraft.Group
+	leader      atomic.Pointer[leader]
+
+	mutex sync.RWMutex
+	// state has no Shards. Its message fields are replaced, never modified.
+	state  *pb.CoordinatorState
+	shards shardmap.Map[struct{}]
+}
+
+func appendChecksum(data []byte) []byte {
+	hash := crc32.NewIEEE()
+	hash.Write(data)
+	return hash.Sum(data)
+}
+
+// loadState returns nil if the node has no state yet.
+func (c *coordinator) loadState() (*pb.CoordinatorState, error) {
+	data, err := c.ReadFile(stateFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	encoded := slices.Clip(data[:max(len(data)-crc32.Size, 0)])
+	if !slices.Equal(appendChecksum(encoded), data) {
+		return nil, fmt.Errorf("%s is corrupt: its checksum does not match", c.GetPath(stateFileName))
+	}
+	state := &pb.CoordinatorState{}
+	return state, state.UnmarshalVT(encoded)
+}
+
+func (c *coordinator) saveState(state *pb.CoordinatorState) error {
+	return c.WriteFile(stateFileName, appendChecksum(pb.MustMarshal(state)))
+}
+
+func (c *coordinator) startReplica(state *pb.CoordinatorState, standing multiraft.Standing) (err error) {
+	r := &replica{coordinator: c, state: state}
+	for _, shard := range state.Shards {
+		r.shards.Put(shard, struct{}{})
+	}
+	state.Shards = nil
+	r.group, err = c.host.NewGroup(multiraft.GroupConfig{GroupID: groupID, Membership: state.Membership, Applied: getAppliedPosition(state), StateMachine: r, Standing: standing})
+	if err != nil {
+		return err
+	}
+	c.replica.Store(r)
+	r.group.Start()
+	return nil
+}
+
+func (c *coordinator) stopReplica() (standing multiraft.Standing) {
+	if r := c.replica.Swap(nil); r != nil {
+		standing = r.group.Stop()
+		r.StepDown()
+	}
+	return standing
+}
+
+func getAppliedPosition(state *pb.CoordinatorState) raftlog.Position {
+	return raftlog.Position{Term: state.AppliedTerm, Index: state.AppliedIndex}
+}
+
+// Apply implements multiraft.StateMachine. The attachment of a command that
+// allocates a shard ID points to where the ID goes.
+func (r *replica) Apply(entries []multiraft.Entry) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, entry := range entries {
+		if entry.Membership != nil {
+			if entry.Membership.FindReplica(r.group.GetID().Replica) == nil {
+				return multiraft.ErrStopped
+			}
+			r.state.Membership = entry.Membership
+		}
+		var command pb.CoordinatorCommand
+		if err := command.UnmarshalVT(entry.Command); err != nil {
+			return fmt.Errorf("decode entry %d: %w", entry.Position.Index, err)
+		}
+		r.applyCommand(&command)
+		if shardID, isProposer := entry.Attachment.(*uint64); isProposer {
+			*shardID = r.state.LastShardId
+		}
+		r.state.AppliedTerm, r.state.AppliedIndex = entry.Position.Term, entry.Position.Index
+	}
+	return nil
+}
+
+func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
+	state := r.state
+	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
+	if command.AllocatesShardId {
+		state.LastShardId++
+	}
+	if len(command.Stores) > 0 {
+		directory := &pb.Directory{Version: state.Directory.GetVersion() + 1, Stores: slices.Clone(state.Directory.GetStores())}
+		for _, store := range command.Stores {
+			directory.Stores = slices.DeleteFunc(directory.Stores, func(other *pb.StoreRecord) bool { return other.NodeId == store.NodeId })
+			directory.Stores = append(directory.Stores, store)
+		}
+		state.Directory = directory
+	}
+	if command.FirstShard != nil && state.FirstShard == nil {
+		state.FirstShard, state.LastShardId = command.FirstShard, command.FirstShard.Id
+		r.shards.Put(command.FirstShard, struct{}{})
+	}
+	for _, shard := range command.Shards {
+		if r.shards.IsNewer(shard) {
+			r.shards.Put(shard, struct{}{})
+		}
+	}
+}
+
+// BecomeLeader implements multiraft.StateMachine.
+func (r *replica) BecomeLeader(term uint64) error {
+	r.leader.Store(startLeader(r, term))
+	return nil
+}
+
+// StepDown implements multiraft.StateMachine.
+func (r *replica) StepDown() {
+	if l := r.leader.Swap(nil); l != nil {
+		l.cancel()
+	}
+}
+
+func (r *replica) copyState() *pb.CoordinatorState {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	state := r.state.CloneVT()
+	for shard := range r.shards.ListFrom(nil) {
+		state.Shards = append(state.Shards, shard)
+	}
+	return state
+}
+
+// MakeDurable implements multiraft.StateMachine.
+func (r *replica) MakeDurable(uint64) error { return r.coordinator.saveState(r.copyState()) }
+
+// OpenSnapshot implements multiraft.StateMachine. The header holds all the state.
+func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {
+	state := r.copyState()
+	return &multiraft.Snapshot{
+		Applied: getAppliedPosition(state), State: pb.MustMarshal(state),
+		WriteChunks: func(func([]byte) error) error { return nil }, Close: func() {},
+	}, nil
+}
+
+func (r *replica) getMembership() *pb.Membership {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.Membership
+}
+
+func (r *replica) getDirectory() *pb.Directory {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.Directory
+}
+
+func (r *replica) getFirstShard() *pb.ShardDescriptor {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.FirstShard
+}
+
+// listShards returns up to limit shards, from the one that holds row.
+func (r *replica) listShards(row []byte, limit int) []*pb.ShardDescriptor {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	var shards []*pb.ShardDescriptor
+	for shard := range r.shards.ListFrom(row) {
+		if len(shards) == limit {
+			break
+		}
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+func (r *replica) isNewShard(shard *pb.ShardDescriptor) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.shards.IsNewer(shard)
+}

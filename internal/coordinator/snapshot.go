@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// IsRemoved implements multiraft.Owner.
+func (c *coordinator) IsRemoved(id raftlog.ID) bool {
+	r := c.replica.Load()
+	return r != nil && id.Replica < r.group.GetID().Replica
+}
+
+// snapshotSink holds a snapshot, all of which arrives in its header.
+type snapshotSink struct {
+	*coordinator
+	id    raftlog.ID
+	state *pb.CoordinatorState
+}
+
+// ReceiveSnapshot implements multiraft.Owner.
+func (c *coordinator) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSink, error) {
+	sink := &snapshotSink{coordinator: c, state: &pb.CoordinatorState{}}
+	sink.id, _ = multiraft.GetSnapshotTarget(header)
+	return sink, sink.state.UnmarshalVT(header.State)
+}
+
+// WriteChunk implements multiraft.SnapshotSink.
+func (*snapshotSink) WriteChunk([]byte) error {
+	return errors.New("a coordinator's snapshot has no chunks")
+}
+
+// Install implements multiraft.SnapshotSink.
+func (s *snapshotSink) Install() error {
+	s.replicaMutex.Lock()
+	defer s.replicaMutex.Unlock()
+	if s.ctx.Err() != nil || s.IsRemoved(s.id) || s.state.Membership.FindNode(s.GetID()).GetReplicaId() != s.id.Replica {
+		return fmt.Errorf("coordinator replica %d has been removed or stopped", s.id.Replica)
+	}
+	err := s.replaceReplica()
+	if err != nil {
+		s.Fail(err)
+	}
+	return err
+}
+
+func (s *snapshotSink) replaceReplica() error {
+	old := s.replica.Load()
+	standing := s.stopReplica()
+	if old == nil || old.group.GetID() != s.id {
+		standing = multiraft.Standing{}
+	} else if s.host.HasPosition(s.id, getAppliedPosition(s.state)) {
+		return s.startReplica(old.copyState(), standing)
+	}
+	if err := s.saveState(s.state); err != nil {
+		return err
+	}
+	for _, id := range s.ListLogs() {
+		if id != s.id {
+			if err := s.host.RemoveLog(id); err != nil {
+				return err
+			}
+		}
+	}
+	s.publishIdentity(s.state)
+	return s.startReplica(s.state, standing)
+}
+
+// Close implements multiraft.SnapshotSink.
+func (*snapshotSink) Close() {}

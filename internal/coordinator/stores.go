@@ -1,0 +1,188 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// suspectTimeout is how long a store may be silent and still be given replicas.
+const suspectTimeout = 2 * time.Second
+
+type heartbeat struct {
+	time   time.Time
+	events map[string]uint64
+}
+
+// Heartbeat implements pb.CoordinatorServer.
+func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	if request.ClusterId != 0 && request.ClusterId != c.GetClusterID() {
+		return nil, status.Errorf(codes.FailedPrecondition, "the data directory of store %q belongs to cluster %x, but the coordinators serve cluster %x",
+			request.Store.GetName(), request.ClusterId, c.GetClusterID())
+	}
+	nodeID := request.Store.GetNodeId()
+	if err := l.registerStore(request.Store); err != nil {
+		return nil, err
+	}
+	if err := l.recordReports(nodeID, request); err != nil {
+		return nil, err
+	}
+	if err := l.createFirstShard(); err != nil {
+		return nil, err
+	}
+	response := &pb.HeartbeatResponse{ClusterId: c.GetClusterID(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
+	for _, row := range request.LeaderlessRows {
+		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)
+	}
+	if first := l.replica.getFirstShard(); first.GetMembership().FindNode(nodeID) != nil {
+		response.FirstShard = first
+	}
+	return response, nil
+}
+
+func (l *leader) getNewerDirectory(knownVersion uint64) *pb.Directory {
+	if directory := l.replica.getDirectory(); directory.GetVersion() > knownVersion {
+		return directory
+	}
+	return nil
+}
+
+// registerStore records a new or changed store. A new identity at the address or
+// under the name of an older one means that the older one's disk is gone.
+func (l *leader) registerStore(store *pb.StoreRecord) error {
+	l.directoryMutex.Lock()
+	defer l.directoryMutex.Unlock()
+	stores := l.replica.getDirectory().GetStores()
+	index := slices.IndexFunc(stores, func(other *pb.StoreRecord) bool { return other.NodeId == store.NodeId })
+	if index >= 0 {
+		if store.IsDraining = stores[index].IsDraining; stores[index].EqualVT(store) {
+			return nil
+		}
+	}
+	command := &pb.CoordinatorCommand{Stores: []*pb.StoreRecord{store}}
+	isNew := index < 0 || stores[index].IsLost
+	for _, other := range stores {
+		if !isNew || other.IsLost || (other.Address != store.Address && other.Name != store.Name) {
+			continue
+		}
+		if other.Address != store.Address && l.getSilence(other.NodeId) < suspectTimeout {
+			return status.Errorf(codes.FailedPrecondition, "the store name %q is in use at %s", store.Name, other.Address)
+		}
+		lost := other.CloneVT()
+		lost.IsLost = true
+		command.Stores = append(command.Stores, lost)
+	}
+	return l.propose(command, nil)
+}
+
+func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) error {
+	command := &pb.CoordinatorCommand{}
+	l.mutex.Lock()
+	l.heartbeats[nodeID] = heartbeat{time: time.Now(), events: request.Events}
+	for _, report := range request.Reports {
+		if report.Term >= l.reports[report.Shard.Id].GetReport().GetTerm() {
+			l.reports[report.Shard.Id] = &pb.ShardStatus{Report: report.CloneVT(), LeaderNodeId: nodeID}
+		}
+	}
+	l.mutex.Unlock()
+	for _, report := range request.Reports {
+		if l.replica.isNewShard(report.Shard) {
+			command.Shards = append(command.Shards, report.Shard)
+		}
+	}
+	if len(command.Shards) == 0 {
+		return nil
+	}
+	return l.propose(command, nil)
+}
+
+// createFirstShard places the shard of all rows, once enough stores are live.
+func (l *leader) createFirstShard() error {
+	if l.replica.getFirstShard() != nil {
+		return nil
+	}
+	nodeIDs := placement.ChooseInitialStores(l.listPlacementStores(), l.config.ReplicaCount)
+	if nodeIDs == nil {
+		return nil
+	}
+	return l.propose(&pb.CoordinatorCommand{FirstShard: &pb.ShardDescriptor{Id: 1, End: mvcc.MaxRow, Epoch: 1, Membership: pb.NewMembership(nodeIDs)}}, nil)
+}
+
+// getSilence returns how long this leader has not heard from a store.
+func (l *leader) getSilence(nodeID uint64) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if last, exists := l.heartbeats[nodeID]; exists {
+		return time.Since(last.time)
+	}
+	// A store is given nothing until it has been heard from.
+	return suspectTimeout + time.Since(l.startTime)
+}
+
+func (l *leader) getStoreState(store *pb.StoreRecord) placement.StoreState {
+	switch silence := l.getSilence(store.NodeId); {
+	case store.IsLost || silence >= suspectTimeout+l.config.DeadStoreTimeout:
+		return placement.StoreDead
+	case silence >= suspectTimeout:
+		return placement.StoreSuspect
+	case store.IsDraining:
+		return placement.StoreDraining
+	default:
+		return placement.StoreLive
+	}
+}
+
+func (l *leader) listPlacementStores() []placement.Store {
+	var stores []placement.Store
+	for _, store := range l.replica.getDirectory().GetStores() {
+		stores = append(stores, placement.Store{ID: store.NodeId, FailureDomain: store.FailureDomain, State: l.getStoreState(store)})
+	}
+	return stores
+}
+
+// RetireStore implements pb.CoordinatorServer.
+func (c *coordinator) RetireStore(_ context.Context, request *pb.RetireStoreRequest) (*pb.Empty, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	if time.Since(l.startTime) < suspectTimeout {
+		return nil, status.Error(codes.Unavailable, "the new leader is still hearing from the stores")
+	}
+	l.directoryMutex.Lock()
+	defer l.directoryMutex.Unlock()
+	var target *pb.StoreRecord
+	otherLiveCount := 0
+	for _, store := range l.replica.getDirectory().GetStores() {
+		if store.Name == request.Name && (target == nil || target.IsLost) {
+			target = store.CloneVT()
+		} else if l.getStoreState(store) == placement.StoreLive {
+			otherLiveCount++
+		}
+	}
+	switch {
+	case target == nil:
+		return nil, status.Errorf(codes.NotFound, "no store is named %q", request.Name)
+	case request.IsLost && !target.IsLost && l.getSilence(target.NodeId) < suspectTimeout:
+		return nil, status.Errorf(codes.FailedPrecondition, "store %q is running; drain it instead", request.Name)
+	case request.IsLost:
+		target.IsLost = true
+	case otherLiveCount < l.config.ReplicaCount:
+		return nil, status.Errorf(codes.FailedPrecondition, "draining store %q would leave %d live stores for %d replicas of each shard; add a store first",
+			request.Name, otherLiveCount, l.config.ReplicaCount)
+	default:
+		target.IsDraining = true
+	}
+	return &pb.Empty{}, l.propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{target}}, nil)
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// checksumStartTimeout is how long a request waits for its command to be applied.
+	checksumStartTimeout = 15 * time.Second
+	checksumLifetime     = 10 * time.Minute
+)
+
+// checksumJob is the hash of one replica's rows at the index of a command.
+type checksumJob struct {
+	started, finished chan struct{}
+	checksum          []byte
+	err               error
+}
+
+func (s *store) getChecksumJob(checksumID uint64) *checksumJob {
+	value, exists := s.checksums.LoadOrStore(checksumID, &checksumJob{started: make(chan struct{}), finished: make(chan struct{})})
+	if !exists {
+		time.AfterFunc(checksumLifetime, func() { s.checksums.Delete(checksumID) })
+	}
+	return value.(*checksumJob)
+}
+
+// startChecksum must be called between two of the shard's batches.
+func (s *store) startChecksum(checksumID uint64, shard *pb.ShardDescriptor) {
+	job := s.getChecksumJob(checksumID)
+	select {
+	case <-job.started:
+		// The request was repeated. Every replica keeps the first result.
+		return
+	default:
+		close(job.started)
+	}
+	view := s.engine.NewSnapshot()
+	s.tasks.Go(func() {
+		defer close(job.finished)
+		defer func() { _ = view.Close() }()
+		hash := sha256.New()
+		var entry []byte
+		job.err = visitShardData(view, shard, func(key, value []byte) error {
+			entry = appendEntry(entry[:0], key, value)
+			hash.Write(entry)
+			return s.ctx.Err()
+		})
+		job.checksum = hash.Sum(nil)
+	})
+}
+
+func (s *store) awaitChecksum(c call, request *pb.ChecksumCommand) ([]byte, error) {
+	job := s.getChecksumJob(request.ChecksumId)
+	select {
+	case <-job.started:
+		<-job.finished
+		return job.checksum, job.err
+	case <-time.After(checksumStartTimeout):
+	case <-c.ctx.Done():
+	}
+	return nil, pb.NewFailure(pb.Failure_PENDING, "replica has not applied the checksum command")
+}

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func newOutcome(commitTimestamp uint64) *pb.DecideResponse {
+	if commitTimestamp == 0 {
+		return &pb.DecideResponse{Outcome: pb.DecideResponse_ROLLED_BACK}
+	}
+	return &pb.DecideResponse{Outcome: pb.DecideResponse_COMMITTED, CommitTimestamp: commitTimestamp}
+}
+
+// findOutcome returns the outcome record of a transaction, or nil. The caller
+// holds the transaction's latch.
+func (l *leader) findOutcome(primaryRow []byte, startTimestamp uint64) (outcome *pb.DecideResponse, err error) {
+	l.mutex.Lock()
+	isAbsent := l.history.isComplete(startTimestamp) && l.history.findSince(hashOutcome(startTimestamp), startTimestamp) == 0
+	l.mutex.Unlock()
+	if isAbsent {
+		return nil, nil
+	}
+	err = l.readEngine(primaryRow, mvcc.GetSuccessor(primaryRow), 0, func(reader *mvcc.Reader) {
+		if commitTimestamp, found := reader.GetOutcome(primaryRow, startTimestamp); found {
+			outcome = newOutcome(commitTimestamp)
+		}
+	})
+	return outcome, err
+}
+
+// decide is the one operation that settles a transaction. Only a final outcome
+// is ever acted on, and each comes from the log, so a deposed leader can at worst
+// answer that the transaction is undecided.
+func (l *leader) decide(primaryRow []byte, request *pb.DecideRequest) (*pb.DecideResponse, error) {
+	startTimestamp, action := request.StartTimestamp, request.Action
+	defer l.acquireLatch(startTimestamp)()
+
+	now := time.Now()
+	l.mutex.Lock()
+	foreign := l.locks.find(startTimestamp, func(held *heldLock) bool { return !bytes.Equal(held.PrimaryRow, primaryRow) })
+	primary := l.locks.find(startTimestamp, func(held *heldLock) bool { return held.IsPrimary() })
+	if primary != nil && action == pb.DecideRequest_KEEP_ALIVE {
+		primary.expiry = now.Add(pb.LockTTL)
+	}
+	isLive := primary != nil && now.Before(primary.expiry)
+	l.mutex.Unlock()
+	if foreign != nil {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "the primary row of transaction %d is %q, not %q", startTimestamp, foreign.PrimaryRow, primaryRow)
+	}
+
+	if primary == nil {
+		if outcome, err := l.findOutcome(primaryRow, startTimestamp); outcome != nil || err != nil {
+			return outcome, err
+		}
+		if startTimestamp < l.replica.state.Load().SafePoint {
+			return &pb.DecideResponse{Outcome: pb.DecideResponse_UNKNOWN}, nil
+		}
+	}
+	commitTimestamp := uint64(0)
+	switch action {
+	case pb.DecideRequest_COMMIT:
+		if primary != nil {
+			if commitTimestamp = request.CommitTimestamp; commitTimestamp <= primary.Bound {
+				return nil, pb.NewFailure(pb.Failure_INVALID, "commit timestamp %d was allocated before the lock, whose bound is %d", commitTimestamp, primary.Bound)
+			}
+		}
+	case pb.DecideRequest_ROLL_BACK:
+	default:
+		if isLive || (primary == nil && action != pb.DecideRequest_CHECK_OVERDUE) {
+			return &pb.DecideResponse{}, nil
+		}
+	}
+	// A rollback is recorded even without a lock, to refuse one that is on its way.
+	command := &pb.ReleaseCommand{StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, Start: primaryRow, End: mvcc.GetSuccessor(primaryRow), IsDecision: true}
+	if err := l.releaseLocks(command); err != nil {
+		return nil, err
+	}
+	if commitTimestamp != 0 {
+		l.store.events.record(eventCommit, 1)
+	} else if action == pb.DecideRequest_CHECK || action == pb.DecideRequest_CHECK_OVERDUE {
+		l.store.events.record(eventRollBack, 1)
+	}
+	return newOutcome(commitTimestamp), nil
+}
+
+// releaseLocks proposes the command, unless it would have no effect.
+func (l *leader) releaseLocks(command *pb.ReleaseCommand) error {
+	hasEffect := command.IsDecision
+	l.mutex.Lock()
+	for _, held := range l.locks.byTransaction[command.StartTimestamp] {
+		if held.IsPrimary() == command.IsDecision && held.Overlaps(command.Start, command.End) {
+			held.isDecided, hasEffect = true, true
+		}
+	}
+	l.mutex.Unlock()
+	if !hasEffect {
+		return nil
+	}
+	return l.propose(&pb.Command{Effect: &pb.Command_Release{Release: command}}, nil)
+}
+
+// resolveLock asks a lock's primary for its outcome and, if that is final, applies
+// it to all the transaction's locks in this shard. It reports whether it did.
+func (l *leader) resolveLock(ctx context.Context, held *heldLock) bool {
+	request := &pb.DecideRequest{Action: pb.DecideRequest_CHECK, StartTimestamp: held.StartTimestamp}
+	l.mutex.Lock()
+	if held.isApplied && time.Now().After(held.expiry) {
+		request.Action = pb.DecideRequest_CHECK_OVERDUE
+	}
+	l.mutex.Unlock()
+	response, _ := l.store.router.Decide(ctx, held.PrimaryRow, request)
+	switch response.GetOutcome() {
+	case pb.DecideResponse_COMMITTED:
+		l.store.events.record(eventRollForward, 1)
+	case pb.DecideResponse_ROLLED_BACK:
+	default:
+		return false
+	}
+	command := &pb.ReleaseCommand{StartTimestamp: held.StartTimestamp, CommitTimestamp: response.CommitTimestamp, Start: l.shard.Start, End: l.shard.End}
+	return l.releaseLocks(command) == nil
+}
+
+// sweepLocks resolves the locks that have been held for long. Nobody else may
+// meet them, yet they hide notifications and hold back the stable timestamp.
+// The caller holds the mutex.
+func (l *leader) sweepLocks(now time.Time) {
+	for _, locks := range l.locks.byTransaction {
+		for _, held := range locks {
+			if !held.isApplied || now.Before(held.nextCheck) {
+				continue
+			}
+			held.nextCheck = now.Add(lockCheckInterval)
+			l.startJob(&held.isResolving, func() { l.resolveLock(l.ctx, held) })
+			break
+		}
+	}
+}

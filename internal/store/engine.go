@@ -1,0 +1,148 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	engineDirectoryName = "data"
+
+	// Beside the keyspaces of package mvcc, the engine has two keyed by shard ID.
+	keyspaceState     = 's'
+	keyspaceTombstone = 't'
+
+	// The limits on the depth of level 0: compact, refuse ingest, stall all writes.
+	l0CompactionThreshold = 8
+	l0OverloadThreshold   = 24
+	l0StopWritesThreshold = 60
+)
+
+func encodeShardKey(keyspace byte, shardID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyspace}, shardID)
+}
+
+func (s *store) newEngineOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                 s.FS,
+		Comparer:           mvcc.Comparer,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// The Raft log is the write-ahead log. Each batch holds its shard's applied
+		// index, and the log is truncated only up to what has been flushed.
+		DisableWAL: true,
+		// Memtables are charged to the cache.
+		CacheSize:                   s.config.MemoryBytes,
+		MemTableSize:                uint64(min(s.config.MemoryBytes/16, 256<<20)),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       l0CompactionThreshold,
+		L0StopWritesThreshold:       l0StopWritesThreshold,
+		LBaseMaxBytes:               512 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/4, 2) },
+		Logger:                      engineLogger{s.Logger},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { s.Fail(fmt.Errorf("data engine: %w", err)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.Fail(fmt.Errorf("data engine is corrupt: %w", info.Details)) },
+		},
+	}
+	// Without a WAL, an ingestion that is queued behind memtables is not durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.EnableValueBlocks = func() bool { return false }
+	options.TargetFileSizes[0] = 16 << 20
+	for level := range options.Levels {
+		options.Levels[level].BlockSize = 16 << 10
+		options.Levels[level].IndexBlockSize = 256 << 10
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func (s *store) openEngine() (err error) {
+	if s.engine, err = pebble.Open(s.GetPath(engineDirectoryName), s.newEngineOptions()); err != nil {
+		return fmt.Errorf("open the data engine in %s: %w", s.DataDirectory, err)
+	}
+	return nil
+}
+
+// flushEngine makes every committed batch durable.
+func (s *store) flushEngine() error {
+	flushed, err := s.engine.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-s.ctx.Done():
+		return multiraft.ErrStopped
+	}
+}
+
+// readShardState returns nil if the shard has no state in reader. With
+// isDurableOnly it ignores what has not been flushed.
+func readShardState(reader pebble.Reader, shardID uint64, isDurableOnly bool) (state *pb.ShardState, err error) {
+	key := encodeShardKey(keyspaceState, shardID)
+	span := &pebble.IterOptions{LowerBound: key, UpperBound: mvcc.GetSuccessor(key), OnlyReadGuaranteedDurable: isDurableOnly}
+	err = mvcc.VisitKeys(reader, span, func(_, value []byte) error {
+		state = &pb.ShardState{}
+		return state.UnmarshalVT(value)
+	})
+	return state, err
+}
+
+// visitShardKeys visits one of the keyspaces that are keyed by shard ID.
+func (s *store) visitShardKeys(keyspace byte, visit func(shardID uint64, value []byte) error) error {
+	span := &pebble.IterOptions{LowerBound: []byte{keyspace}, UpperBound: []byte{keyspace + 1}}
+	return mvcc.VisitKeys(s.engine, span, func(key, value []byte) error { return visit(binary.BigEndian.Uint64(key[1:]), value) })
+}
+
+// visitShardData visits every engine key of a shard's rows, in order.
+func visitShardData(reader pebble.Reader, shard *pb.ShardDescriptor, visit func(key, value []byte) error) error {
+	for _, keyspace := range mvcc.RowKeyspaces {
+		if err := mvcc.VisitKeys(reader, keyspace.GetSpan(shard.Start, shard.End), visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitBatch applies and releases a batch.
+func commitBatch(batch *pebble.Batch) error {
+	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+}
+
+// checkEngineError stops the node after a failed read or write of its disk.
+func (s *store) checkEngineError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, multiraft.ErrStopped) {
+		s.Fail(fmt.Errorf("data engine: %w", err))
+	}
+	return errWrongStore
+}
+
+type engineLogger struct{ logger *slog.Logger }
+
+func (l engineLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l engineLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: the engine cannot continue.
+func (l engineLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf("data engine: "+format, arguments...))
+}

@@ -1,0 +1,128 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	// leaderlessTimeout is how long a replica has no leader before the store asks
+	// whether it still belongs to its shard.
+	leaderlessTimeout = 2 * time.Second
+	// reportTolerance is the relative change of size or load that is worth a report.
+	reportTolerance = 0.1
+	// minReportedLoad keeps nearly idle shards from reporting every fluctuation.
+	minReportedLoad = 100
+)
+
+// heartbeater tells the coordinator what has changed on the store.
+type heartbeater struct {
+	*store
+	// reported has the last report of each led shard to the coordinator's term.
+	coordinatorTerm uint64
+	reported        map[uint64]*pb.ShardReport
+	leaderlessSince map[*replica]time.Time
+}
+
+func newHeartbeater(s *store) *heartbeater { return &heartbeater{store: s} }
+
+func (h *heartbeater) run() {
+	for {
+		response, err := h.exchange()
+		if err != nil {
+			if h.ctx.Err() == nil {
+				h.Fail(err)
+			}
+			return
+		}
+		if response.FirstShard != nil {
+			h.createFirstReplica(response.FirstShard)
+		}
+		for r := range h.leaderlessSince {
+			for _, current := range response.CurrentShards {
+				h.destroyIfStale(r, current)
+			}
+		}
+		select {
+		case <-time.After(heartbeatInterval):
+		case <-h.heartbeatSignal:
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+// exchange sends one heartbeat, and waits for as long as the coordinator is down.
+func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
+	request := &pb.HeartbeatRequest{
+		ClusterId:        h.GetClusterID(),
+		Store:            &pb.StoreRecord{NodeId: h.GetID(), Name: h.Name, Address: h.AdvertiseAddress, FailureDomain: h.config.FailureDomain},
+		DirectoryVersion: h.router.GetDirectory().Version,
+		LeaderlessRows:   h.listLeaderlessRows(),
+		Events:           h.events.getTotals(),
+	}
+	reported := map[uint64]*pb.ShardReport{}
+	for _, l := range h.listLeaders() {
+		report, previous := l.newReport(), h.reported[l.shard.Id]
+		if reported[l.shard.Id] = previous; previous == nil || isWorthReporting(previous, report) {
+			reported[l.shard.Id], request.Reports = report, append(request.Reports, report)
+		}
+	}
+	response, err := routing.CallCoordinator(h.ctx, h.router, pb.CoordinatorClient.Heartbeat, request)
+	if status.Code(err) == codes.FailedPrecondition {
+		return nil, errors.New(status.Convert(err).Message())
+	} else if err != nil {
+		return nil, err
+	}
+	if h.reported = reported; response.Term != h.coordinatorTerm {
+		h.coordinatorTerm, h.reported = response.Term, nil
+	}
+	if err := h.JoinCluster(response.ClusterId); err != nil {
+		return nil, err
+	}
+	h.router.UpdateDirectory(response.Directory)
+	return response, nil
+}
+
+func (h *heartbeater) listLeaderlessRows() (rows [][]byte) {
+	now := time.Now()
+	leaderlessSince := map[*replica]time.Time{}
+	for _, r := range h.listReplicas() {
+		if r.group.GetLeaderNodeID() != 0 {
+			continue
+		}
+		since, isKnown := h.leaderlessSince[r]
+		if !isKnown {
+			since = now
+		}
+		if leaderlessSince[r] = since; now.Sub(since) >= leaderlessTimeout {
+			rows = append(rows, r.getShard().Start)
+		}
+	}
+	h.leaderlessSince = leaderlessSince
+	return rows
+}
+
+func (l *leader) newReport() *pb.ShardReport {
+	state := l.replica.state.Load()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &pb.ShardReport{
+		Shard: state.Shard, Term: l.term, ByteCount: max(state.Usage.GetByteCount(), 0), Load: l.load.rowsPerSecond,
+		IsUnderused: l.load.windowStart.Sub(l.load.underusedSince) >= l.store.config.MergeDelay,
+	}
+}
+
+func isWorthReporting(previous, report *pb.ShardReport) bool {
+	return !previous.Shard.EqualVT(report.Shard) || previous.Term != report.Term || previous.IsUnderused != report.IsUnderused ||
+		math.Abs(float64(report.ByteCount-previous.ByteCount)) > reportTolerance*float64(previous.ByteCount) ||
+		math.Abs(report.Load-previous.Load) > reportTolerance*previous.Load+minReportedLoad
+}

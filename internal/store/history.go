@@ -1,0 +1,80 @@
+package store
+
+import (
+	"hash/maphash"
+	"time"
+)
+
+// A generation of the history ends after this long or this many entries. Two are
+// kept, so a transaction shorter than one never has to consult the engine.
+const (
+	historyGenerationDuration = 3 * time.Second
+	historyGenerationSize     = 256 << 10
+)
+
+// commitHistory remembers a shard's recent commits by cell, and its recent
+// outcomes by transaction, so that a prewrite does not have to read the engine.
+type commitHistory struct {
+	// lowWaterMark is at or above every commit timestamp, and the start timestamp
+	// of every outcome, that the history lacks.
+	lowWaterMark      uint64
+	current, previous historyGeneration
+}
+
+type historyGeneration struct {
+	timestamps   map[cellHash]uint64
+	maxTimestamp uint64
+	startTime    time.Time
+}
+
+func newCommitHistory(lowWaterMark uint64) commitHistory {
+	return commitHistory{lowWaterMark: lowWaterMark, current: historyGeneration{startTime: time.Now()}}
+}
+
+// hashOutcome returns the entry that stands for a transaction's outcome record.
+func hashOutcome(startTimestamp uint64) cellHash {
+	return cellHash(maphash.Comparable(cellSeed, startTimestamp))
+}
+
+// isComplete reports whether the history has every commit above startTimestamp,
+// and the outcome of that transaction if it has one.
+func (h *commitHistory) isComplete(startTimestamp uint64) bool {
+	return startTimestamp > h.lowWaterMark
+}
+
+// findSince returns the last timestamp recorded for cell if it is at or above
+// minTimestamp, and otherwise zero.
+func (h *commitHistory) findSince(cell cellHash, minTimestamp uint64) uint64 {
+	for _, generation := range [...]*historyGeneration{&h.current, &h.previous} {
+		if generation.maxTimestamp >= minTimestamp {
+			if timestamp := generation.timestamps[cell]; timestamp >= minTimestamp {
+				return timestamp
+			}
+		}
+	}
+	return 0
+}
+
+func (h *commitHistory) record(timestamp uint64, cells ...cellHash) {
+	if len(h.current.timestamps) >= historyGenerationSize {
+		h.rotate(time.Now())
+	}
+	if h.current.timestamps == nil {
+		h.current.timestamps = make(map[cellHash]uint64, len(h.previous.timestamps))
+	}
+	for _, cell := range cells {
+		h.current.timestamps[cell] = timestamp
+	}
+	h.current.maxTimestamp = max(h.current.maxTimestamp, timestamp)
+}
+
+func (h *commitHistory) rotateIfOld(now time.Time) {
+	if now.Sub(h.current.startTime) >= historyGenerationDuration {
+		h.rotate(now)
+	}
+}
+
+func (h *commitHistory) rotate(now time.Time) {
+	h.lowWaterMark = max(h.lowWaterMark, h.previous.maxTimestamp)
+	h.previous, h.current = h.current, historyGeneration{startTime: now}
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+var (
+	// errWrongStore is completed with the store's routing hints before it is sent.
+	errWrongStore = pb.NewFailure(pb.Failure_WRONG_STORE, "store does not lead the shard")
+	errPending    = pb.NewFailure(pb.Failure_PENDING, "request is waiting for a lock or a shard operation")
+)
+
+// leader is the memory of a shard's leader for one term and one epoch. All of it
+// is rebuilt from the applied state, so none of it is needed for durability.
+//
+// A proposal can only be lost together with the term or the epoch. So a leader
+// may evaluate a request against commands that it has proposed but not applied.
+type leader struct {
+	store   *store
+	replica *replica
+	term    uint64
+	// shard has the range and epoch; its membership may be out of date.
+	shard    *pb.ShardDescriptor
+	isFrozen bool
+	// ctx ends when this leader is replaced or steps down.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// hasStable is closed once there is a stable timestamp.
+	hasStable chan struct{}
+	// reshapeSlot is held during a split or a merge.
+	reshapeSlot chan struct{}
+	// Each of these is set while its background job is running.
+	isAdvancingStable, isRollingUp, isScanning atomic.Bool
+
+	mutex           sync.Mutex
+	stableTimestamp uint64
+	locks           lockIndex
+	history         commitHistory
+	// latches has a channel for each transaction whose primary row has a command
+	// in flight. It is closed once that command is applied.
+	latches       map[uint64]chan struct{}
+	notifications map[string]*notificationQueue
+	rollups       map[counterAddress]struct{}
+	load          loadMeter
+	collection    *plannedCollection
+}
+
+func newLeader(r *replica, term uint64) (*leader, error) {
+	state := r.state.Load()
+	l := &leader{
+		store: r.store, replica: r, term: term, shard: state.Shard, isFrozen: state.Freeze != nil,
+		hasStable:     make(chan struct{}),
+		reshapeSlot:   make(chan struct{}, 1),
+		locks:         newLockIndex(),
+		history:       newCommitHistory(state.MaxTimestamp),
+		latches:       map[uint64]chan struct{}{},
+		notifications: map[string]*notificationQueue{},
+		rollups:       map[counterAddress]struct{}{},
+		load:          newLoadMeter(),
+	}
+	for _, locks := range r.locks {
+		for _, lock := range locks {
+			held := newHeldLock(lock)
+			l.locks.add(held)
+			held.markApplied()
+		}
+	}
+	notifications, err := mvcc.LoadNotifications(r.store.engine, l.shard.Start, l.shard.End)
+	if err != nil {
+		return nil, err
+	}
+	l.addNotifications(notifications)
+	l.ctx, l.cancel = context.WithCancel(r.store.ctx)
+	return l, nil
+}
+
+// propose replicates a command, and returns once it is applied here.
+func (l *leader) propose(command *pb.Command, attachment any) error {
+	command.Epoch = l.shard.Epoch
+	return convertRaftError(l.replica.group.Propose(l.term, pb.MustMarshal(command), attachment))
+}
+
+func convertRaftError(err error) error {
+	if errors.Is(err, multiraft.ErrNotLeader) {
+		return errWrongStore
+	}
+	return err
+}
+
+// confirm returns once this leader is known to have been current, for all its
+// rows, at some moment after the call.
+func (l *leader) confirm() error {
+	// The epoch is checked last: a split may be among the entries just applied.
+	if l.replica.group.ConfirmLeadership(l.term) != nil || l.ctx.Err() != nil {
+		return errWrongStore
+	}
+	return nil
+}
+
+// call is one request being served.
+type call struct {
+	*pb.Request
+	// ctx ends with the client's stream.
+	ctx context.Context
+	// deadline is when a waiting request is answered with errPending.
+	deadline time.Time
+}
+
+// await waits until done is closed.
+func (l *leader) await(c call, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	default:
+	}
+	timer := time.NewTimer(time.Until(c.deadline))
+	defer timer.Stop()
+	select {
+	case <-done:
+		return nil
+	case <-l.ctx.Done():
+		return errWrongStore
+	case <-timer.C:
+	case <-c.ctx.Done():
+	}
+	return errPending
+}
+
+// acquireLatch orders the operations on the primary row of one transaction. Other
+// transactions on that row are not delayed.
+func (l *leader) acquireLatch(startTimestamp uint64) (release func()) {
+	done := make(chan struct{})
+	l.mutex.Lock()
+	for held := l.latches[startTimestamp]; held != nil; held = l.latches[startTimestamp] {
+		l.mutex.Unlock()
+		<-held
+		l.mutex.Lock()
+	}
+	l.latches[startTimestamp] = done
+	l.mutex.Unlock()
+	return func() {
+		l.mutex.Lock()
+		delete(l.latches, startTimestamp)
+		l.mutex.Unlock()
+		close(done)
+	}
+}
+
+// readEngine runs read on a view of the rows [start, end) that is valid at
+// timestamp, which may be zero for a read that garbage collection cannot affect.
+func (l *leader) readEngine(start, end []byte, timestamp uint64, read func(*mvcc.Reader)) error {
+	reader, err := mvcc.NewReader(l.store.engine, start, end)
+	if err != nil {
+		return l.store.checkEngineError(err)
+	}
+	// Both checks follow the opening of the view, since the deletions that they
+	// guard against follow the changes that they look for.
+	if safePoint := l.replica.state.Load().SafePoint; l.ctx.Err() != nil {
+		err = errWrongStore
+	} else if timestamp != 0 && timestamp < safePoint {
+		err = pb.NewFailure(pb.Failure_TOO_OLD, "timestamp %d is below the garbage collection safe point %d", timestamp, safePoint)
+	} else {
+		read(reader)
+	}
+	if closeError := l.store.checkEngineError(reader.Close()); closeError != nil {
+		return closeError
+	}
+	return err
+}
+
+// startJob runs job in the background, unless isRunning shows that it is running.
+func (l *leader) startJob(isRunning *atomic.Bool, job func()) {
+	if isRunning.CompareAndSwap(false, true) {
+		l.store.tasks.Go(func() {
+			defer isRunning.Store(false)
+			job()
+		})
+	}
+}

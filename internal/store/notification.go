@@ -1,0 +1,237 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// quarantineFailureCount is the number of failures that quarantines a row.
+	quarantineFailureCount = 3
+	minRetryDelay          = 100 * time.Millisecond
+	maxWaitingRetryDelay   = 2 * time.Second
+	maxQuarantineDelay     = 30 * time.Second
+	// blockedBacklogFactor bounds the blocked rows, which backpressure otherwise
+	// ignores, to this multiple of the backlog limit.
+	blockedBacklogFactor = 10
+	maxReportedBlocked   = 20
+)
+
+// notifiedRow mirrors the stored notifications of one row for one observer.
+type notifiedRow struct {
+	row        string
+	timestamps []uint64
+	// claim is nil unless a worker holds the row. Otherwise the row is in the
+	// queue's ready list, or blocked.
+	claim    *claim
+	queuedAt time.Time
+	blockage *blockage
+}
+
+// blockage is why a row's last run failed.
+type blockage struct {
+	cause string
+	// failureCount counts only the failures that the row itself caused.
+	attemptCount, failureCount int
+	retryAt                    time.Time
+}
+
+// notificationQueue orders a shard's notified rows for one observer. The leader's
+// mutex guards it.
+type notificationQueue struct {
+	rows    map[string]*notifiedRow
+	ready   []*notifiedRow
+	blocked map[*notifiedRow]struct{}
+	claimed map[*claim][]*notifiedRow
+	// due has blocked rows to retry. They get claims of their own, one at a time,
+	// so that they do not hold up other rows.
+	due        []*notifiedRow
+	retryClaim *claim
+	// signal wakes the claim request that is waiting for this observer.
+	signal chan<- struct{}
+}
+
+// addNotifications follows stored notifications. The caller holds the mutex.
+func (l *leader) addNotifications(notifications []mvcc.Notification) {
+	now := time.Now()
+	for _, notification := range notifications {
+		q := l.notifications[notification.Observer]
+		if q == nil {
+			q = &notificationQueue{
+				rows: map[string]*notifiedRow{}, blocked: map[*notifiedRow]struct{}{}, claimed: map[*claim][]*notifiedRow{},
+				signal: l.store.getDispatcher(notification.Observer).signal,
+			}
+			l.notifications[notification.Observer] = q
+		}
+		q.add(notification, now)
+	}
+}
+
+func (q *notificationQueue) add(notification mvcc.Notification, now time.Time) {
+	row := q.rows[string(notification.Row)]
+	if row == nil {
+		row = &notifiedRow{row: string(notification.Row)}
+		q.rows[row.row] = row
+		q.enqueue(row, now)
+	}
+	row.timestamps = append(row.timestamps, notification.Timestamp)
+	if row.blockage != nil && row.blockage.failureCount > 0 {
+		// The new version may be the cure.
+		*row.blockage = blockage{cause: row.blockage.cause}
+	}
+}
+
+func (q *notificationQueue) enqueue(row *notifiedRow, now time.Time) {
+	row.queuedAt = now
+	q.ready = append(q.ready, row)
+	queue.Signal(q.signal)
+}
+
+func (q *notificationQueue) isFull(maxBacklog int) bool {
+	return q != nil && (len(q.rows)-len(q.blocked) >= maxBacklog || len(q.blocked) >= blockedBacklogFactor*maxBacklog)
+}
+
+// take leases up to maxCount rows from the front of a list, and returns the rest.
+func (q *notificationQueue) take(list []*notifiedRow, c *claim, maxCount int, response *pb.ClaimResponse) []*notifiedRow {
+	count := min(len(list), maxCount)
+	for _, row := range list[:count] {
+		if q.rows[row.row] != row {
+			continue
+		}
+		row.claim = c
+		q.claimed[c] = append(q.claimed[c], row)
+		response.Rows = append(response.Rows, &pb.NotifiedRow{Row: []byte(row.row), Timestamp: slices.Max(row.timestamps)})
+	}
+	clear(list[:count])
+	return list[count:]
+}
+
+// finish records a worker's result for a row, once the cleared notifications have
+// been deleted from the engine.
+func (q *notificationQueue) finish(claimID uint64, result *pb.NotifiedRow, cleared []uint64, now time.Time) {
+	row := q.rows[string(result.Row)]
+	if row == nil {
+		return
+	}
+	if row.timestamps = slices.DeleteFunc(row.timestamps, func(timestamp uint64) bool { return slices.Contains(cleared, timestamp) }); len(row.timestamps) == 0 {
+		delete(q.rows, row.row)
+		delete(q.blocked, row)
+		row.claim = nil
+		return
+	}
+	if row.claim == nil || row.claim.id != claimID {
+		return
+	}
+	row.claim = nil
+	if result.Cause == "" {
+		delete(q.blocked, row)
+		row.blockage = nil
+		q.enqueue(row, now)
+		return
+	}
+	b := cmp.Or(row.blockage, &blockage{})
+	row.blockage, q.blocked[row] = b, struct{}{}
+	maxDelay := maxWaitingRetryDelay
+	if !result.IsWaiting {
+		b.failureCount, maxDelay = b.failureCount+1, maxQuarantineDelay
+	}
+	b.cause, b.retryAt = strings.Clone(result.Cause), now.Add(min(minRetryDelay<<min(b.attemptCount, 16), maxDelay))
+	b.attemptCount++
+}
+
+// expire takes back the rows of lapsed claims, and lists the rows to retry.
+func (q *notificationQueue) expire(now time.Time) {
+	for c, rows := range q.claimed {
+		rows = slices.DeleteFunc(rows, func(row *notifiedRow) bool { return row.claim != c })
+		if q.claimed[c] = rows; len(rows) > 0 && !c.isExpired(now) {
+			continue
+		}
+		for _, row := range rows {
+			if row.claim = nil; row.blockage == nil {
+				q.enqueue(row, row.queuedAt)
+			}
+		}
+		delete(q.claimed, c)
+	}
+	if _, isRetrying := q.claimed[q.retryClaim]; isRetrying {
+		return
+	}
+	if q.retryClaim = nil; len(q.due) == 0 {
+		for row := range q.blocked {
+			if row.claim == nil && !now.Before(row.blockage.retryAt) {
+				q.due = append(q.due, row)
+			}
+		}
+	}
+	if len(q.due) > 0 {
+		queue.Signal(q.signal)
+	}
+}
+
+func (q *notificationQueue) fillProgress(response *pb.ProgressResponse) {
+	for _, row := range q.rows {
+		response.ProcessedTimestamp = min(response.ProcessedTimestamp, slices.Min(row.timestamps)-1)
+	}
+	response.Backlog = uint64(len(q.rows) - len(q.blocked))
+	for row := range q.blocked {
+		response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{
+			Row: []byte(row.row), Cause: row.blockage.cause, Timestamp: slices.Min(row.timestamps),
+			IsQuarantined: row.blockage.failureCount >= quarantineFailureCount,
+		})
+	}
+	slices.SortFunc(response.BlockedRows, func(first, second *pb.BlockedRow) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
+	response.BlockedRows = response.BlockedRows[:min(len(response.BlockedRows), maxReportedBlocked)]
+}
+
+// finishClaim deletes the notifications that a worker has processed, and no newer ones.
+func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
+	command := &pb.MaintenanceCommand{}
+	cleared := make([][]uint64, len(request.Rows))
+	l.mutex.Lock()
+	q := l.notifications[request.Observer]
+	for index, result := range request.Rows {
+		if q == nil || q.rows[string(result.Row)] == nil {
+			continue
+		}
+		for _, timestamp := range q.rows[string(result.Row)].timestamps {
+			if timestamp <= result.Timestamp {
+				cleared[index] = append(cleared[index], timestamp)
+				command.Deletes = append(command.Deletes, mvcc.EncodeNotificationKey(mvcc.Notification{Observer: request.Observer, Row: result.Row, Timestamp: timestamp}))
+			}
+		}
+	}
+	l.mutex.Unlock()
+	if q == nil {
+		return nil
+	}
+	if len(command.Deletes) > 0 {
+		if err := l.proposeMaintenance(command); err != nil {
+			return err
+		}
+	}
+	now := time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index, result := range request.Rows {
+		q.finish(request.ClaimId, result, cleared[index], now)
+	}
+	return nil
+}
+
+// observe adds an observed column to the shard's replicated state.
+func (l *leader) observe(column *pb.ObservedColumn) error {
+	switch existing := findObservedColumn(l.replica.state.Load().ObservedColumns, column.Observer); {
+	case existing == nil:
+		return l.propose(&pb.Command{Effect: &pb.Command_Observe{Observe: column}}, nil)
+	case existing.EqualVT(column):
+		return nil
+	default:
+		return pb.NewFailure(pb.Failure_INVALID, "observer %q is already registered for column %q of %q", column.Observer, existing.Column, existing.TablePrefix)
+	}
+}

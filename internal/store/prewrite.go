@@ -1,0 +1,213 @@
+package store
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// maxPrewriteBytes bounds the prewrites that a store is serving at once.
+	maxPrewriteBytes = 256 << 20
+	// maxNamedConflicts is how many cells a conflict error names.
+	maxNamedConflicts = 8
+)
+
+func checkFence(state *pb.ShardState, startTimestamp uint64) error {
+	if startTimestamp < state.Fence {
+		return pb.NewFailure(pb.Failure_TOO_OLD, "transaction started at %d, below the garbage collection fence %d", startTimestamp, state.Fence)
+	}
+	return nil
+}
+
+// prewrite locks rows for a transaction. Rows that it holds already stay as they
+// are, so the request can be repeated, whole or in parts.
+func (l *leader) prewrite(c call, request *pb.PrewriteRequest) error {
+	defer l.store.prewriteBytes.Add(-int64(len(request.Rows)))
+	if l.store.prewriteBytes.Add(int64(len(request.Rows))) > maxPrewriteBytes {
+		return errPending
+	}
+	if err := mvcc.Batch(request.Rows).Validate(c.Start, c.End); err != nil {
+		return pb.NewFailure(pb.Failure_INVALID, "prewrite: %v", err)
+	}
+	lock := mvcc.NewLock(&pb.LockRecord{StartTimestamp: request.StartTimestamp, PrimaryRow: request.PrimaryRow, Rows: request.Rows})
+	if primary, others := lock.Partition(lock.PrimaryRow, mvcc.GetSuccessor(lock.PrimaryRow)); primary != nil && others != nil {
+		return pb.NewFailure(pb.Failure_INVALID, "prewrite: primary row %q must have a request of its own", lock.PrimaryRow)
+	}
+	if err := l.checkOverload(lock); err != nil {
+		l.store.events.record(eventOverload, 1)
+		return err
+	}
+	l.sampleWrites(lock)
+	for {
+		retry, err := l.tryPrewrite(lock)
+		if retry == nil {
+			return err
+		}
+		if err := retry(c); err != nil {
+			return err
+		}
+	}
+}
+
+// tryPrewrite finishes the prewrite, or returns what to wait for before the next
+// try. It waits for nothing itself but its own command, so a waiter holds no latch.
+func (l *leader) tryPrewrite(lock *mvcc.Lock) (retry func(call) error, err error) {
+	if lock.IsPrimary() {
+		defer l.acquireLatch(lock.StartTimestamp)()
+		// An outcome record refuses a primary lock that comes late or twice.
+		if outcome, err := l.findOutcome(lock.PrimaryRow, lock.StartTimestamp); err != nil || outcome.GetOutcome() == pb.DecideResponse_COMMITTED {
+			return nil, err
+		} else if outcome != nil {
+			return nil, l.newConflict("its locks expired, and it was rolled back", lock, nil)
+		}
+	}
+	held := newHeldLock(lock)
+	l.mutex.Lock()
+	held, retry, err = l.admitLock(held)
+	isHistoryComplete := l.history.isComplete(lock.StartTimestamp)
+	l.mutex.Unlock()
+	if held == nil {
+		return retry, err
+	}
+	if !isHistoryComplete {
+		err = l.checkEngineForConflicts(held.Lock)
+	}
+	if err == nil {
+		err = l.propose(&pb.Command{Effect: &pb.Command_Lock{Lock: held.GetRecord()}}, held)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil && !held.isApplied {
+		l.locks.remove(held)
+	}
+	return nil, err
+}
+
+// admitLock adds the rows that the transaction does not hold yet to the index, and
+// returns their lock. It returns no lock if there are no such rows, or if it must
+// wait or fail. The caller holds the mutex.
+func (l *leader) admitLock(held *heldLock) (admitted *heldLock, retry func(call) error, err error) {
+	for _, own := range l.locks.byTransaction[held.StartTimestamp] {
+		if !own.Overlaps(held.FirstRow, mvcc.GetSuccessor(held.LastRow)) {
+			continue
+		}
+		rest := held.Rows.Exclude(own.Rows)
+		switch {
+		case len(rest) == len(held.Rows):
+		case !own.isApplied:
+			return nil, func(c call) error { return l.await(c, own.settled) }, nil
+		case len(rest) == 0:
+			return nil, nil, nil
+		default:
+			held = newHeldLock(held.WithRows(rest))
+		}
+	}
+	isCommitted := func(cell cellHash) bool { return l.history.findSince(cell, held.StartTimestamp+1) != 0 }
+	var holder *heldLock
+	for _, cell := range held.cells {
+		if isCommitted(cell) {
+			return nil, nil, l.newConflict("another transaction committed after it started", held.Lock,
+				func(row, column []byte) bool { return isCommitted(hashCell(row, column)) })
+		}
+		if holder == nil {
+			holder = l.locks.byCell[cell]
+		}
+	}
+	if holder != nil {
+		return nil, func(c call) error { return l.awaitHolder(c, held.Lock, holder) }, nil
+	}
+	// The commit timestamp is allocated after this lock is applied, and so after
+	// the oracle's timestamp from which the stable timestamp was computed.
+	held.Bound = max(held.StartTimestamp, l.stableTimestamp)
+	l.locks.add(held)
+	return held, nil, nil
+}
+
+// awaitHolder waits for a lock that is younger or already decided, and otherwise
+// fails. As only older transactions wait for younger ones, they cannot deadlock.
+func (l *leader) awaitHolder(c call, lock *mvcc.Lock, holder *heldLock) error {
+	l.mutex.Lock()
+	mayWait := holder.StartTimestamp > lock.StartTimestamp || holder.isDecided
+	l.mutex.Unlock()
+	if !mayWait && !holder.IsPrimary() {
+		ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+		defer cancel()
+		mayWait = l.resolveLock(ctx, holder)
+	}
+	if mayWait {
+		return l.await(c, holder.released)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.locks.find(holder.StartTimestamp, func(held *heldLock) bool { return held == holder }) == nil {
+		return nil
+	}
+	return l.newConflict("an older transaction holds the lock", lock, func(row, column []byte) bool { return l.locks.byCell[hashCell(row, column)] == holder })
+}
+
+// checkEngineForConflicts is for a transaction older than the history. Its lock
+// is in the index, so no commit to its cells can be in flight.
+func (l *leader) checkEngineForConflicts(lock *mvcc.Lock) (conflict error) {
+	err := l.readEngine(lock.FirstRow, mvcc.GetSuccessor(lock.LastRow), 0, func(reader *mvcc.Reader) {
+		for row, column := range listLockedCells(lock) {
+			if reader.GetLatestCommit(row, column) > lock.StartTimestamp {
+				conflict = l.newConflict("another transaction committed after it started", lock,
+					func(otherRow, otherColumn []byte) bool {
+						return bytes.Equal(otherRow, row) && bytes.Equal(otherColumn, column)
+					})
+				return
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return conflict
+}
+
+// newConflict returns a failure that names the cells of lock that match.
+func (l *leader) newConflict(reason string, lock *mvcc.Lock, matches func(row, column []byte) bool) error {
+	l.store.events.record(eventConflict, 1)
+	failure := &pb.Failure{Code: pb.Failure_CONFLICT, Message: reason}
+	for row, column := range listLockedCells(lock) {
+		if matches == nil || len(failure.Conflicts) == maxNamedConflicts {
+			break
+		}
+		if matches(row, column) {
+			failure.Conflicts = append(failure.Conflicts, &pb.Cell{Row: row, Column: column})
+		}
+	}
+	return failure
+}
+
+// checkOverload refuses writes that make work for observers while those, or the
+// engine's compactions, lag. The observers' own writes are what ends the lag.
+func (l *leader) checkOverload(lock *mvcc.Lock) error {
+	for _, column := range l.replica.state.Load().ObservedColumns {
+		l.mutex.Lock()
+		isFull := l.notifications[column.Observer].isFull(l.store.config.MaxBacklog)
+		l.mutex.Unlock()
+		if (!isFull && !l.store.isCompactionLagging.Load()) || !notifiesObserver(lock, column) {
+			continue
+		}
+		if isFull {
+			return pb.NewFailure(pb.Failure_OVERLOADED, "observer %q has reached its backlog limit of %d rows in shard %d", column.Observer, l.store.config.MaxBacklog, l.shard.Id)
+		}
+		return pb.NewFailure(pb.Failure_OVERLOADED, "compactions on store %q are lagging", l.store.Name)
+	}
+	return nil
+}
+
+func notifiesObserver(lock *mvcc.Lock, column *pb.ObservedColumn) bool {
+	for row, mutations := range lock.Rows.All() {
+		for mutation := range mutations.All() {
+			if mvcc.IsObserved(column, row, mutation) {
+				return true
+			}
+		}
+	}
+	return false
+}

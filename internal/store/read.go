@@ -1,0 +1,130 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// maxResponseBytes is the size at which a read stops and lets the client continue.
+const maxResponseBytes = 2 << 20
+
+// read serves a get or a scan.
+func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	l.mutex.Lock()
+	stable := l.stableTimestamp
+	l.load.record(requestLoad+len(request.Keys), func(index int) []byte {
+		if len(request.Keys) == 0 {
+			return c.Start
+		}
+		return request.Keys[index%len(request.Keys)].Row
+	})
+	l.mutex.Unlock()
+	lockFreeTimestamp := max(stable, request.MinTimestamp)
+	response := &pb.ReadResponse{Timestamp: request.Timestamp}
+	if response.Timestamp == 0 {
+		response.Timestamp = lockFreeTimestamp
+	}
+	if response.Timestamp > stable {
+		if err := l.confirm(); err != nil {
+			return nil, err
+		}
+		// Locks are checked before the engine is read. The other way round, a commit
+		// could apply and unlock between the two.
+		for _, held := range l.listBlockingLocks(c, request, response.Timestamp) {
+			if request.MinTimestamp != 0 && lockFreeTimestamp < response.Timestamp {
+				return &pb.ReadResponse{Timestamp: lockFreeTimestamp, IsRestart: true}, nil
+			}
+			l.store.events.record(eventLockWait, 1)
+			for ; held != nil && blocksRead(held.Lock, c, request); held = held.remainder {
+				if err := l.await(c, held.released); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	err := l.readEngine(c.Start, c.End, response.Timestamp, func(reader *mvcc.Reader) {
+		reader.OnLongSum = l.requestRollup
+		fillResponse(reader, request, response)
+	})
+	return response, err
+}
+
+func fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse) {
+	family := mvcc.FamilyCell
+	if request.IsCounter {
+		family = mvcc.FamilyCounter
+	}
+	if len(request.Keys) == 0 {
+		response.Cells, response.ResumeRow = reader.Scan(mvcc.ScanOptions{
+			Family: family, Column: request.Column, Timestamp: response.Timestamp, MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
+		})
+		return
+	}
+	response.Cells = make([]*pb.Cell, 0, len(request.Keys))
+	for byteCount := 0; len(response.Cells) < len(request.Keys) && byteCount < maxResponseBytes; {
+		key := request.Keys[len(response.Cells)]
+		cell := reader.Get(family, key.Row, key.Column, response.Timestamp)
+		response.Cells, byteCount = append(response.Cells, cell), byteCount+len(cell.Value)
+	}
+}
+
+// listBlockingLocks returns the locks that may commit to what the request reads,
+// at or below timestamp. A lock that is applied later commits above timestamp, so
+// a reader waits for these alone, and a hot row cannot starve it.
+func (l *leader) listBlockingLocks(c call, request *pb.ReadRequest, timestamp uint64) []*heldLock {
+	var candidates []*heldLock
+	consider := func(held *heldLock) {
+		if held != nil && held.isApplied && held.Bound < timestamp && held.Overlaps(c.Start, c.End) {
+			candidates = append(candidates, held)
+		}
+	}
+	isCellGet := len(request.Keys) > 0 && !request.IsCounter
+	l.mutex.Lock()
+	if isCellGet {
+		for _, key := range request.Keys {
+			if held := l.locks.byCell[hashCell(key.Row, key.Column)]; !slices.Contains(candidates, held) {
+				consider(held)
+			}
+		}
+	} else {
+		for held := range l.locks.listAll() {
+			consider(held)
+		}
+	}
+	l.mutex.Unlock()
+	if isCellGet {
+		return candidates
+	}
+	return slices.DeleteFunc(candidates, func(held *heldLock) bool { return !blocksRead(held.Lock, c, request) })
+}
+
+// blocksRead reports whether the lock holds a write that the request would read.
+func blocksRead(lock *mvcc.Lock, c call, request *pb.ReadRequest) bool {
+	_, rows := lock.Rows.Cut(c.Start)
+	for row, mutations := range rows.All() {
+		if bytes.Compare(row, c.End) >= 0 {
+			break
+		}
+		for mutation := range mutations.All() {
+			isInFamily := mutation.WritesCell()
+			if request.IsCounter {
+				isInFamily = mutation.Operation == mvcc.OperationAdd
+			}
+			if isInFamily && readsColumn(request, row, mutation.Column) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func readsColumn(request *pb.ReadRequest, row, column []byte) bool {
+	if len(request.Keys) == 0 {
+		return len(request.Column) == 0 || bytes.Equal(column, request.Column)
+	}
+	_, isRead := slices.BinarySearchFunc(request.Keys, &pb.Cell{Row: row, Column: column}, (*pb.Cell).CompareAddress)
+	return isRead
+}

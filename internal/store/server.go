@@ -1,0 +1,205 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// waitTimeout is how long a request waits for a lock, or for rows to claim,
+	// before the client has to ask again. It makes cancellation unnecessary.
+	waitTimeout = time.Second
+	// maxStreamRequests bounds the unanswered requests of one client. Past it the
+	// store stops reading from that client.
+	maxStreamRequests = 16 << 10
+	keepAliveInterval = 400 * time.Millisecond
+)
+
+// Execute implements pb.StoreServer. Each request has a goroutine, so one that
+// waits delays no other.
+func (s *store) Execute(stream grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	responses := queue.New[*pb.Response]()
+	slots := make(chan struct{}, maxStreamRequests)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() {
+		defer cancel()
+		sendResponses(ctx, stream, responses, slots)
+	})
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		deadline := time.Now().Add(waitTimeout)
+		for _, request := range batch.Requests {
+			if !acquireSlot(slots, ctx.Done()) {
+				return ctx.Err()
+			}
+			tasks.Go(func() { responses.Push(s.serve(call{Request: request, ctx: ctx, deadline: deadline})) })
+		}
+	}
+}
+
+// sendResponses frees a slot for each response that it sends. Its first message
+// is empty, and tells a client that had lost the store that it is back.
+func sendResponses(ctx context.Context, stream grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch], responses *queue.Queue[*pb.Response], slots chan struct{}) {
+	ticker := time.NewTicker(keepAliveInterval)
+	defer ticker.Stop()
+	for err := stream.Send(&pb.ResponseBatch{}); err == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			if len(slots) > 0 {
+				err = stream.Send(&pb.ResponseBatch{})
+			}
+		case <-responses.Ready():
+			for pending := responses.Take(); len(pending) > 0 && err == nil; {
+				count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
+				err, pending = stream.Send(&pb.ResponseBatch{Responses: pending[:count]}), pending[count:]
+				for range count {
+					<-slots
+				}
+			}
+		}
+	}
+}
+
+func (s *store) serve(c call) *pb.Response {
+	response := &pb.Response{Id: c.Id}
+	var err error
+	switch body := c.Body.(type) {
+	case *pb.Request_Claim:
+		response.Claim = s.claimRows(c, body.Claim)
+	case *pb.Request_RenewClaim:
+		s.renewClaim(body.RenewClaim)
+	case *pb.Request_AwaitFreeze:
+		err = s.confirmFreeze(body.AwaitFreeze)
+	case *pb.Request_AwaitChecksum:
+		response.Checksum, err = s.awaitChecksum(c, body.AwaitChecksum)
+	default:
+		err = errWrongStore
+		if r := s.findReplica(c.Start); r != nil {
+			if l := r.leader.Load(); l != nil && l.shard.ContainsRow(c.Start) && bytes.Compare(c.End, l.shard.End) <= 0 {
+				err = l.serve(c, response)
+			}
+		}
+	}
+	if err == nil {
+		return response
+	}
+	failure, isFailure := errors.AsType[*pb.Failure](err)
+	if !isFailure {
+		failure = pb.NewFailure(pb.Failure_INTERNAL, "store %q: %v", s.Name, err)
+	} else if failure.Code == pb.Failure_WRONG_STORE {
+		failure = &pb.Failure{Code: failure.Code, Message: failure.Message, Locations: s.locateRows(c.Start)}
+	}
+	return &pb.Response{Id: c.Id, Failure: failure}
+}
+
+// locateRows describes the local replica that holds row and the next one, which
+// together repair a client's map after a split.
+func (s *store) locateRows(row []byte) []*pb.ShardLocation {
+	var locations []*pb.ShardLocation
+	for r := s.findReplica(row); r != nil && len(locations) < 2; r = s.findReplica(r.getShard().End) {
+		locations = append(locations, &pb.ShardLocation{Shard: r.getShard(), LeaderNodeId: r.group.GetLeaderNodeID()})
+	}
+	return locations
+}
+
+func (l *leader) serve(c call, response *pb.Response) (err error) {
+	if freeze := c.GetFreeze(); freeze != nil {
+		if freeze.Step != pb.MergeCommand_FREEZE && freeze.Step != pb.MergeCommand_UNFREEZE {
+			return pb.NewFailure(pb.Failure_INVALID, "merge step %s is not for the right shard", freeze.Step)
+		}
+		return l.proposeMergeStep(freeze.Step, freeze.Intent)
+	}
+	if l.isFrozen {
+		if err := l.await(c, nil); !errors.Is(err, errPending) {
+			return err
+		}
+		// The shard may have been merged away without this replica learning of it.
+		return errWrongStore
+	}
+	// These release locks, and must not depend on the oracle.
+	switch body := c.Body.(type) {
+	case *pb.Request_Decide:
+		response.Decide, err = l.decide(c.Start, body.Decide)
+		return err
+	case *pb.Request_Resolve:
+		return l.releaseLocks(&pb.ReleaseCommand{StartTimestamp: body.Resolve.StartTimestamp, CommitTimestamp: body.Resolve.CommitTimestamp, Start: c.Start, End: c.End})
+	}
+	// Waiting for the first stable timestamp keeps the bounds of new locks, and so
+	// the stable timestamp, from falling below those of the previous leader.
+	if err := l.await(c, l.hasStable); err != nil {
+		return err
+	}
+	switch body := c.Body.(type) {
+	case *pb.Request_Read:
+		response.Read, err = l.read(c, body.Read)
+	case *pb.Request_Prewrite:
+		err = l.prewrite(c, body.Prewrite)
+	case *pb.Request_FinishClaim:
+		err = l.finishClaim(body.FinishClaim)
+	case *pb.Request_Progress:
+		response.Progress, err = l.getProgress(body.Progress)
+	case *pb.Request_Observe:
+		err = l.observe(body.Observe)
+	case *pb.Request_SafePoint:
+		err = l.advanceSafePoint(c, body.SafePoint)
+	case *pb.Request_Split:
+		err = l.split(c.Start, nil, body.Split.IsPinned)
+	case *pb.Request_Merge:
+		err = l.merge(body.Merge)
+	case *pb.Request_Move:
+		err = l.move(body.Move)
+	case *pb.Request_TransferLeader:
+		err = l.transferLeadership(body.TransferLeader.ToNodeId)
+	case *pb.Request_StartChecksum:
+		err = l.propose(&pb.Command{Effect: &pb.Command_Checksum{Checksum: body.StartChecksum}}, nil)
+		response.Shard = l.replica.getShard()
+	default:
+		err = pb.NewFailure(pb.Failure_INVALID, "store %q does not know the request type", l.store.Name)
+	}
+	return err
+}
+
+// move takes one step of a move. The client repeats the request until it is done.
+func (l *leader) move(request *pb.MoveRequest) error {
+	if request.ShardId != l.shard.Id {
+		return pb.NewFailure(pb.Failure_INVALID, "the rows of shard %d now belong to shard %d", request.ShardId, l.shard.Id)
+	}
+	isComplete, err := l.replica.group.AdvanceMove(l.term, multiraft.Move{FromNodeID: request.FromNodeId, ToNodeID: request.ToNodeId, MinVoterCount: int(request.MinVoterCount)})
+	switch {
+	case errors.Is(err, multiraft.ErrTooFewVoters):
+		return pb.NewFailure(pb.Failure_INVALID, "shard %d: %v", l.shard.Id, err)
+	case err != nil || isComplete:
+		return convertRaftError(err)
+	default:
+		return errPending
+	}
+}
+
+func (l *leader) transferLeadership(nodeID uint64) error {
+	switch {
+	case nodeID == l.store.GetID():
+		return nil
+	case l.replica.group.TransferLeadership(nodeID):
+		return errPending
+	default:
+		return pb.NewFailure(pb.Failure_INVALID, "shard %d has no caught-up voter on store %x", l.shard.Id, nodeID)
+	}
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"time"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// stableInterval is how often stable timestamps advance. Default queries lag
+// commits by up to this much.
+const stableInterval = 50 * time.Millisecond
+
+// runStableRounds advances the stable timestamp of every shard that the store
+// leads, with one timestamp for the store and one message to each peer.
+//
+// The order is the proof. A transaction that commits at or below the timestamp
+// had all its locks applied before the timestamp was allocated. Leadership is
+// confirmed after that, so each such lock is in the index or has been released.
+func (s *store) runStableRounds() {
+	ticker := time.NewTicker(stableInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-s.stableSignal:
+		case <-s.ctx.Done():
+			return
+		}
+		leaders := s.listLeaders()
+		if len(leaders) == 0 {
+			continue
+		}
+		timestamp, err := s.router.AllocateTimestamp(s.ctx)
+		if err != nil {
+			return
+		}
+		var confirmations []multiraft.Confirmation
+		for _, l := range leaders {
+			// A frozen shard's rows may already be written through its left neighbor.
+			if l.isFrozen || !l.isAdvancingStable.CompareAndSwap(false, true) {
+				continue
+			}
+			confirmations = append(confirmations, multiraft.Confirmation{Group: l.replica.group, Term: l.term, Done: func(err error) {
+				go l.advanceStable(timestamp, err == nil)
+			}})
+		}
+		s.host.ConfirmAll(confirmations...)
+	}
+}
+
+func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
+	defer l.isAdvancingStable.Store(false)
+	if !isConfirmed || l.ctx.Err() != nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for held := range l.locks.listAll() {
+		timestamp = min(timestamp, held.Bound)
+	}
+	if l.stableTimestamp == 0 {
+		close(l.hasStable)
+	}
+	l.stableTimestamp = max(l.stableTimestamp, timestamp, 1)
+}
+
+// getProgress returns values that stay true for ever, even if this leader has
+// been deposed.
+func (l *leader) getProgress(request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
+	if request.Observer != "" && findObservedColumn(l.replica.state.Load().ObservedColumns, request.Observer) == nil {
+		if err := l.confirm(); err != nil {
+			return nil, err
+		}
+		return nil, pb.NewFailure(pb.Failure_INVALID, "observer %q is not registered", request.Observer)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	response := &pb.ProgressResponse{StableTimestamp: l.stableTimestamp, ProcessedTimestamp: l.stableTimestamp}
+	for held := range l.locks.listAll() {
+		response.LockedRowCount += uint64(held.RowCount)
+	}
+	if queue := l.notifications[request.Observer]; queue != nil {
+		queue.fillProgress(response)
+	}
+	return response, nil
+}

@@ -1,0 +1,205 @@
+// Package store is the node that holds range shards.
+//
+// Each shard is a Raft group. Its leader evaluates a request against the locks
+// and recent commits that it keeps in memory, and proposes the effects as a
+// command; every replica applies commands to the node's Pebble engine without
+// reading it. The only atomic unit that a store promises is one row.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/shardmap"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// maxConcurrentScans bounds the background scans of whole shards.
+const maxConcurrentScans = 2
+
+// Config configures a store. Zero values select the defaults.
+type Config struct {
+	Node         node.Config
+	Coordinators []string
+	// FailureDomain groups the stores that can fail together. By default each
+	// store is its own.
+	FailureDomain string
+	// MemoryBytes is for the engine's block cache and memtables. The default is 1 GiB.
+	MemoryBytes int64
+	// SplitBytes is the uncompressed size at which a shard splits. The default is 512 MiB.
+	SplitBytes int64
+	// SplitLoad is the rows per second at which a shard splits. The default is 100,000.
+	SplitLoad float64
+	// MergeDelay is how long a shard must be nearly empty and idle before it is
+	// merged. The default is 5 minutes.
+	MergeDelay time.Duration
+	// MaxBacklog is the number of notified rows at which a shard refuses writes
+	// that would add to them. The default is 20,000.
+	MaxBacklog int
+}
+
+// store is a running store node.
+type store struct {
+	*node.Node
+	pb.UnimplementedStoreServer
+	config Config
+	// ctx ends when the node begins to stop. tasks counts the background users of
+	// the engine.
+	ctx    context.Context
+	tasks  sync.WaitGroup
+	router *routing.Router
+	engine *pebble.DB
+	host   *multiraft.Host
+	events eventCounts
+
+	// lifecycle is held to create, destroy, split, merge or replace a replica. It
+	// is a channel so that a replica that is being stopped can give up waiting.
+	lifecycle chan struct{}
+	// replayed is closed once the replicas have replayed their logs.
+	replayed chan struct{}
+
+	mutex    sync.RWMutex
+	replicas shardmap.Map[*replica]
+	// tombstones has, by shard, the greatest replica ID that was destroyed here.
+	tombstones map[uint64]uint64
+
+	dispatchers, claims, checksums sync.Map
+	scanSlots, snapshotSlots       chan struct{}
+	heartbeatSignal, stableSignal  chan struct{}
+	prewriteBytes                  atomic.Int64
+	isCompactionLagging            atomic.Bool
+}
+
+// Run runs a store until ctx ends, when it returns nil, or until it fails.
+func Run(ctx context.Context, config Config) error {
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, 1<<30)
+	config.SplitBytes = cmp.Or(config.SplitBytes, 512<<20)
+	config.SplitLoad = cmp.Or(config.SplitLoad, 100_000)
+	config.MergeDelay = cmp.Or(config.MergeDelay, 5*time.Minute)
+	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
+	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {
+		s := &store{
+			Node: n, config: config, ctx: ctx,
+			lifecycle:       make(chan struct{}, 1),
+			replayed:        make(chan struct{}),
+			scanSlots:       make(chan struct{}, maxConcurrentScans),
+			snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
+			heartbeatSignal: make(chan struct{}, 1),
+			stableSignal:    make(chan struct{}, 1),
+		}
+		return s.run()
+	})
+}
+
+func (s *store) run() (err error) {
+	if s.router, err = routing.New(s.config.Coordinators, s.DialOptions); err != nil {
+		return err
+	}
+	defer s.router.Close()
+	// The first heartbeat checks the cluster's identity before any data is opened.
+	heartbeats := newHeartbeater(s)
+	if _, err := heartbeats.exchange(); err != nil {
+		return err
+	}
+	if err := s.openEngine(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.engine.Close()) }()
+	s.host = s.NewHost(s)
+	defer s.host.Close()
+
+	if err := s.openReplicas(); err != nil {
+		s.Fail(err)
+	} else {
+		s.AttachHost(s.host)
+		pb.RegisterStoreServer(s.Server, s)
+		s.Serve()
+		s.tasks.Go(heartbeats.run)
+		s.tasks.Go(s.runStableRounds)
+		s.tasks.Go(func() { rpc.Repeat(s.ctx, maintenanceInterval, s.maintainShards) })
+		s.Logger.Info("store started", "name", s.Name, "address", s.AdvertiseAddress)
+	}
+
+	<-s.ctx.Done()
+	s.lifecycle <- struct{}{}
+	for _, r := range s.listReplicas() {
+		s.stopReplica(r)
+	}
+	s.Server.Stop()
+	s.tasks.Wait()
+	return nil
+}
+
+// ResolveAddress implements multiraft.Owner.
+func (s *store) ResolveAddress(nodeID uint64) string {
+	return s.router.GetDirectory().Stores[nodeID].GetAddress()
+}
+
+// IsLost implements multiraft.Owner.
+func (s *store) IsLost(nodeID uint64) bool {
+	return s.router.GetDirectory().Stores[nodeID].GetIsLost()
+}
+
+// IsRemoved implements multiraft.Owner.
+func (s *store) IsRemoved(id raftlog.ID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return id.Replica <= s.tombstones[id.Group]
+}
+
+// findReplica returns the local replica that holds row, or nil.
+func (s *store) findReplica(row []byte) *replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, r := s.replicas.Find(row)
+	return r
+}
+
+// findShardReplica returns the local replica of a shard, at any epoch, or nil.
+func (s *store) findShardReplica(shard *pb.ShardDescriptor) *replica {
+	if r := s.findReplica(shard.Start); r != nil && r.id.Group == shard.Id {
+		return r
+	}
+	return nil
+}
+
+func (s *store) listReplicas() []*replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var replicas []*replica
+	for _, r := range s.replicas.ListFrom(nil) {
+		replicas = append(replicas, r)
+	}
+	return replicas
+}
+
+func (s *store) listLeaders() []*leader {
+	var leaders []*leader
+	for _, r := range s.listReplicas() {
+		if l := r.leader.Load(); l != nil {
+			leaders = append(leaders, l)
+		}
+	}
+	return leaders
+}
+
+// acquireSlot takes a slot of a semaphore, unless cancelled is closed first.
+func acquireSlot(slots chan<- struct{}, cancelled <-chan struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-cancelled:
+		return false
+	}
+}
