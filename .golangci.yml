@@ -75,7 +75,7 @@ linters:
     #   internal/coordinator, internal/store
     #   internal/routing, internal/node
     #   internal/mvcc, internal/multiraft
-    #   internal/rpc
+    #   internal/rpc, internal/queue, internal/shardmap
     #   proto
     depguard:
       rules:
@@ -124,6 +124,8 @@ linters:
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
             - github.com/cutwater/cutwater/internal/rpc
+            - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -139,6 +141,8 @@ linters:
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
             - github.com/cutwater/cutwater/internal/rpc
+            - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -153,6 +157,8 @@ linters:
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
             - github.com/cutwater/cutwater/internal/rpc
+            - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -165,6 +171,8 @@ linters:
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
             - github.com/cutwater/cutwater/internal/rpc
+            - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -175,6 +183,8 @@ linters:
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
             - github.com/cutwater/cutwater/internal/rpc
+            - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -183,6 +193,8 @@ linters:
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/internal/rpc
+            - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
