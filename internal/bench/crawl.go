@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +32,8 @@ type crawlRun struct {
 	elapsed, drainTime time.Duration
 	// settleTime is how long the nodes kept writing after that.
 	settleTime time.Duration
+	// firstEvents and lastEvents are the stores' event counts at both ends.
+	firstEvents, lastEvents map[string]uint64
 }
 
 func runCrawl(ctx context.Context, s *session) error {
@@ -119,6 +123,7 @@ func (r *crawlRun) measureLoadAndUsage(ctx context.Context, firstIndex int64, me
 
 // measureLoad sends changes, probes and queries until the backlog has drained.
 func (r *crawlRun) measureLoad(ctx context.Context, firstIndex int64) error {
+	r.firstEvents = r.readEvents(ctx)
 	startTime := time.Now()
 	r.prober = &prober{gateway: r.gateway}
 	r.load = &load{gateway: r.gateway, generator: r.generator, firstIndex: firstIndex, rate: r.Rate, prober: r.prober}
@@ -149,9 +154,20 @@ func (r *crawlRun) measureLoad(ctx context.Context, firstIndex int64) error {
 		err := r.waitForIndex(ctx)
 		r.elapsed, r.drainTime = max(time.Since(startTime), r.Duration), time.Since(sentTime)
 		close(drained)
+		r.lastEvents = r.readEvents(ctx)
 		return err
 	})
 	return group.Wait()
+}
+
+// readEvents returns nil if the gateway does not answer.
+func (s *session) readEvents(ctx context.Context) map[string]uint64 {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	if status, err := s.gateway.Status(ctx); err == nil && status.Cluster != nil {
+		return status.Cluster.Events
+	}
+	return nil
 }
 
 func (r *crawlRun) recordTimeline(ctx context.Context, stop <-chan struct{}) {
@@ -213,6 +229,11 @@ func (r *crawlRun) addLoadMetrics(ctx context.Context) error {
 	report.addMetric(metricFailedQueries, "Failed queries", float64(r.queries.failureCount.Load()), "")
 	if failure := r.queries.firstFailure.Load(); failure != nil {
 		r.Logf("The first failed query: %v", *failure)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.lastEvents)) {
+		if r.firstEvents != nil && r.lastEvents[name] > r.firstEvents[name] {
+			report.addMetric("event_"+name, "Store events: "+name, float64(r.lastEvents[name]-r.firstEvents[name]), "")
+		}
 	}
 	return nil
 }
