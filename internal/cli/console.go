@@ -69,9 +69,8 @@ func (c *console) setStatus(status string) {
 		return
 	}
 	// A line that wraps cannot be erased.
-	if width, _, err := term.GetSize(int(c.terminal.Fd())); err == nil && width > 0 {
-		characters := []rune(status)
-		status = string(characters[:min(len(characters), width-1)])
+	if width, _, err := term.GetSize(int(c.terminal.Fd())); err == nil && width > 1 {
+		status = truncateText(status, width-1)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -22,7 +22,7 @@ const (
 	defaultDemoDuration = 20 * time.Second
 	minDemoDuration     = 3 * time.Second
 	// The default rate leaves room for the catch-up after each kill.
-	demoRatePerCore    = 100
+	demoRatePerCore    = 250
 	maxDefaultDemoRate = 2000
 	demoStoreMemory    = 256 << 20
 	// demoCallTimeout bounds every call, so that the demo cannot hang.
@@ -189,7 +189,7 @@ func (d *demo) printResult(result *demoResult) {
 
 // showSampleQueries runs real commands on URLs that have results to show.
 func (d *demo) showSampleQueries(ctx context.Context, changeCount int64) error {
-	const listLimit = 3
+	const listLimit, maxLineLength = 3, 94
 	d.printHeading(d.stdout, "4. Querying")
 	target, duplicate := d.selectSampleURLs(changeCount)
 	host := strings.Split(target+"//", "/")[2]
@@ -201,7 +201,7 @@ func (d *demo) showSampleQueries(ctx context.Context, changeCount int64) error {
 		}
 		d.stdout.printLine("   %s", d.stdout.applyStyle(styleCyan, "$ cutwater "+strings.Join(arguments, " ")))
 		for line := range strings.Lines(output.String()) {
-			d.stdout.printLine("     %s", strings.ReplaceAll(strings.TrimSpace(line), "\t", "  "))
+			d.stdout.printLine("     %s", truncateText(strings.ReplaceAll(strings.TrimSpace(line), "\t", "  "), maxLineLength))
 		}
 	}
 	return nil

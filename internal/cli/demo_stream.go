@@ -141,7 +141,7 @@ func (s *demoStream) probeChange(ctx context.Context, change *crawl.Change, sche
 // runTimeline prints a row each second and kills the nodes that are due, until
 // sent is closed and every kill has happened.
 func (s *demoStream) runTimeline(ctx context.Context, sent <-chan struct{}) error {
-	const rowFormat, barWidth = "   %5s  %9s  %9s  %-*s  %9s  %s", 12
+	const rowFormat, barWidth = "   %5s  %9s  %9s  %-*s  %9s  %s", 16
 	s.stderr.printLine("%s", s.stderr.applyStyle(styleFaint, strings.TrimRight(fmt.Sprintf(rowFormat, "time", "committed", "changes/s", barWidth, "", "freshness", ""), " ")))
 	var previousCount int64
 	previousProbeCount := 0
@@ -160,7 +160,7 @@ func (s *demoStream) runTimeline(ctx context.Context, sent <-chan struct{}) erro
 		if len(probes) > 0 {
 			freshness = formatDuration(slices.Max(probes))
 		}
-		bar := s.stderr.applyStyle(styleCyan, formatBar(float64(rate)/float64(s.rate), barWidth))
+		bar := s.stderr.applyStyle(styleCyan, formatBar(float64(rate)/float64(2*s.rate), barWidth))
 		row := fmt.Sprintf(rowFormat, fmt.Sprintf("%.0f s", elapsed.Seconds()), humanize.Comma(committedCount), humanize.Comma(rate), barWidth, bar, freshness, strings.Join(events, ", "))
 		s.stderr.printLine("%s", strings.TrimRight(row, " "))
 		previousCount, previousProbeCount = committedCount, previousProbeCount+len(probes)

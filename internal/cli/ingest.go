@@ -68,7 +68,7 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 	startTime := time.Now()
 	files, ignoredPaths := listInputFiles(arguments)
 	for _, path := range ignoredPaths {
-		connection.stderr.printLine("%s: ignored: the name is not that of a crawl file", escapeText(path))
+		connection.stderr.printLine("%s: ignored because of its extension; pass it as an argument to ingest it", escapeText(path))
 	}
 	pipeline := newIngestPipeline(connection, concurrency)
 	reader := &inputReader{pipeline: pipeline, stdin: stdin}

@@ -54,7 +54,9 @@ func runCommandWithInput(ctx context.Context, stdin io.Reader, arguments ...stri
 }
 
 func runCommand(t *testing.T, arguments ...string) commandResult {
-	return runCommandWithInput(t.Context(), strings.NewReader(""), arguments...)
+	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+	defer cancel()
+	return runCommandWithInput(ctx, strings.NewReader(""), arguments...)
 }
 
 func (r commandResult) requireExitCode(t *testing.T, expected int) commandResult {

@@ -100,6 +100,14 @@ func (t table) flush() error {
 	return t.output.Flush()
 }
 
+// truncateText returns text cut to at most maxLength characters, which must be positive.
+func truncateText(text string, maxLength int) string {
+	if characters := []rune(text); len(characters) > maxLength {
+		return string(characters[:maxLength-1]) + "…"
+	}
+	return text
+}
+
 // formatCount returns "1 page" or "1,200 pages".
 func formatCount[Count int | int64](count Count, singular string) string {
 	if count == 1 {

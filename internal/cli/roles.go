@@ -143,14 +143,14 @@ func addStatefulNodeFlags(command *cobra.Command, config *node.Config) {
 
 func addCoordinatorTuningFlags(command *cobra.Command, retention, deadStoreTimeout *time.Duration) {
 	addDurationFlag(command, retention, "gc-retention", "how long old snapshots stay readable (default 10m)")
-	addDurationFlag(command, deadStoreTimeout, "dead-store-timeout", "how long a store may be silent before its replicas are replaced")
+	addDurationFlag(command, deadStoreTimeout, "dead-store-timeout", "how long a store may be silent before its replicas are replaced (default 5m)")
 }
 
 func addStoreTuningFlags(command *cobra.Command, memoryBytes, splitBytes, logRetentionBytes *int64, maxBacklog *int) {
-	addSizeFlag(command, memoryBytes, "memory", "memory of a store for its cache and write buffers")
-	addSizeFlag(command, splitBytes, "split-bytes", "size at which a shard splits")
-	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas")
-	addIntegerFlag(command, maxBacklog, 1, "max-backlog", "unindexed pages in a shard at which ingest is slowed")
+	addSizeFlag(command, memoryBytes, "memory", "memory of a store for its cache and write buffers (default 1GiB)")
+	addSizeFlag(command, splitBytes, "split-bytes", "uncompressed size at which a shard splits (default 512MiB)")
+	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas (default 256MiB)")
+	addIntegerFlag(command, maxBacklog, 1, "max-backlog", "unindexed pages in a shard at which ingest is slowed (default 20000)")
 }
 
 // completeNodeConfig fills the fields of config that no flag of its own sets.

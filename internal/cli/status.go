@@ -90,10 +90,11 @@ func addNodeRows(rows table, cluster *client.Status) {
 	for _, store := range slices.SortedStableFunc(slices.Values(cluster.Stores), byName) {
 		rows.addRow(store.Name, store.Address, store.State, store.ReplicaCount, store.LeaderCount, cmp.Or(store.FailureDomain, "-"))
 	}
-	if len(cluster.Events) > 0 {
+	eventNames := slices.DeleteFunc(slices.Sorted(maps.Keys(cluster.Events)), func(name string) bool { return cluster.Events[name] == 0 })
+	if len(eventNames) > 0 {
 		rows.addRow()
 		rows.addRow("EVENT", "COUNT")
-		for _, name := range slices.Sorted(maps.Keys(cluster.Events)) {
+		for _, name := range eventNames {
 			rows.addRow(name, cluster.Events[name])
 		}
 	}
@@ -107,10 +108,7 @@ func addShardRows(rows table, shards []client.ShardStatus, listsAllShards bool) 
 	rows.addRow()
 	rows.addRow("SHARD", "START", "LEADER", "REPLICAS", "SIZE", "ROWS/S", "LOCKS")
 	for _, shard := range shards {
-		start, leader, replicas := cmp.Or(shard.Start, "-"), shard.Leader, strings.Join(shard.Replicas, ",")
-		if characters := []rune(start); len(characters) > maxShardKeyLength {
-			start = string(characters[:maxShardKeyLength-1]) + "…"
-		}
+		start, leader, replicas := truncateText(cmp.Or(shard.Start, "-"), maxShardKeyLength), shard.Leader, strings.Join(shard.Replicas, ",")
 		if !shard.Available {
 			leader = "unavailable"
 		}

@@ -43,7 +43,7 @@ func newStoreOperationCommand(command *cobra.Command, state string, operation fu
 		})
 		stopProgress()
 		if err != nil {
-			return fmt.Errorf("%s %s: %w", command.Name(), storeName, err)
+			return fmt.Errorf("%s: %w", command.Name(), err)
 		}
 		return connection.printResult(map[string]string{"store": storeName, "state": state}, func(rows table) { rows.addRow(storeName + " is " + state) })
 	})

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"syscall"
 
@@ -51,6 +53,10 @@ endpoint and processes. The logs are in D/logs.`,
 
 func runLocalCluster(command *cobra.Command, config launcher.Config, isJSON bool) error {
 	ctx := command.Context()
+	// The cluster must not end because the reader of the log has.
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE)
+	defer signal.Stop(brokenPipes)
 	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	cluster, err := launcher.Start(ctx, config)
 	switch {
