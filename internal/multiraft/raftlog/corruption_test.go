@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -148,4 +149,30 @@ func TestWriteWithFailedSyncIsNotServed(t *testing.T) {
 	require.ErrorIs(t, l.Write(nil, true), syscall.EIO)
 	require.Equal(t, []string{"synced"}, readData(t, l, testID))
 	require.ErrorIs(t, l.Close(), syscall.EIO)
+}
+
+// After a failed fsync, a restarted process can read pages that Linux will
+// never write back, so an fsync alone would not make the record durable.
+func TestOpenRewritesRecordWithFailedSync(t *testing.T) {
+	var failSync bool
+	var writeOffsets []int64
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, formatSegmentName(1)) {
+			writeOffsets = append(writeOffsets, op.Offset)
+		}
+		if op.Kind == errorfs.OpFileSyncData && failSync {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	l := openTestLog(t, fs)
+	require.NoError(t, l.Write(newAppend(testID, 1, "synced"), true))
+	syncedLength := int64(l.tail.syncedLength)
+	failSync = true
+	require.ErrorIs(t, l.Write(newAppend(testID, 2, "failed"), true), syscall.EIO)
+	require.ErrorIs(t, l.Close(), syscall.EIO)
+
+	failSync, writeOffsets = false, nil
+	require.Equal(t, []string{"synced", "failed"}, readData(t, openTestLog(t, fs), testID))
+	require.Equal(t, []int64{syncedLength}, writeOffsets)
 }

@@ -194,3 +194,23 @@ func TestReadsRaceWithRecycling(t *testing.T) {
 	}
 	require.NoError(t, <-writeError)
 }
+
+func TestSegmentCannotBeReleasedDuringRead(t *testing.T) {
+	fs := vfs.NewMem()
+	l := openTestLog(t, fs)
+	require.NoError(t, l.Write(newAppend(testID, 1, "data"), true))
+	require.NoError(t, l.Close())
+
+	var reader *Log
+	readCount := 0
+	l = openTestLog(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if reader != nil && op.Kind == errorfs.OpFileReadAt {
+			readCount++
+			require.False(t, reader.segmentMutex.TryLock())
+		}
+		return nil
+	})))
+	reader = l
+	require.Equal(t, []string{"data"}, readData(t, l, testID))
+	require.Equal(t, 1, readCount)
+}

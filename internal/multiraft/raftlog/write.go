@@ -125,8 +125,8 @@ func (l *Log) extendWithZeros(recordBytes int) error {
 	if recordBytes > stepBytes/8 || end <= s.fileBytes {
 		return nil
 	}
-	// Linux sizes a page cache folio by the write that creates it, and each
-	// later write and sync visits all of that folio. So write page by page.
+	// Linux sizes a page cache folio by the write that creates it, and accounts
+	// each later write as dirtying all of that folio. So write page by page.
 	zeros := make([]byte, min(stepBytes, pageBytes))
 	for end += int64(stepBytes); s.fileBytes < end; {
 		if err := s.writeAt(zeros, uint32(s.fileBytes)); err != nil {
