@@ -25,8 +25,14 @@ func (p *planner) planDiversity() {
 // at least two voters fewer than another domain. s must be healthy.
 func (p *planner) canImproveDiversity(s *shardView, liveDomains []int) bool {
 	maxConflicts := 0
-	for _, voter := range s.voters[1:] {
-		maxConflicts = max(maxConflicts, p.countConflicts(s, voter, voter))
+	for i, voter := range s.voters {
+		conflicts, domain := 0, p.stores[voter].domain
+		for _, earlier := range s.voters[:i] {
+			if p.stores[earlier].domain == domain {
+				conflicts++
+			}
+		}
+		maxConflicts = max(maxConflicts, conflicts)
 	}
 	if maxConflicts == 0 {
 		return false

@@ -47,6 +47,9 @@ type planner struct {
 	replicaCount int
 	stores       []storeView
 	storeIndexes map[uint64]storeIndex
+	// recentStores caches storeIndexes by the low bits of the ID. A map lookup
+	// for each replica would be the largest cost of an idle call.
+	recentStores [4096]storeIndex
 	liveStores   []storeIndex
 	// liveCounts holds the number of live stores in each failure domain.
 	liveCounts []int
@@ -102,7 +105,12 @@ func (p *planner) addStore(id uint64, state StoreState, domain int) storeIndex {
 
 // resolveStore returns noStore for the ID 0, and a dead store for an unknown ID.
 func (p *planner) resolveStore(id uint64) storeIndex {
+	recent := &p.recentStores[id%uint64(len(p.recentStores))]
+	if int(*recent) < len(p.stores) && p.stores[*recent].id == id {
+		return *recent
+	}
 	if index, known := p.storeIndexes[id]; known {
+		*recent = index
 		return index
 	}
 	if id == 0 {
