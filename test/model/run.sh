@@ -8,12 +8,13 @@ model_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 # check_case EXPECTED MODEL [FLAG...] prints one result line. If the result is
 # not the expected one, it keeps the verifier's directory and fails.
 check_case() {
-	local expected=$1 model=$2 optimization=-O2 directory
+	local expected=$1 model=$2 directory
 	shift 2
-	local name="$model $*" flags=("$@")
+	local name="$model $*" flags=("$@") compiler_flags=(-O2 -DSFH -DNOCOMP)
 	if [[ $expected != holds ]]; then
 		flags+=("-DCHECKED=$expected")
-		optimization=-O0
+		# A mutant fails early, so compiling would take longer than searching.
+		compiler_flags=(-O0)
 	fi
 	directory=$(mktemp -d)
 	cp "$model_directory"/*.pml "$directory"
@@ -22,14 +23,16 @@ check_case() {
 	# -b: exceeding the depth limit is an error, not a silent truncation.
 	{
 		spin "${flags[@]}" -a "model_$model.pml" &&
-			gcc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=3000 -o pan pan.c &&
+			gcc "${compiler_flags[@]}" -w -DSAFETY -DNOREDUCE -DMEMLIM=3000 -o pan pan.c &&
 			./pan -E -b -n -m10000 -w24
 	} >output.txt 2>&1
 
-	local result
+	local result state_count
 	if [[ $expected == holds ]]; then
-		if grep -q 'errors: 0$' output.txt && ! grep -qi 'search not completed' output.txt; then
-			result="holds in $(awk '/states, stored/ { print $1 }' output.txt) states"
+		# A model that blocks at once would have no errors either.
+		state_count=$(awk '/states, stored/ { printf "%d", $1 }' output.txt)
+		if grep -q 'errors: 0$' output.txt && ! grep -qi 'search not completed' output.txt && ((state_count > 10000)); then
+			result="holds in $state_count states"
 		fi
 	elif grep 'assertion violated' output.txt | grep -qv 'invalid array index'; then
 		result="violates $expected"
@@ -39,7 +42,7 @@ check_case() {
 		printf 'To replay a counterexample: cd %s && ./pan -r\n' "$directory"
 		return 1
 	fi
-	printf 'ok    %-62s %s\n' "$name" "$result"
+	printf 'ok    %-76s %s\n' "$name" "$result"
 	rm -r "$directory"
 }
 
