@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/test/faults/history"
+	"github.com/cutwater/cutwater/test/faults/workload"
+)
+
+const (
+	// A run must inject a fault per maxFaultInterval on average: five in a minute.
+	maxFaultInterval = 12 * time.Second
+	// maxPrintedAnomalies applies to each check.
+	maxPrintedAnomalies = 3
+)
+
+// requiredChecks must each be evaluated in a run, or it has shown nothing.
+var requiredChecks = []string{
+	history.CheckSnapshotRead, history.CheckCounterSum, history.CheckWriteConflict, history.CheckBankTotal, history.CheckTimestampOrder,
+	history.CheckExactlyOnce, history.CheckWatermark, workload.CheckIngest, workload.CheckQueryAfterWait, workload.CheckVerify,
+	workload.CheckFinalViews, checkReplicas,
+}
+
+// totals has counts by section and by name.
+type totals map[string]map[string]int
+
+func (t totals) add(other totals) {
+	for section, counts := range other {
+		if t[section] == nil {
+			t[section] = map[string]int{}
+		}
+		addCounts(t[section], counts)
+	}
+}
+
+func (t totals) print(output io.Writer) {
+	for _, section := range slices.Sorted(maps.Keys(t)) {
+		fmt.Fprintf(output, "%s:\n", section)
+		for _, name := range slices.Sorted(maps.Keys(t[section])) {
+			fmt.Fprintf(output, "  %-26s %d\n", name, t[section][name])
+		}
+	}
+}
+
+// result is what one seed showed.
+type result struct {
+	faultCount int
+	totals     totals
+	// err is nil if the run passed.
+	err error
+}
+
+// runSeed executes and checks one run in a new subdirectory of outputDirectory,
+// which it removes if the run passes and keepsFiles is false.
+func runSeed(ctx context.Context, seed uint64, duration time.Duration, outputDirectory string, keepsFiles bool) result {
+	directory, err := os.MkdirTemp(outputDirectory, fmt.Sprintf("cutwater-faults-%d-", seed))
+	if err != nil {
+		return result{err: err}
+	}
+	r := &run{seed: seed, duration: duration, directory: directory, faultCounts: map[string]int{}}
+	r.ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.fail(nil)
+	err = r.execute()
+	outcome := result{faultCount: r.injectedCount, totals: totals{"faults": r.faultCounts}}
+	if err == nil {
+		err = checkRunDirectory(directory, outcome.totals)
+	}
+	if expected := int(duration / maxFaultInterval); err == nil && r.injectedCount < expected {
+		err = fmt.Errorf("expected at least %d faults, actual %d", expected, r.injectedCount)
+	}
+	if err != nil {
+		outcome.err = fmt.Errorf("%w\nfiles: %s", err, directory)
+	} else if !keepsFiles {
+		outcome.err = os.RemoveAll(directory)
+	}
+	return outcome
+}
+
+// checkRunDirectory checks the history of a run that reached its end, and adds its
+// counts to sum.
+func checkRunDirectory(directory string, sum totals) error {
+	events, err := history.Load(getHistoryDirectory(directory))
+	if err != nil {
+		return err
+	}
+	eventCounts, err := sumEventCounts(directory)
+	if err != nil {
+		return err
+	}
+	report := history.Check(events, workload.GetSchema())
+	sum.add(totals{"checks": report.CheckCounts, "transactions": report.OutcomeCounts, "store events": eventCounts})
+	var lines []string
+	anomalyCounts := map[string]int{}
+	for _, anomaly := range report.Anomalies {
+		if anomalyCounts[anomaly.Check]++; anomalyCounts[anomaly.Check] <= maxPrintedAnomalies {
+			lines = append(lines, anomaly.String())
+		}
+	}
+	if len(lines) > 0 {
+		return fmt.Errorf("anomalies: %v\n%s", anomalyCounts, strings.Join(lines, "\n"))
+	}
+	for _, check := range requiredChecks {
+		if report.CheckCounts[check] == 0 {
+			err = errors.Join(err, fmt.Errorf("check %q was never evaluated", check))
+		}
+	}
+	return err
+}

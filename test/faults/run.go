@@ -1,0 +1,242 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/faults/history"
+	"github.com/cutwater/cutwater/test/faults/network"
+	"github.com/cutwater/cutwater/test/faults/workload"
+)
+
+// harnessName is the name of the harness's own client, to which no rule applies.
+const harnessName = "harness"
+
+// run is one seed: a cluster, its load and its faults.
+type run struct {
+	seed      uint64
+	duration  time.Duration
+	directory string
+	// ctx ends at the first crash or failed step, with that error as its cause.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	// startTime is when the load and the schedule begin.
+	startTime time.Time
+
+	logger     *slog.Logger
+	cluster    *cluster
+	client     *client.Client
+	router     *routing.Router
+	recorder   *history.Recorder
+	storage    *workload.Storage
+	crawl      *workload.Crawl
+	lastStatus atomic.Pointer[pb.ClusterStatus]
+
+	mutex       sync.Mutex
+	faultCounts map[string]int
+	// injectedCount leaves out the forced topology changes.
+	injectedCount int
+}
+
+// execute runs the cluster and leaves a history. It returns an error if a process
+// crashed or the cluster made no progress.
+func (r *run) execute() (err error) {
+	r.cluster, err = newCluster(r.directory, defaultLayout, r.seed, r.fail)
+	defer r.cluster.close()
+	if err != nil {
+		return err
+	}
+	logFile, err := os.Create(filepath.Join(r.directory, logDirectoryName, harnessName+".log"))
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	r.logger = slog.New(slog.NewTextHandler(logFile, nil))
+	if r.recorder, err = history.NewRecorder(getHistoryDirectory(r.directory), harnessName); err != nil {
+		return err
+	}
+	defer r.recorder.Close()
+	dialOptions := []grpc.DialOption{network.WithName(harnessName)}
+	if r.client, err = client.Open(client.Config{Coordinators: r.cluster.coordinators, DialOptions: dialOptions}); err != nil {
+		return err
+	}
+	defer r.client.Close()
+	if r.router, err = routing.New(r.cluster.coordinators, dialOptions); err != nil {
+		return err
+	}
+	defer r.router.Close()
+	gateway, err := api.NewClient("http://" + r.cluster.processes[gatewayName].config.Address)
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+	r.storage = &workload.Storage{Client: r.client, Recorder: r.recorder}
+	r.crawl = &workload.Crawl{Gateway: gateway, Recorder: r.recorder, Directory: r.directory}
+
+	for _, phase := range []func() error{r.startCluster, r.injectFaultsUnderLoad, r.recordFinalState} {
+		if r.failOnError(phase()); r.ctx.Err() != nil {
+			r.saveDiagnostics()
+			return context.Cause(r.ctx)
+		}
+	}
+	return nil
+}
+
+func (r *run) failOnError(err error) {
+	if err != nil {
+		r.fail(err)
+	}
+}
+
+func (r *run) startCluster() error {
+	if err := forEachProcess(r.cluster.listProcesses(roleCoordinator, roleStore, roleGateway), (*process).start); err != nil {
+		return err
+	}
+	return errors.Join(
+		r.waitForProgress("register the observers", func(ctx context.Context) error { return observer.Register(ctx, r.client, r.storage.ListObservers()...) }),
+		r.waitForProgress("start the gateway", r.crawl.Gateway.CheckReady),
+		r.waitForProgress("start the stores", r.checkStoresRepaired),
+		forEachProcess(r.cluster.listProcesses(roleWorker, roleClient), (*process).start),
+	)
+}
+
+// injectFaultsUnderLoad runs the schedule, and keeps the load on until the cluster
+// has repaired itself.
+func (r *run) injectFaultsUnderLoad() error {
+	r.startTime = time.Now()
+	faultContext, cancel := context.WithTimeout(r.ctx, r.duration)
+	defer cancel()
+	loadContext, stopLoad := context.WithCancel(r.ctx)
+	crawlContext, stopCrawl := context.WithCancel(r.ctx)
+	var load, faults sync.WaitGroup
+	defer load.Wait()
+	defer stopCrawl()
+	defer stopLoad()
+	load.Go(func() { r.crawl.Run(crawlContext, loadContext, r.seed) })
+
+	plan := newSchedule(r.seed, r.duration, r.cluster.layout)
+	r.failOnError(os.WriteFile(filepath.Join(r.directory, "schedule.txt"), []byte(plan.String()), 0o644))
+	for _, f := range plan.timedFaults {
+		faults.Go(func() {
+			if rpc.Sleep(faultContext, f.Start) == nil {
+				r.failOnError(r.injectTimedFault(faultContext, f))
+			}
+		})
+	}
+	faults.Go(func() { r.failOnError(r.injectDiskFaults(faultContext, plan.storeDiskFaults)) })
+	faults.Go(func() { r.failOnError(r.injectDiskFaults(faultContext, plan.coordinatorDiskFaults)) })
+	for index := range uint64(2) {
+		faults.Go(func() { r.forceTopologyChanges(faultContext, rand.New(rand.NewPCG(r.seed, 1+index))) })
+	}
+	faults.Wait()
+	r.logger.Info("all faults are healed")
+
+	healedTimestamp := client.Timestamp(0)
+	err := r.waitForProgress("allocate a timestamp", func(ctx context.Context) (err error) {
+		healedTimestamp, err = r.client.AllocateTimestamp(ctx)
+		return err
+	})
+	if err == nil {
+		err = r.waitForProgress("repair the stores", r.checkStoresRepaired)
+	}
+	if err == nil {
+		err = r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.checkCollected(ctx, uint64(healedTimestamp)) })
+	}
+	if err == nil && len(plan.coordinatorDiskFaults) > 0 {
+		name := plan.coordinatorDiskFaults[0].Targets[0]
+		err = r.waitForProgress("repair "+name, func(ctx context.Context) error { return r.checkCoordinatorRepaired(ctx, name) })
+	}
+	if err != nil {
+		return err
+	}
+	stopLoad()
+	ctx, cancel := r.withProgressTimeout()
+	defer cancel()
+	defer context.AfterFunc(ctx, stopCrawl)()
+	if load.Wait(); ctx.Err() != nil {
+		return fmt.Errorf("no progress in the last requests to the gateway: %w", ctx.Err())
+	}
+	return r.terminateProcesses(roleClient)
+}
+
+func (r *run) terminateProcesses(roles ...role) error {
+	ctx, cancel := r.withProgressTimeout()
+	defer cancel()
+	return forEachProcess(r.cluster.listProcesses(roles...), func(p *process) error { return p.terminate(ctx) })
+}
+
+func (r *run) recordFinalState() error {
+	for _, step := range []func() error{
+		func() error { return r.waitForProgress("wait for the observers", r.storage.WaitForObservers) },
+		func() error {
+			ctx, cancel := r.withProgressTimeout()
+			defer cancel()
+			return r.crawl.CheckFinalViews(ctx)
+		},
+		func() error { return r.terminateProcesses(roleWorker, roleGateway) },
+		func() error { return r.waitForProgress("release all locks", r.checkUnlocked) },
+		func() error { return r.waitForProgress("read the final state", r.storage.RecordFinalState) },
+		func() error { return r.waitForProgress("compare the replicas", r.checkStoresRepaired) },
+		func() error { return r.terminateProcesses(roleStore, roleCoordinator) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordFault counts and logs the beginning of f, and returns the function that
+// logs its end.
+func (r *run) recordFault(f fault) (recordEnd func()) {
+	r.logger.Info("fault begins", "fault", f.String(), "history_time", history.GetTime())
+	r.countFault(string(f.Kind))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.injectedCount++
+	return func() { r.logger.Info("fault ends", "fault", f.String(), "history_time", history.GetTime()) }
+}
+
+func (r *run) countFault(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.faultCounts[name]++
+}
+
+// saveDiagnostics writes the last status, and makes each process append its
+// goroutine stacks to its log and exit.
+func (r *run) saveDiagnostics() {
+	r.logger.Error("run failed", "error", context.Cause(r.ctx))
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	if status, err := r.client.GetStatus(ctx); err == nil {
+		_ = writeJSONFile(filepath.Join(r.directory, "status.json"), status)
+	}
+	_ = os.WriteFile(filepath.Join(r.directory, "shards.txt"), []byte(prototext.Format(r.lastStatus.Load())), 0o644)
+	ctx, cancel = context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	for _, p := range r.cluster.processes {
+		p.sendSignal(syscall.SIGQUIT)
+	}
+	for _, p := range r.cluster.processes {
+		_ = p.waitForExit(ctx)
+	}
+}
