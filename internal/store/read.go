@@ -13,6 +13,9 @@ const maxResponseBytes = 2 << 20
 
 // read serves a get or a scan.
 func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	if err := validateRead(c, request); err != nil {
+		return nil, err
+	}
 	l.mutex.Lock()
 	stable := l.stableTimestamp
 	l.load.record(requestLoad+len(request.Keys), func(index int) []byte {
@@ -50,6 +53,22 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		fillResponse(reader, request, response)
 	})
 	return response, err
+}
+
+// validateRead keeps seeks within the iterator's bounds: the engine reports any
+// other seek as an error, and an engine error stops the node.
+func validateRead(c call, request *pb.ReadRequest) error {
+	keys := request.Keys
+	switch {
+	case bytes.Compare(c.Start, c.End) >= 0:
+		return pb.NewFailure(pb.Failure_INVALID, "read: range [%q, %q) is empty", c.Start, c.End)
+	case !slices.IsSortedFunc(keys, (*pb.Cell).CompareAddress):
+		return pb.NewFailure(pb.Failure_INVALID, "read: keys are not sorted")
+	case len(keys) > 0 && (bytes.Compare(keys[0].Row, c.Start) < 0 || bytes.Compare(keys[len(keys)-1].Row, c.End) >= 0):
+		return pb.NewFailure(pb.Failure_INVALID, "read: a key is outside the range [%q, %q)", c.Start, c.End)
+	default:
+		return nil
+	}
 }
 
 func fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse) {
