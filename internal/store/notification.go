@@ -174,12 +174,18 @@ func (q *notificationQueue) expire(now time.Time) {
 	}
 }
 
-func (q *notificationQueue) fillProgress(response *pb.ProgressResponse) {
+// fillProgress reports the rows [start, end) only: a client that has not learned
+// of a merge asks this shard once for each of the former shards.
+func (q *notificationQueue) fillProgress(start, end string, response *pb.ProgressResponse) {
 	for _, row := range q.rows {
+		if row.row < start || row.row >= end {
+			continue
+		}
 		response.ProcessedTimestamp = min(response.ProcessedTimestamp, slices.Min(row.timestamps)-1)
-	}
-	response.Backlog = uint64(len(q.rows) - len(q.blocked))
-	for row := range q.blocked {
+		if row.blockage == nil {
+			response.Backlog++
+			continue
+		}
 		response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{
 			Row: []byte(row.row), Cause: row.blockage.cause, Timestamp: slices.Min(row.timestamps),
 			IsQuarantined: row.blockage.failureCount >= quarantineFailureCount,

@@ -155,7 +155,7 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 	case *pb.Request_FinishClaim:
 		err = l.finishClaim(body.FinishClaim)
 	case *pb.Request_Progress:
-		response.Progress, err = l.getProgress(body.Progress)
+		response.Progress, err = l.getProgress(c, body.Progress)
 	case *pb.Request_Observe:
 		err = l.observe(body.Observe)
 	case *pb.Request_SafePoint:

@@ -67,7 +67,7 @@ func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
 
 // getProgress returns values that stay true for ever, even if this leader has
 // been deposed.
-func (l *leader) getProgress(request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
+func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
 	if request.Observer != "" && findObservedColumn(l.replica.state.Load().ObservedColumns, request.Observer) == nil {
 		if err := l.confirm(); err != nil {
 			return nil, err
@@ -81,7 +81,7 @@ func (l *leader) getProgress(request *pb.ProgressRequest) (*pb.ProgressResponse,
 		response.LockedRowCount += uint64(held.RowCount)
 	}
 	if queue := l.notifications[request.Observer]; queue != nil {
-		queue.fillProgress(response)
+		queue.fillProgress(string(c.Start), string(c.End), response)
 	}
 	return response, nil
 }
