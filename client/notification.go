@@ -148,6 +148,9 @@ type Progress struct {
 	// Processed is a timestamp up to which every change has been processed by a
 	// transaction that committed before GetProgress returned.
 	Processed Timestamp
+	// Stable is a timestamp up to which every change has been notified, and so is
+	// accounted for in the other fields.
+	Stable Timestamp
 	// Backlog counts the notified rows, apart from BlockedRows.
 	Backlog int
 	// BlockedRows has the oldest such rows of each shard.
@@ -160,9 +163,10 @@ func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Pr
 	if err != nil {
 		return Progress{}, err
 	}
-	progress := Progress{Processed: math.MaxUint64}
+	progress := Progress{Processed: math.MaxUint64, Stable: math.MaxUint64}
 	err = c.visitProgress(ctx, start, end, subscription.Observer, func(shard *pb.ProgressResponse) {
 		progress.Processed = min(progress.Processed, Timestamp(shard.ProcessedTimestamp))
+		progress.Stable = min(progress.Stable, Timestamp(shard.StableTimestamp))
 		progress.Backlog += int(shard.Backlog)
 		for _, row := range shard.BlockedRows {
 			progress.BlockedRows = append(progress.BlockedRows, BlockedRow{decodeKey(row.Row, nil).Row, row.Cause, row.IsQuarantined, Timestamp(row.Timestamp)})

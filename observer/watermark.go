@@ -31,6 +31,10 @@ func GetWatermark(ctx context.Context, c *client.Client, observer Observer) (Wat
 	if err != nil {
 		return Watermark{}, err
 	}
+	return newWatermark(ctx, c, progress)
+}
+
+func newWatermark(ctx context.Context, c *client.Client, progress client.Progress) (Watermark, error) {
 	// Allocated after every shard has reported, it is above the commit timestamp
 	// of each run that the reports account for.
 	visible, err := c.AllocateTimestamp(ctx)
@@ -54,23 +58,29 @@ func (e *BlockedError) Error() string {
 // Client.View shows the results. It fails with a *BlockedError at once if such a
 // change is in a quarantined row, and when ctx ends if rows wait for a shard.
 func Wait(ctx context.Context, c *client.Client, observer Observer, through client.Timestamp) (Watermark, error) {
-	var watermark Watermark
+	var progress client.Progress
 	var blockedRows []client.BlockedRow
 	err := pollUntil(ctx, func() (bool, error) {
 		var err error
-		if watermark, err = GetWatermark(ctx, c, observer); err != nil {
+		if progress, err = c.GetProgress(ctx, observer.getSubscription()); err != nil {
 			return false, err
 		}
-		blockedRows = slices.DeleteFunc(slices.Clone(watermark.BlockedRows), func(row client.BlockedRow) bool { return row.Timestamp > through })
-		if slices.ContainsFunc(blockedRows, func(row client.BlockedRow) bool { return row.Quarantined }) {
+		blockedRows = slices.DeleteFunc(slices.Clone(progress.BlockedRows), func(row client.BlockedRow) bool { return row.Timestamp > through })
+		// Below a stable timestamp of through, a version that lifts the quarantine
+		// may be committed but still locked.
+		if progress.Stable >= through && slices.ContainsFunc(blockedRows, func(row client.BlockedRow) bool { return row.Quarantined }) {
 			return false, &BlockedError{Rows: blockedRows}
 		}
-		return watermark.Processed >= through, nil
+		return progress.Processed >= through, nil
 	})
 	if err != nil {
 		if ctx.Err() != nil && len(blockedRows) > 0 {
 			err = errors.Join(err, &BlockedError{Rows: blockedRows})
 		}
+		return Watermark{}, err
+	}
+	watermark, err := newWatermark(ctx, c, progress)
+	if err != nil {
 		return Watermark{}, err
 	}
 	return watermark, pollUntil(ctx, func() (bool, error) {
