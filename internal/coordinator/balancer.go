@@ -21,6 +21,8 @@ const (
 	// reportDelay keeps a finished operation on the books until its effect has
 	// been reported, so that it is not planned twice.
 	reportDelay = 500 * time.Millisecond
+	// loadDecay halves a remembered load in about 35 seconds of planning rounds.
+	loadDecay = 0.99
 )
 
 // balancer carries out what package placement plans. Operations are soft state:
@@ -28,6 +30,9 @@ const (
 type balancer struct {
 	*leader
 	running map[placement.Operation]*runningOperation
+	// loads has the recent peak load of each shard. A new leader measures from
+	// zero, and a hot shard that looked idle after a transfer would be moved again.
+	loads map[uint64]float64
 }
 
 type runningOperation struct {
@@ -69,13 +74,16 @@ func (b *balancer) plan() {
 	statuses := b.listShardStatuses(nil, math.MaxInt)
 	shards := make([]placement.Shard, len(statuses))
 	indexes := make(map[uint64]int, len(statuses))
+	loads := make(map[uint64]float64, len(statuses))
 	for index, status := range statuses {
-		shards[index] = newPlacementShard(status, statuses[max(index-1, 0)].Report)
-		shards[index].Busy, indexes[shards[index].ID] = isBusy[shards[index].ID], index
-		if state := states[status.LeaderNodeId]; state == placement.StoreSuspect || state == placement.StoreDead {
-			shards[index].Leader = 0
+		shard := newPlacementShard(status, statuses[max(index-1, 0)].Report)
+		shard.Busy, shard.Load = isBusy[shard.ID], max(shard.Load, loadDecay*b.loads[shard.ID])
+		if state := states[shard.Leader]; state == placement.StoreSuspect || state == placement.StoreDead {
+			shard.Leader = 0
 		}
+		shards[index], indexes[shard.ID], loads[shard.ID] = shard, index, shard.Load
 	}
+	b.loads = loads
 	b.mutex.Lock()
 	maps.DeleteFunc(b.reports, func(shardID uint64, status *pb.ShardStatus) bool {
 		_, exists := indexes[shardID]
