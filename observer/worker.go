@@ -43,18 +43,18 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 	if index := slices.IndexFunc(observers, func(o Observer) bool { return o.Observe == nil }); index >= 0 {
 		return fmt.Errorf("observer %q has no Observe function", observers[index].Name)
 	}
-	err := Register(ctx, c, observers...)
-	for client.IsTransient(err) && rpc.Sleep(ctx, storeListInterval) == nil {
-		err = Register(ctx, c, observers...)
-	}
-	if ctx.Err() != nil {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	defer w.tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	pollers := map[client.StoreID]context.CancelFunc{}
-	for {
+	for unregistered := observers; ; {
+		// An unavailable shard is registered later, and does not stop work on the others.
+		var err error
+		if unregistered, err = registerAvailable(ctx, c, unregistered); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
 		if storeIDs, err := c.ListStores(ctx); err == nil {
 			w.updatePollers(ctx, pollers, storeIDs, observers)
 		}
@@ -62,6 +62,18 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 			return nil
 		}
 	}
+}
+
+// registerAvailable returns the observers whose registration must be repeated.
+func registerAvailable(ctx context.Context, c *client.Client, observers []Observer) (unregistered []Observer, _ error) {
+	for _, observer := range observers {
+		if err := Register(ctx, c, observer); client.IsTransient(err) {
+			unregistered = append(unregistered, observer)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return unregistered, nil
 }
 
 func (w *worker) updatePollers(ctx context.Context, pollers map[client.StoreID]context.CancelFunc, storeIDs []client.StoreID, observers []Observer) {
