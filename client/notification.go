@@ -88,8 +88,15 @@ func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription Su
 		return nil, convertError(err)
 	}
 	claim := &Claim{client: c, subscription: subscription, id: response.Claim.ClaimId}
+	tablePrefix := encodeRowKey(subscription.Table, "")
 	for _, row := range response.Claim.Rows {
-		claim.Rows = append(claim.Rows, NotifiedRow{Row: string(row.Row[len(subscription.Table)+1:]), Timestamp: Timestamp(row.Timestamp)})
+		// Shards of another table can have an observer of the same name.
+		if rowName, isInTable := bytes.CutPrefix(row.Row, tablePrefix); isInTable {
+			claim.Rows = append(claim.Rows, NotifiedRow{Row: string(rowName), Timestamp: Timestamp(row.Timestamp)})
+		}
+	}
+	if len(claim.Rows) == 0 {
+		return nil, nil
 	}
 	slices.SortFunc(claim.Rows, func(first, second NotifiedRow) int { return cmp.Compare(first.Row, second.Row) })
 	ctx, claim.stopRenewal = context.WithCancel(ctx)
