@@ -1,0 +1,117 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+var rowsGenerator = rapid.Custom(func(t *rapid.T) []string {
+	rows := rapid.SliceOfN(rapid.Map(generateText(1), func(text []byte) string { return string(text) }), 0, 12).Draw(t, "rows")
+	slices.Sort(rows)
+	return slices.Compact(rows)
+})
+
+// newBatch sets a cell of each row to the row's key.
+func newBatch(rows ...string) (batch Batch) {
+	for _, row := range rows {
+		batch = batch.Append([]byte(row), Mutations(nil).Append(Mutation{Operation: OperationSet, Column: []byte("c"), Value: []byte(row)}))
+	}
+	return batch
+}
+
+func filterRows(rows []string, isKept func(string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return !isKept(row) })
+}
+
+func requireBatch(t require.TestingT, expectedRows []string, actual Batch) {
+	require.Equal(t, string(newBatch(expectedRows...)), string(actual), "expected rows %q", expectedRows)
+}
+
+func TestCutPartitionsRows(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rows, boundary := rowsGenerator.Draw(t, "rows"), generateText(0).Draw(t, "boundary")
+		below, rest := newBatch(rows...).Cut(boundary)
+		index, _ := slices.BinarySearch(rows, string(boundary))
+		requireBatch(t, rows[:index], below)
+		// Appending to the first part must not overwrite the second.
+		_ = below.Append(MaxRow, nil)
+		requireBatch(t, rows[index:], rest)
+	})
+}
+
+func TestExcludeRemovesCommonRows(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rows, otherRows := rowsGenerator.Draw(t, "rows"), rowsGenerator.Draw(t, "other rows")
+		batch := newBatch(rows...)
+		requireBatch(t, filterRows(rows, func(row string) bool { return !slices.Contains(otherRows, row) }), batch.Exclude(newBatch(otherRows...)))
+		requireBatch(t, rows, batch)
+	})
+}
+
+func TestPartitionSplitsLockByRange(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rows := rowsGenerator.Filter(func(rows []string) bool { return len(rows) > 0 }).Draw(t, "rows")
+		start, end := generateText(0).Draw(t, "start"), generateText(0).Draw(t, "end")
+		lock := NewLock(&pb.LockRecord{StartTimestamp: 1, Bound: 2, PrimaryRow: []byte("p"), Rows: newBatch(rows...)})
+		inside, outside := lock.Partition(start, end)
+		for isInside, part := range map[bool]*Lock{true: inside, false: outside} {
+			expected := filterRows(rows, func(row string) bool { return (string(start) <= row && row < string(end)) == isInside })
+			if len(expected) == 0 {
+				require.Nil(t, part)
+				continue
+			}
+			require.Equal(t, &Lock{
+				StartTimestamp: 1, Bound: 2, PrimaryRow: []byte("p"), Rows: newBatch(expected...),
+				FirstRow: []byte(expected[0]), LastRow: []byte(expected[len(expected)-1]), RowCount: len(expected),
+			}, part)
+		}
+	})
+}
+
+func TestValidateNamesTheDefect(t *testing.T) {
+	valid := newBatch("b", "c")
+	require.NoError(t, valid.Validate([]byte("b"), []byte("d")))
+	for name, test := range map[string]struct {
+		batch   Batch
+		message string
+	}{
+		"empty":              {nil, "no rows"},
+		"truncated":          {valid[:len(valid)-1], "malformed"},
+		"trailing byte":      {append(slices.Clone(valid), 0x80), "malformed"},
+		"empty row":          {newBatch(""), "malformed"},
+		"no mutations":       {Batch(nil).Append([]byte("b"), nil), "no mutations"},
+		"unknown operation":  {Batch(nil).Append([]byte("b"), Mutations(nil).Append(Mutation{Operation: OperationNotify + 1})), "malformed mutation"},
+		"truncated mutation": {Batch(nil).Append([]byte("b"), Mutations{byte(OperationSet), 1, 'c'}), "malformed mutation"},
+		"descending":         {newBatch("c", "b"), "out of order"},
+		"duplicate":          {newBatch("b", "b"), "out of order"},
+		"below start":        {newBatch("a", "b"), "below"},
+		"at end":             {newBatch("b", "d"), "above"},
+	} {
+		require.ErrorContains(t, test.batch.Validate([]byte("b"), []byte("d")), test.message, name)
+	}
+}
+
+// A batch that passes Validate must be safe for every other method.
+func FuzzValidatedBatch(f *testing.F) {
+	f.Add([]byte(newBatch("a", "b", "c")), []byte("b"))
+	f.Add([]byte(newBatch("\x00", "\x01")), []byte{})
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01}, []byte("a"))
+	f.Fuzz(func(t *testing.T, data, boundary []byte) {
+		batch := Batch(data)
+		if batch.Validate(nil, MaxRow) != nil {
+			return
+		}
+		below, rest := batch.Cut(boundary)
+		require.True(t, bytes.Equal(batch, slices.Concat(below, rest)))
+		require.True(t, len(below) == 0 || below.Validate(nil, boundary) == nil)
+		require.True(t, len(rest) == 0 || rest.Validate(boundary, MaxRow) == nil)
+		require.True(t, bytes.Equal(rest, batch.Exclude(below)))
+		require.True(t, bytes.Equal(below, batch.Exclude(rest)))
+	})
+}

@@ -1,0 +1,88 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// generateText yields short strings of the terminator, the escape, the bytes next
+// to them, the family bytes and the greatest byte.
+func generateText(minLength int) *rapid.Generator[[]byte] {
+	return rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 'c', 'n', 'o', 0xff}), minLength, 3)
+}
+
+var timestampGenerator = rapid.SampledFrom([]uint64{0, 1, 2, 0xff, 0x100, 1 << 56, math.MaxUint64 - 1, math.MaxUint64})
+
+type keyParts struct {
+	row, column []byte
+	family      Family
+	timestamp   uint64
+	kind        kind
+}
+
+var keyPartsGenerator = rapid.Custom(func(t *rapid.T) keyParts {
+	return keyParts{
+		row: generateText(0).Draw(t, "row"), column: generateText(0).Draw(t, "column"),
+		family:    rapid.SampledFrom([]Family{FamilyCell, FamilyCounter, familyOutcome}).Draw(t, "family"),
+		timestamp: timestampGenerator.Draw(t, "timestamp"), kind: kind(rapid.IntRange(0, int(kindTombstone)).Draw(t, "kind")),
+	}
+})
+
+func (p keyParts) encode() dataKey {
+	return appendVersion(appendColumnPrefix(nil, p.row, p.family, p.column), p.timestamp, p.kind)
+}
+
+func TestDataKeysSortByPartsWithNewestFirst(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		keys := rapid.SliceOfN(keyPartsGenerator, 30, 60).Draw(t, "keys")
+		for _, a := range keys {
+			for _, b := range keys {
+				expected := cmp.Or(bytes.Compare(a.row, b.row), cmp.Compare(a.family, b.family), bytes.Compare(a.column, b.column),
+					cmp.Compare(b.timestamp, a.timestamp), cmp.Compare(a.kind, b.kind))
+				if actual := Comparer.Compare(a.encode(), b.encode()); actual != expected {
+					t.Fatalf("keys %v and %v compare as %d, expected %d", a, b, actual, expected)
+				}
+				if isBelow := bytes.Compare(a.encode(), KeyspaceData.GetBound(b.row)) < 0; isBelow != (bytes.Compare(a.row, b.row) < 0) {
+					t.Fatalf("key %v is on the wrong side of the bound of row %q", a, b.row)
+				}
+			}
+		}
+	})
+}
+
+func TestKeysRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		parts := keyPartsGenerator.Draw(t, "parts")
+		key := parts.encode()
+		column, _ := cutEscaped(key[Comparer.Split(key)+1:])
+		require.Equal(t, parts, keyParts{DecodeRow(key), column, key.getFamily(), key.getTimestamp(), key.getKind()})
+		require.Equal(t, KeyspaceData.GetBound(parts.row), []byte(key[:Comparer.Split(key)]))
+
+		notification := Notification{Observer: string(parts.column), Row: parts.row, Timestamp: parts.timestamp}
+		require.Equal(t, notification, decodeNotificationKey(EncodeNotificationKey(notification)))
+	})
+}
+
+func TestComparerMeetsPebbleContract(t *testing.T) {
+	var prefixes, suffixes [][]byte
+	for _, text := range []string{"", "\x00", "\x00\x00", "\x01", "\x02", "a", "a\x00", "a\xff", "\xff"} {
+		prefix := KeyspaceData.GetBound([]byte(text))
+		prefixes = append(prefixes, prefix)
+		for _, timestamp := range []uint64{0, 1, math.MaxUint64} {
+			suffixes = append(suffixes, appendVersion(appendColumn(nil, FamilyCell, []byte(text)), timestamp, kindValue))
+		}
+	}
+	require.NoError(t, pebble.CheckComparer(Comparer, prefixes, suffixes))
+}
+
+func TestGetSuccessorLeavesItsArgumentIntact(t *testing.T) {
+	buffer := []byte("ab")
+	require.Equal(t, []byte("a\x00"), GetSuccessor(buffer[:1]))
+	require.Equal(t, []byte("ab"), buffer)
+}

@@ -1,0 +1,218 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+type testingT interface {
+	require.TestingT
+	Cleanup(func())
+}
+
+type address struct {
+	row, column string
+	family      Family
+}
+
+type version struct {
+	timestamp uint64
+	Mutation
+}
+
+// modelledEngine applies each commit to an engine and to a list of all versions.
+type modelledEngine struct {
+	t        testingT
+	engine   *pebble.DB
+	locks    LockTable
+	versions map[address][]version
+	// lastTimestamp is that of the last commit. Start timestamps are odd.
+	lastTimestamp uint64
+	written       *pb.Usage
+}
+
+func newModelledEngine(t testingT) *modelledEngine {
+	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: Comparer, DisableWAL: true, Logger: silentLogger{pebble.DefaultLogger}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	return &modelledEngine{t: t, engine: engine, locks: LockTable{}, versions: map[address][]version{}}
+}
+
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}
+
+func (m *modelledEngine) write(write func(*Writer)) {
+	writer := &Writer{Batch: m.engine.NewBatch(), Locks: m.locks}
+	write(writer)
+	require.NoError(m.t, writer.Batch.Commit(pebble.NoSync))
+	require.NoError(m.t, writer.Batch.Close())
+	m.written = m.written.Add(&writer.Written)
+}
+
+// commitMutation runs a transaction of one mutation.
+func (m *modelledEngine) commitMutation(row string, mutation Mutation) {
+	m.lastTimestamp += 2
+	m.write(func(writer *Writer) {
+		rows := Batch(nil).Append([]byte(row), Mutations(nil).Append(mutation))
+		writer.AddLock(NewLock(&pb.LockRecord{StartTimestamp: m.lastTimestamp - 1, PrimaryRow: []byte(row), Rows: rows}))
+		writer.ReleaseLocks(&pb.ReleaseCommand{
+			StartTimestamp: m.lastTimestamp - 1, CommitTimestamp: m.lastTimestamp, Start: []byte(row), End: GetSuccessor([]byte(row)), IsDecision: true,
+		}, nil)
+	})
+	target := address{row, string(mutation.Column), FamilyCell}
+	if mutation.Operation == OperationAdd {
+		target.family = FamilyCounter
+	}
+	m.versions[target] = append(m.versions[target], version{m.lastTimestamp, mutation})
+}
+
+func (m *modelledEngine) addDelta(row, column string, delta ...int64) {
+	m.commitMutation(row, Mutation{Operation: OperationAdd, Column: []byte(column), Value: Vector(delta).AppendEncoded(nil)})
+}
+
+func (m *modelledEngine) applyCommand(command *pb.MaintenanceCommand) {
+	m.write(func(writer *Writer) {
+		for _, entry := range command.Sets {
+			writer.Set(entry.Key, entry.Value)
+		}
+		for _, key := range command.Deletes {
+			writer.Delete(key)
+		}
+	})
+}
+
+func (m *modelledEngine) read(start []byte, read func(*Reader)) {
+	reader, err := NewReader(m.engine, start, MaxRow)
+	require.NoError(m.t, err)
+	read(reader)
+	require.NoError(m.t, reader.Close())
+}
+
+func (m *modelledEngine) writeRollup(row, column string, timestamp uint64) (isWritten bool) {
+	m.read(nil, func(reader *Reader) {
+		if rollup := reader.ComputeRollup([]byte(row), []byte(column), timestamp); rollup != nil {
+			m.applyCommand(&pb.MaintenanceCommand{Sets: []*pb.KeyValue{rollup}})
+			isWritten = true
+		}
+	})
+	return isWritten
+}
+
+func (m *modelledEngine) measureUsage() *pb.Usage {
+	_, usage, err := FindMiddleRow(m.engine, nil, MaxRow, math.MaxInt64)
+	require.NoError(m.t, err)
+	return usage
+}
+
+var (
+	modelRows    = []string{"\x00", "a", "a\x00", "a\x01", "a\x02"}
+	modelColumns = []string{"\x00", "c", "c\x00", "\xffreserved"}
+)
+
+// commitRandomHistory favours small deltas, so that sums are often zero.
+func (m *modelledEngine) commitRandomHistory(t *rapid.T) {
+	for range rapid.IntRange(1, 25).Draw(t, "step count") {
+		row, column := rapid.SampledFrom(modelRows).Draw(t, "row"), rapid.SampledFrom(modelColumns).Draw(t, "column")
+		switch rapid.SampledFrom([]string{"set", "delete", "add", "add", "rollup", "flush"}).Draw(t, "step") {
+		case "set":
+			for range rapid.SampledFrom([]int{1, 1, stepsBeforeSeek + 2}).Draw(t, "version count") {
+				m.commitMutation(row, Mutation{Operation: OperationSet, Column: []byte(column), Value: generateText(0).Draw(t, "value")})
+			}
+		case "delete":
+			m.commitMutation(row, Mutation{Operation: OperationDelete, Column: []byte(column)})
+		case "add":
+			m.addDelta(row, column, rapid.SliceOfN(rapid.Int64Range(-1, 1), 1, 2).Draw(t, "delta")...)
+		case "rollup":
+			for index := range LongSumLength + rapid.IntRange(0, 3).Draw(t, "extra delta count") {
+				m.addDelta(row, column, int64(1-index%2*2))
+			}
+			m.writeRollup(row, column, m.lastTimestamp-rapid.Uint64Range(0, 4).Draw(t, "rollup lag"))
+		case "flush":
+			require.NoError(t, m.engine.Flush())
+		}
+	}
+}
+
+// formatCell omits the timestamp of a counter, which collection may change.
+func formatCell(target address, value []byte, timestamp uint64) string {
+	if timestamp == 0 {
+		return ""
+	} else if target.family == FamilyCounter {
+		timestamp = 0
+	}
+	return fmt.Sprintf("%q/%q=%q@%d ", target.row, target.column, value, timestamp)
+}
+
+func (m *modelledEngine) getExpected(target address, timestamp uint64) string {
+	var expected string
+	var sum Vector
+	for _, v := range m.versions[target] {
+		switch {
+		case v.timestamp > timestamp:
+		case v.Operation == OperationSet:
+			expected = formatCell(target, v.Value, v.timestamp)
+		case v.Operation == OperationAdd:
+			sum = sum.AddEncoded(v.Value)
+		default:
+			expected = ""
+		}
+	}
+	if encoded := sum.AppendEncoded(nil); len(encoded) > 0 {
+		return formatCell(target, encoded, 1)
+	}
+	return expected
+}
+
+func (m *modelledEngine) scanInPages(options ScanOptions) string {
+	var result bytes.Buffer
+	for start := []byte{}; start != nil; {
+		m.read(start, func(reader *Reader) {
+			var cells []*pb.Cell
+			cells, start = reader.Scan(options)
+			for _, cell := range cells {
+				result.WriteString(formatCell(address{string(cell.Row), string(cell.Column), options.Family}, cell.Value, cell.Timestamp))
+			}
+		})
+	}
+	return result.String()
+}
+
+// requireModelAt compares every get, and scans in several page sizes.
+func (m *modelledEngine) requireModelAt(timestamp uint64) {
+	targets := slices.SortedFunc(maps.Keys(m.versions), func(a, b address) int { return cmp.Or(cmp.Compare(a.row, b.row), cmp.Compare(a.column, b.column)) })
+	expected := map[address]string{}
+	m.read(nil, func(reader *Reader) {
+		for _, target := range targets {
+			expected[target] = m.getExpected(target, timestamp)
+			cell := reader.Get(target.family, []byte(target.row), []byte(target.column), timestamp)
+			require.Equal(m.t, expected[target], formatCell(target, cell.Value, cell.Timestamp), "get at %d", timestamp)
+		}
+	})
+	for _, family := range []Family{FamilyCell, FamilyCounter} {
+		for _, options := range []ScanOptions{
+			{MaxCells: 1, MaxBytes: math.MaxInt}, {MaxCells: math.MaxInt, MaxBytes: 10},
+			{Column: []byte("c"), MaxCells: math.MaxInt, MaxBytes: math.MaxInt}, {Column: []byte("\xffreserved"), MaxCells: 2, MaxBytes: math.MaxInt},
+		} {
+			options.Family, options.Timestamp = family, timestamp
+			var expectedScan bytes.Buffer
+			for _, target := range targets {
+				if target.family == family && (target.column == string(options.Column) || (options.Column == nil && target.column[0] != ReservedColumnPrefix)) {
+					expectedScan.WriteString(expected[target])
+				}
+			}
+			require.Equal(m.t, expectedScan.String(), m.scanInPages(options), "scan %+v", options)
+		}
+	}
+}
