@@ -1,0 +1,40 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMain(m *testing.M) {
+	runChildIfRequested()
+	os.Exit(m.Run())
+}
+
+func TestShortFaultRun(t *testing.T) {
+	if runtime.GOOS != "linux" || testing.Short() {
+		t.Skip("the fault run needs Linux, and about a minute")
+	}
+	// The files of a failed run must outlive the test, so they are not in t.TempDir.
+	outcome := runSeed(t.Context(), 1, 30*time.Second, os.TempDir(), false)
+	require.NoError(t, outcome.err)
+	outcome.totals.print(t.Output())
+	require.GreaterOrEqual(t, outcome.faultCount, 5)
+	for _, event := range []string{"splits", "moves", "snapshots_installed", "collections"} {
+		require.Positive(t, outcome.totals["store events"][event], event)
+	}
+}
+
+func TestScheduleDependsOnlyOnSeedAndHasFiveFaults(t *testing.T) {
+	schedules := map[string]bool{}
+	for seed := range uint64(1000) {
+		plan := newSchedule(seed, time.Minute, defaultLayout)
+		require.Equal(t, plan, newSchedule(seed, time.Minute, defaultLayout))
+		require.GreaterOrEqual(t, len(plan.timedFaults), 5, "seed %d", seed)
+		schedules[plan.String()] = true
+	}
+	require.Len(t, schedules, 1000)
+}
