@@ -1,0 +1,79 @@
+// The race detector makes these transactions at the size limits so slow that they
+// approach the client's prewrite timeout.
+
+//go:build !race
+
+package linkindex
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// Each case replaces every link of a page that is at the limits, and every target
+// has its own domain. A target is written twice and a source once, so the cases
+// cover long targets, the link count, and the longest row.
+func TestWorstCaseDiffFitsOneTransaction(t *testing.T) {
+	const shortLength = 16
+	for name, shape := range map[string]struct{ sourceLength, targetLength, anchorLength int }{
+		"longest targets": {shortLength, crawl.MaxURLBytes, 0},
+		"most links":      {shortLength, crawl.MaxLinkBytesPerPage/crawl.MaxLinksPerPage - shortLength, 0},
+		"longest rows":    {crawl.MaxURLBytes, crawl.MaxURLBytes, crawl.MaxAnchorBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			url := "http://s.com/" + strings.Repeat("s", shape.sourceLength-len("http://s.com/"))
+			linkCount := min(crawl.MaxLinksPerPage, crawl.MaxLinkBytesPerPage/(shape.sourceLength+shape.targetLength+shape.anchorLength))
+			for versionIndex, letter := range []string{"a", "b"} {
+				f.writeChanges(&crawl.Change{
+					URL: url, FetchedAt: time.Unix(int64(versionIndex), 0), Kind: crawl.KindLive,
+					ContentHash: strings.Repeat("\x00", crawl.MaxContentHashBytes-1) + letter,
+					Links:       buildLinks(linkCount, strings.Repeat(letter, 58), shape.targetLength, shape.anchorLength),
+				})
+				_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
+					return f.index.indexPages(t.Context(), transaction, []string{encodeURLKey(url)})
+				})
+				require.NoError(t, err)
+			}
+			report := f.verifyIndex()
+			require.Empty(t, report.Differences)
+			require.Equal(t, RowCounts{
+				Pages: 1, Inlinks: int64(linkCount), InlinkCounts: int64(linkCount), Clusters: 1, Domains: int64(linkCount) + 1,
+			}, report.RowCounts)
+		})
+	}
+}
+
+func TestBatchOfPagesThatExpandIsBisected(t *testing.T) {
+	f := newFixture(t)
+	const linkCount = 2000
+	prefix := "http://t.com/" + strings.Repeat("p", crawl.MaxURLBytes-20)
+	links := make([]crawl.Link, linkCount)
+	for index := range links {
+		links[index].URL = fmt.Sprintf("%s%04d", prefix, index)
+	}
+	var changes []*crawl.Change
+	var rows []string
+	for index := range 4 {
+		url := fmt.Sprintf("http://s.com/%d", index)
+		changes = append(changes, &crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: links})
+		rows = append(rows, encodeURLKey(url))
+	}
+	timestamp := f.writeChanges(changes...).Timestamp
+	_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
+		return f.index.indexPages(t.Context(), transaction, rows)
+	})
+	require.ErrorIs(t, err, client.ErrTooLarge)
+
+	f.startWorker()
+	counts, err := CountInlinks(t.Context(), f.waitUntilIndexed(timestamp), []string{links[0].URL, links[linkCount-1].URL})
+	require.NoError(t, err)
+	require.Equal(t, []int64{4, 4}, counts)
+}
