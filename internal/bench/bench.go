@@ -70,7 +70,7 @@ func NewDefaultOptions() Options {
 		Seed:         1,
 		PreloadPages: 100_000,
 		Duration:     time.Minute,
-		Rate:         5000,
+		Rate:         3000,
 		QueryRate:    sustainedQueryRate,
 		Cluster: launcher.Config{
 			StoreCount:  launcher.DefaultStoreCount,

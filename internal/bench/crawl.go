@@ -109,6 +109,7 @@ func (r *crawlRun) measureLoadAndUsage(ctx context.Context, firstIndex int64, me
 	if err := r.measureLoad(ctx, firstIndex); err != nil {
 		return err
 	}
+	drained := meter.takeSnapshot()
 	if r.settleTime, err = meter.waitUntilSettled(ctx); err != nil {
 		return err
 	}
@@ -117,6 +118,7 @@ func (r *crawlRun) measureLoadAndUsage(ctx context.Context, firstIndex int64, me
 		return err
 	}
 	r.report.addMetric(metricSettleSeconds, "Disk writes continued after the drain for", r.settleTime.Seconds(), "s")
+	r.report.addMetric("settle_cpu_s", "Cluster CPU time after the drain, counted", (last.sumCPUTime() - drained.sumCPUTime()).Seconds(), "s")
 	meter.addMetrics(r.report, first, last, r.countEffectiveChanges(), r.elapsed+r.settleTime)
 	return nil
 }

@@ -15,8 +15,9 @@ import (
 const (
 	usageSampleInterval = 500 * time.Millisecond
 	// A cluster has settled once it writes less than settledBytesPerSecond for one
-	// second: no flush or compaction is running.
-	settledBytesPerSecond = 1 << 20
+	// second: no flush, compaction or garbage collection is running. An idle
+	// cluster writes about 0.5 MiB/s.
+	settledBytesPerSecond = 4 << 20
 	maxSettleTime         = 2 * time.Minute
 )
 
@@ -137,12 +138,18 @@ func (s usageSnapshot) sumDiskBytes() (total int64) {
 	return total
 }
 
+func (s usageSnapshot) sumCPUTime() (total time.Duration) {
+	for _, usage := range s.processes {
+		total += usage.cpuTime
+	}
+	return total
+}
+
 // addMetrics reports the usage between two snapshots, for changeCount changes in elapsed.
 func (m *usageMeter) addMetrics(report *Report, first, last usageSnapshot, changeCount float64, elapsed time.Duration) {
-	var cpuTime time.Duration
+	cpuTime := last.sumCPUTime() - first.sumCPUTime()
 	cpuTimeByRole := map[launcher.Role]time.Duration{}
 	for pid, usage := range last.processes {
-		cpuTime += usage.cpuTime - first.processes[pid].cpuTime
 		cpuTimeByRole[usage.role] += usage.cpuTime - first.processes[pid].cpuTime
 	}
 	report.addMetric(metricChangesPerCPUSecond, "Changes per CPU-second", changeCount/cpuTime.Seconds(), "")
