@@ -97,7 +97,7 @@ func (d *demo) run(ctx context.Context) error {
 		return err
 	}
 	d.stderr.printLine("\nStopped the cluster and removed its data. To index a crawl of your own:\n\n%s",
-		"  cutwater up --data-dir data &\n  cutwater ingest crawl.warc.gz && cutwater wait\n  cutwater inlinks https://example.com/")
+		"  go install ./cmd/cutwater\n  cutwater up --data-dir data &\n  cutwater ingest crawl.warc.gz && cutwater wait\n  cutwater inlinks https://example.com/")
 	return nil
 }
 

@@ -139,15 +139,23 @@ func (s *demoStream) probeChange(ctx context.Context, change *crawl.Change, sche
 }
 
 // runTimeline prints a row each second and kills the nodes that are due, until
-// sent is closed and every kill has happened.
+// the duration has passed and sent is closed.
 func (s *demoStream) runTimeline(ctx context.Context, sent <-chan struct{}) error {
 	const rowFormat, barWidth = "   %5s  %9s  %9s  %-*s  %9s  %s", 16
 	s.stderr.printLine("%s", s.stderr.applyStyle(styleFaint, strings.TrimRight(fmt.Sprintf(rowFormat, "time", "committed", "changes/s", barWidth, "", "freshness", ""), " ")))
 	var previousCount int64
 	previousProbeCount := 0
 	for elapsed := time.Second; ; elapsed += time.Second {
-		if err := sleepContext(ctx, time.Until(s.startTime.Add(elapsed))); err != nil {
-			return err
+		var finished <-chan struct{}
+		if elapsed-time.Second >= s.duration {
+			finished = sent
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-finished:
+			return nil
+		case <-time.After(time.Until(s.startTime.Add(elapsed))):
 		}
 		s.mutex.Lock()
 		committedCount, probes := s.committedCount, s.freshness[previousProbeCount:]
@@ -164,14 +172,6 @@ func (s *demoStream) runTimeline(ctx context.Context, sent <-chan struct{}) erro
 		row := fmt.Sprintf(rowFormat, fmt.Sprintf("%.0f s", elapsed.Seconds()), humanize.Comma(committedCount), humanize.Comma(rate), barWidth, bar, freshness, strings.Join(events, ", "))
 		s.stderr.printLine("%s", strings.TrimRight(row, " "))
 		previousCount, previousProbeCount = committedCount, previousProbeCount+len(probes)
-
-		if elapsed >= s.duration {
-			select {
-			case <-sent:
-				return nil
-			default:
-			}
-		}
 	}
 }
 

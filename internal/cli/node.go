@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			}
 			defer server.Close()
 		}
-		options.logger.Info("starting", "role", command.Name(), "name", options.name, "pid", os.Getpid(), "version", readBuildInfo().Version)
+		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version)
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {
 			return err
