@@ -149,6 +149,9 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 			g.post(func() {
 				g.membership = next
 				g.node.ApplyConfChange(change)
+				if g.leadership != nil {
+					g.leadership.restartReadRound()
+				}
 			})
 		}
 	}

@@ -119,6 +119,12 @@ func (g *Group) updateLeadership() {
 	}
 }
 
+// restartReadRound abandons the round in flight. Raft completes a round only when a
+// peer responds, and after a membership change there may be no peer.
+func (l *leadership) restartReadRound() {
+	l.queuedReads, l.confirmingReads = append(l.confirmingReads, l.queuedReads...), nil
+}
+
 // getReadContext is unique to the round, so that no late reply confirms it.
 func (l *leadership) getReadContext() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.readRoundID)
