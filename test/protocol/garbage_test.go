@@ -106,7 +106,14 @@ func TestSumAtSafePointSurvivesNewerRollup(t *testing.T) {
 	f.addToCounter("t:m", 100)
 	f.addToCounter("t:m", 200)
 	safePoint := f.addToCounter("t:m", 300)
-	f.waitForAllStable()
+	// A shard collects once the safe point passes the writes that it had when it
+	// planned to. The sweep of this lock shows that it has planned, and will not
+	// wait for the later writes.
+	orphan := f.beginRaw("t:a")
+	orphan.prewriteEach(newSet("t:b", "x"))
+	f.enableResolvers()
+	f.waitUntil("the leader sweeps", func() bool { return f.checkCount.Load() > 0 })
+	orphan.resolveRows("t:b")
 	between := f.addToCounter("t:m", 400)
 	total := 1000 + f.forceRollup("t:m")
 	f.advanceSafePoint(safePoint)

@@ -272,3 +272,20 @@ func TestBackpressureCountsBacklogAndIgnoresBlockedRows(t *testing.T) {
 	fillBacklog()
 	require.Len(t, f.getObserverProgress().BlockedRows, 2*maxBacklog)
 }
+
+// Blocked rows have a limit of their own, or an observer that fails on every row
+// would let them exhaust the leader's memory.
+func TestBlockedRowsAreBounded(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{MaxBacklog: 1})
+	failing := newRunCounter()
+	failing.Observe = func(context.Context, client.ReadWriter, []string) error { return errors.New("row is malformed") }
+	f.startWorker(f.client, failing)
+	var err error
+	for index := 0; err == nil && index < 20; index++ {
+		f.waitUntil("every row is blocked", func() bool { return f.getObserverProgress().Backlog == 0 })
+		_, err = f.trySetCells(f.client, "x", fmt.Sprintf("t:%d", index))
+	}
+	require.ErrorIs(t, err, client.ErrOverloaded)
+	require.Len(t, f.getObserverProgress().BlockedRows, 10)
+}

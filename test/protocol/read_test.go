@@ -120,8 +120,10 @@ func TestViewRestartsBelowLockInAnotherShard(t *testing.T) {
 	}
 	scanIgnoringErrors := func(reader client.Reader) error {
 		values = ""
-		for cell := range reader.Scan(f.ctx, client.Range{Table: "t"}) {
-			values += string(cell.Value)
+		for cell, err := range reader.Scan(f.ctx, client.Range{Table: "t"}) {
+			if err == nil {
+				values += string(cell.Value)
+			}
 		}
 		return nil
 	}
