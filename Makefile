@@ -26,7 +26,7 @@ VENV := bin/tools/venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build test test-race check-links lint format check-format vet generate check-generated tools clean help
+.PHONY: build test test-race check-links check-model lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -trimpath -o bin/cutwater ./cmd/cutwater
@@ -44,6 +44,9 @@ $(VENV)/installed: test/linkcheck/requirements.txt
 	$(PYTHON) -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet --disable-pip-version-check -r $<
 	touch $@
+
+check-model: ## Check the protocol models, which needs Spin and gcc.
+	test/model/run.sh
 
 lint: $(LINTER) ## Run golangci-lint on all code, tests included.
 	$(LINTER) run $(PACKAGES)
