@@ -76,7 +76,10 @@ type Group struct {
 	// checkpoints has the applied index at the recent log checkpoints.
 	checkpoints []uint64
 	// snapshotIndexes has, by replica, the last snapshot begun for it.
-	snapshotIndexes map[uint64]uint64
+	snapshotIndexes   map[uint64]uint64
+	snapshotSendCount int
+	// leaderlessTicks is how long the replica has known no leader.
+	leaderlessTicks int
 }
 
 type contact struct {
@@ -197,6 +200,9 @@ func (g *Group) markChanged() {
 
 func (g *Group) tick() {
 	g.markChanged()
+	if g.leaderlessTicks++; g.GetLeaderNodeID() != 0 {
+		g.leaderlessTicks = 0
+	}
 	if !g.isCaughtUp() {
 		g.tickRecovery()
 		// Time passes for the leader's lease, but the replica does not campaign.
@@ -226,6 +232,9 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		g.receiveRecoveryQuery(message.From, message.RecoveryQuery)
 	case message.RecoveryReply != nil:
 		g.receiveRecoveryReply(message.From, message.RecoveryReply)
+		if message.RecoveryReply.IsAbsent {
+			g.seedAbsentVoter(message.From)
+		}
 	case g.admitMessage(message):
 		// The only errors are for messages that Raft ignores.
 		_ = g.node.Step(decodeMessage(message))

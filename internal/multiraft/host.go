@@ -159,8 +159,8 @@ func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 	}
 }
 
-// answerForAbsentReplica makes the leader send a snapshot, which is the only way
-// that a message creates a replica. Until then there is no state, so nothing
+// answerForAbsentReplica makes the sender transfer a snapshot, which is the only
+// way that a message creates a replica. Until then there is no state, so nothing
 // here is a vote, an acknowledgement or a confirmation of leadership.
 func (h *Host) answerForAbsentReplica(message *pb.RaftMessage) *pb.RaftMessage {
 	id := raftlog.ID{Group: message.GroupId, Replica: message.To}
@@ -171,6 +171,8 @@ func (h *Host) answerForAbsentReplica(message *pb.RaftMessage) *pb.RaftMessage {
 		return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: query.Nonce, IsAbsent: true}}
 	}
 	switch messageType := raftpb.MessageType(message.Type); {
+	case messageType == raftpb.MsgPreVote:
+		return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{IsAbsent: true}}
 	case messageType == raftpb.MsgApp:
 		return &pb.RaftMessage{Type: int32(raftpb.MsgAppResp), Term: message.Term, Index: message.Index, Reject: true}
 	case messageType == raftpb.MsgHeartbeat && message.Commit > 0:

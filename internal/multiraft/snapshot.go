@@ -50,6 +50,17 @@ func GetSnapshotTarget(header *pb.SnapshotHeader) (raftlog.ID, raftlog.Position)
 	return raftlog.ID{Group: header.GroupId, Replica: header.ToReplicaId}, raftlog.Position{Term: header.AppliedTerm, Index: header.AppliedIndex}
 }
 
+// seedAbsentVoter sends a snapshot although the group has no leader. If a majority
+// skipped the split that created the group, by installing later snapshots of its
+// parent, no leader can be elected until one of them has a replica.
+func (g *Group) seedAbsentVoter(replicaID uint64) {
+	if g.leaderlessTicks > 2*electionTicks && g.snapshotSendCount == 0 && isVoter(g.membership.FindReplica(replicaID)) {
+		// The next offer follows after another election timeout.
+		g.leaderlessTicks = electionTicks
+		g.startSnapshot(replicaID)
+	}
+}
+
 func (g *Group) startSnapshot(replicaID uint64) {
 	h := g.host
 	if h.snapshotSendCount == maxConcurrentSnapshots {
@@ -57,6 +68,7 @@ func (g *Group) startSnapshot(replicaID uint64) {
 		return
 	}
 	h.snapshotSendCount++
+	g.snapshotSendCount++
 	g.snapshotIndexes[replicaID] = g.appliedIndex
 	nodeID := g.findNodeID(replicaID)
 	g.tasks.Add(1)
@@ -68,7 +80,10 @@ func (g *Group) startSnapshot(replicaID uint64) {
 			status = raft.SnapshotFailure
 		}
 		h.events.Push(func() { h.snapshotSendCount-- })
-		g.post(func() { g.node.ReportSnapshot(replicaID, status) })
+		g.post(func() {
+			g.snapshotSendCount--
+			g.node.ReportSnapshot(replicaID, status)
+		})
 	})
 }
 
