@@ -143,7 +143,25 @@ func (c *coordinator) findCluster(state *pb.CoordinatorState) (*pb.CoordinatorSt
 		return nil, err
 	}
 	c.publishIdentity(state)
-	return state, nil
+	return state, c.waitForOwnCluster()
+}
+
+// waitForOwnCluster returns once a majority of the peers belong to this node's
+// cluster, and fails if a majority belong to another. The disk of a cluster with one
+// coordinator would otherwise elect itself, and serve that cluster's timestamps.
+func (c *coordinator) waitForOwnCluster() error {
+	for {
+		peers, peerCounts := c.peers.listPeers(), map[uint64]int{}
+		for _, p := range peers {
+			clusterID := p.identity.GetClusterId()
+			if peerCounts[clusterID]++; clusterID != 0 && peerCounts[clusterID] > len(peers)/2 {
+				return c.JoinCluster(clusterID)
+			}
+		}
+		if err := rpc.Sleep(c.ctx, startupPollInterval/5); err != nil {
+			return err
+		}
+	}
 }
 
 // chooseCluster returns zero if it is too early to tell, and the founders if this
