@@ -91,7 +91,8 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 	l.mutex.Lock()
 	l.heartbeats[nodeID] = heartbeat{time: time.Now(), events: request.Events}
 	for _, report := range request.Reports {
-		if report.Term >= l.reports[report.Shard.Id].GetReport().GetTerm() {
+		if previous := l.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {
+			report.IsUnderused = report.IsUnderused || isStillUnderused(previous, report)
 			l.reports[report.Shard.Id] = &pb.ShardStatus{Report: report.CloneVT(), LeaderNodeId: nodeID}
 		}
 	}
@@ -105,6 +106,15 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 		return nil
 	}
 	return l.propose(command, nil)
+}
+
+// isStillUnderused carries the verdict over a change of leader, which restarts the
+// merge delay. Moves that colocate two shards for a merge often change a leader, and
+// would otherwise be undone by the replica balance before the delay ends.
+func isStillUnderused(previous, report *pb.ShardReport) bool {
+	const byteToleranceDivisor, loadTolerance = 10, 100
+	return previous.GetIsUnderused() && previous.Shard.Epoch == report.Shard.Epoch &&
+		report.ByteCount <= previous.ByteCount+previous.ByteCount/byteToleranceDivisor && report.Load <= previous.Load+loadTolerance
 }
 
 // createFirstShard places the shard of all rows, once enough stores are live.
