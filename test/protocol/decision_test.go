@@ -74,11 +74,24 @@ func TestOnlyThePrimaryRowDecides(t *testing.T) {
 		_, err := f.router.Decide(f.ctx, []byte("t:m"), &pb.DecideRequest{Action: pb.DecideRequest_Action(action), StartTimestamp: x.startTimestamp})
 		requireFailure(t, pb.Failure_INVALID, err)
 	}
-	// A resolve request would release the primary without an outcome record.
-	x.resolveRows("t:a")
 	x.commitPrimary()
 	x.resolveRows("t:m")
 	require.Equal(t, "xx", f.getValue("t:a")+f.getValue("t:m"))
+}
+
+// A client that rolls back sends its resolve requests and its decision in parallel.
+// A resolve whose range covers the primary must leave it to the decision, which
+// writes the outcome record.
+func TestResolveLeavesPrimaryLocked(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	x := f.beginRaw("t:m")
+	x.prewriteEach(newSet("t:a", "x"), newSet("t:m", "x"), newSet("t:z", "x"))
+	resolve := &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{StartTimestamp: x.startTimestamp}}}
+	require.NoError(t, f.router.CallSpan(f.ctx, nil, mvcc.MaxRow, resolve, nil))
+	require.EqualValues(t, 1, f.getProgress("t:m").LockedRowCount)
+	x.requireOutcome(pb.DecideRequest_ROLL_BACK, pb.DecideResponse_ROLLED_BACK)
+	require.Zero(t, f.getProgress("t:m").LockedRowCount)
 }
 
 // A resolver that acted on "undecided", or cached it, would tear the transaction

@@ -230,3 +230,18 @@ func TestStorageStaysFlatUnderRewrites(t *testing.T) {
 	f.waitUntil("the shard has no engine key", func() bool { return f.getChecksum("t:0") == f.getChecksum("z:") })
 	f.waitUntil("the usage is zero", func() bool { return f.getTotalSize() == 0 })
 }
+
+// A round of garbage collection reaches the shards at different times. A merge that
+// kept the left shard's lower fence and safe point would expose the right one's rows.
+func TestMergeKeepsHigherFenceAndSafePoint(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	f.splitAt("t:l")
+	x := f.beginRaw("t:m")
+	safePoint := f.allocateTimestamp()
+	f.callRow("t:m", &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: safePoint, SafePoint: safePoint}}})
+	f.mergeAt("t:a", "t:l")
+	requireFailure(t, pb.Failure_TOO_OLD, x.tryPrewrite(newSet("t:m", "late")))
+	_, err := f.openSnapshot(x.startTimestamp).Get(f.ctx, parseKey("t:m"))
+	require.ErrorIs(t, err, client.ErrSnapshotTooOld)
+}

@@ -289,3 +289,28 @@ func TestBlockedRowsAreBounded(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOverloaded)
 	require.Len(t, f.getObserverProgress().BlockedRows, 10)
 }
+
+// A row is claimed for a change that is already acknowledged, and changes again
+// before the run starts. The run skips it, and so must not clear the new change.
+func TestSkippedRunKeepsChangeAfterItsClaim(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	var reportCount, claimCount atomic.Int64
+	secondChange := make(chan error, 1)
+	f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+		if request.GetFinishClaim() != nil && reportCount.Add(1) == 1 {
+			request.Body = nil
+		}
+		return func(response *pb.Response) {
+			if len(response.GetClaim().GetRows()) > 0 && claimCount.Add(1) == 2 {
+				_, err := f.trySetCells(f.client, "2", "t:m")
+				secondChange <- err
+			}
+		}
+	})), newRunCounter())
+	f.setCells("1", "t:m")
+	f.waitUntil("the row is claimed again", func() bool { return len(secondChange) > 0 })
+	require.NoError(t, <-secondChange)
+	f.waitForObserver(newRunCounter())
+	require.EqualValues(t, 2, f.getSum("runs:m"))
+}
