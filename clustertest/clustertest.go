@@ -5,6 +5,7 @@ package clustertest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -75,16 +76,33 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	if _, err := c.NewClient().GetStableTimestamp(ctx); err != nil {
-		t.Fatalf("cluster did not start: %v", err)
+	for probe := c.NewClient(); ; {
+		// On a busy machine the first election can outlast the client's timeout.
+		if _, err := probe.GetStableTimestamp(ctx); err == nil {
+			return c
+		} else if !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("cluster did not start: %v", err)
+		}
 	}
-	return c
 }
 
 // AddStore starts one more store.
 func (c *Cluster) AddStore() *Node {
 	n := c.newNode(fmt.Sprintf("store-%d", len(c.StoreNodes)+1), c.runStore)
 	c.StoreNodes = append(c.StoreNodes, n)
+	n.Start()
+	return n
+}
+
+// ReplaceCoordinator stops a coordinator for good, and starts an empty one of the
+// same name at a new address. Other nodes learn that address when they restart.
+func (c *Cluster) ReplaceCoordinator(index int) *Node {
+	replaced := c.CoordinatorNodes[index]
+	replaced.Stop()
+	// The old port stays reserved, since running nodes still dial it.
+	c.t.Cleanup(replaced.close)
+	n := c.newNode(replaced.Name, c.runCoordinator)
+	c.CoordinatorNodes[index] = n
 	n.Start()
 	return n
 }

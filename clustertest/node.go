@@ -71,6 +71,10 @@ func (n *Node) Stop() {
 	}
 }
 
+// HasExited reports whether the node has ended by itself, so that WaitForExit
+// would not block.
+func (n *Node) HasExited() bool { return len(n.result) > 0 }
+
 // WaitForExit waits until the node ends by itself, and returns why it did.
 func (n *Node) WaitForExit() error {
 	err := <-n.result

@@ -1,0 +1,238 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const markerValue = "marker-0123456789-abcdefghijklmnopqrstuvwxyz"
+
+var logFaults = map[string]struct {
+	matches func(errorfs.Op) bool
+	err     error
+}{
+	"failed fsync": {isLogSync, syscall.EIO},
+	"full disk":    {func(operation errorfs.Op) bool { return isWrite(operation) && isLogFile(operation.Path) }, syscall.ENOSPC},
+}
+
+func (d *diskFault) failOperations(matches func(errorfs.Op) bool, err error) {
+	d.setInjector(func(operation errorfs.Op) error {
+		if matches(operation) {
+			return err
+		}
+		return nil
+	})
+}
+
+// The failing store is needed for the quorum, so any success would rest on a write
+// that is not durable.
+func TestLogFailureStopsStoreAndAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	for name, fault := range logFaults {
+		for role, leaderIndex := range map[string]int{"leader": 0, "follower": 1} {
+			t.Run(name+"/"+role, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				failing, leader := f.StoreNodes[0], f.StoreNodes[leaderIndex]
+				disk, leaderID := f.attachDiskFault(failing), f.getStoreID(leader)
+				f.workload.verifyReplicas()
+				f.transferLeader(leftRow, leader)
+				f.getCell(leftRow)
+				prewrite := newPrewrite(leftRow, leftRow, f.allocateTimestamp())
+				reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
+				disk.failOperations(fault.matches, fault.err)
+
+				_, err := f.router.CallStore(f.ctx, leaderID, prewrite)
+				require.Error(t, err)
+				require.ErrorIs(t, f.waitForExit(failing), fault.err)
+				disk.removeInjector()
+				restartWithDisk(failing, failing.CopyDisk())
+				reconnect()
+				f.workload.verifyReplicas()
+			})
+		}
+	}
+}
+
+func TestLogFailureStopsCoordinatorAndAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	for name, fault := range logFaults {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, clustertest.Options{StoreCount: 1, Clock: new(manualClock).getTime})
+			node := f.CoordinatorNodes[0]
+			disk := f.attachDiskFault(node)
+			shardID, timestamp := f.allocateShardID(), f.allocateTimestamp()
+			disk.failOperations(fault.matches, fault.err)
+			_, err := pb.NewCoordinatorClient(f.dialNode(node)).AllocateShardID(f.ctx, &pb.Empty{})
+			require.Error(t, err)
+			require.ErrorIs(t, f.waitForExit(node), fault.err)
+			disk.removeInjector()
+			restartWithDisk(node, node.CopyDisk())
+			require.Greater(t, f.allocateShardID(), shardID)
+			require.Greater(t, f.allocateTimestamp(), timestamp)
+		})
+	}
+}
+
+// The store is the only replica, so its log must still hold what the engine failed to flush.
+func TestFlushFailureStopsStoreAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for name, matches := range map[string]func(errorfs.Op) bool{
+		"failed fsync": isTableSync,
+		"full disk":    func(operation errorfs.Op) bool { return isWrite(operation) && isTableFile(operation.Path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, clustertest.Options{StoreCount: 1, LogRetentionBytes: smallLogRetentionBytes})
+			store := f.StoreNodes[0]
+			disk := f.attachDiskFault(store)
+			f.workload.commitTransactions(20)
+			injected := errors.New("injected table error")
+			disk.failOperations(matches, injected)
+			stopLoad := f.workload.startLoad()
+			require.ErrorIs(t, f.waitForExit(store), injected)
+			stopLoad()
+			disk.removeInjector()
+			restartWithDisk(store, store.CopyDisk())
+			f.workload.verifyData()
+		})
+	}
+}
+
+func TestFullDiskDuringSnapshotStopsOnlyTheReceiver(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	f.workload.commitTransactions(20)
+	target := f.AddStore()
+	targetID := f.getStoreID(target)
+	disk := f.attachDiskFault(target)
+	disk.failOperations(func(operation errorfs.Op) bool {
+		return isWrite(operation) && strings.HasPrefix(operation.Path, stagingDirectory)
+	}, syscall.ENOSPC)
+	request := newMove(firstShardID, f.getStoreID(f.StoreNodes[0]), targetID)
+	move := startCall(func() error { return f.callRow(leftRow, request) })
+	require.ErrorIs(t, f.waitForExit(target), syscall.ENOSPC)
+	f.workload.verifyData()
+	require.True(t, f.getShard(leftRow).Membership.FindNode(targetID).IsLearner)
+
+	disk.removeInjector()
+	target.Start()
+	require.NoError(t, <-move)
+	f.workload.verifyReplicas()
+}
+
+// The power fails during the fsync of a large record, of which the start is on disk.
+func TestTornLogTailIsDroppedAndAcknowledgedWritesRemain(t *testing.T) {
+	f := startFixture(t, clustertest.Options{StoreCount: 1})
+	store := f.StoreNodes[0]
+	disk := f.attachDiskFault(store)
+	f.workload.verifyData()
+	paths := listFiles(t, store.Disk, logDirectory, ".log")
+	path := paths[len(paths)-1]
+
+	disk.setInjector(func(operation errorfs.Op) error {
+		if isLogSync(operation) && bytes.Contains(readFile(t, store.Disk, path), []byte(markerValue)) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	stopWriter := f.startTask(func(ctx context.Context) {
+		_, _ = f.client.Update(ctx, func(transaction client.ReadWriter) error {
+			transaction.Set(client.Key{Table: tableName, Row: leftRow, Column: plainColumn}, bytes.Repeat([]byte(markerValue), 1000))
+			return nil
+		})
+	})
+	require.ErrorIs(t, f.waitForExit(store), syscall.EIO)
+	stopWriter()
+	disk.removeInjector()
+	written, torn := readFile(t, store.Disk, path), store.CopyDisk()
+	overwriteFile(t, torn, path, 0, written[:bytes.Index(written, []byte(markerValue))+8192])
+
+	restartWithDisk(store, torn)
+	require.Empty(t, f.getCell(leftRow))
+	f.workload.verifyData()
+}
+
+func TestCorruptLogStopsStoreAtStart(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	store := f.StoreNodes[2]
+	f.setCell(leftRow, markerValue)
+	f.workload.verifyReplicas()
+	f.cutPower(rand.New(rand.NewPCG(1, 0)), store)
+	path := listFiles(t, store.Disk, logDirectory, ".log")[0]
+	offset := bytes.Index(readFile(t, store.Disk, path), []byte(markerValue))
+	require.Positive(t, offset)
+	overwriteFile(t, store.Disk, path, offset, []byte("M"))
+
+	store.Start()
+	require.ErrorIs(t, f.waitForExit(store), raftlog.ErrCorrupted)
+	require.Equal(t, markerValue, f.getCell(leftRow))
+	f.workload.verifyData()
+}
+
+// corruptTables changes one byte of value, which must be incompressible, in every
+// table file of a stopped store.
+func corruptTables(t *testing.T, store *clustertest.Node, value []byte) {
+	corruptedCount := 0
+	for _, path := range listFiles(t, store.Disk, engineDirectory, ".sst") {
+		if offset := bytes.Index(readFile(t, store.Disk, path), value[1000:1016]); offset >= 0 {
+			overwriteFile(t, store.Disk, path, offset, []byte{^value[1000]})
+			corruptedCount++
+		}
+	}
+	require.Positive(t, corruptedCount)
+}
+
+func TestCorruptTableStopsStoreAndIsNeverServed(t *testing.T) {
+	t.Parallel()
+	for _, isSnapshot := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isSnapshot=%t", isSnapshot), func(t *testing.T) {
+			f := startFixture(t, clustertest.Options{StoreCount: 1})
+			store := f.StoreNodes[0]
+			storeID := f.getStoreID(store)
+			value := make([]byte, 64<<10)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+			f.setCell(rightRow, string(value))
+			// A merge flushes the engine.
+			f.splitShard(boundaryRow)
+			f.mergeShards(leftRow, rightRow)
+			read := newRead(rightRow, f.allocateTimestamp())
+			target := f.AddStore()
+			move := newRowRequest(leftRow, newMove(firstShardID, 0, f.getStoreID(target)))
+			store.Stop()
+			corruptTables(t, store, value)
+			store.Start()
+
+			f.waitUntil("the store exits", func() bool {
+				_, err := f.router.CallStore(f.ctx, storeID, map[bool]*pb.Request{false: read, true: move}[isSnapshot])
+				require.Error(t, err)
+				return store.HasExited()
+			})
+			require.ErrorContains(t, store.WaitForExit(), "checksum mismatch")
+			require.Nil(t, f.getLocalShard(target, rightRow))
+		})
+	}
+}
+
+func TestCorruptStateFileStopsCoordinator(t *testing.T) {
+	f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+	f.waitForCoordinatorRecovery()
+	node := f.CoordinatorNodes[0]
+	node.Stop()
+	const path = "/data/STATE"
+	overwriteFile(t, node.Disk, path, 1, []byte{^readFile(t, node.Disk, path)[1]})
+	node.Start()
+	require.ErrorContains(t, f.waitForExit(node), "is corrupt")
+	f.workload.verifyData()
+}
