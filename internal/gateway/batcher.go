@@ -43,6 +43,8 @@ type batcher struct {
 	// batchByRow holds the rows of the running transactions.
 	batchByRow                map[string]*batch
 	queuedBytes, blockedBytes int64
+	// meanLatency is a moving average over the committed transactions.
+	meanLatency time.Duration
 	// counters has Committed, Unchanged and Transactions.
 	counters api.IngestStatus
 }
@@ -68,8 +70,9 @@ type lane struct {
 
 // batch is the pages of one running transaction.
 type batch struct {
-	lane  *lane
-	pages []*pendingPage
+	lane    *lane
+	pages   []*pendingPage
+	timeout time.Duration
 	// deferred holds pages that wait because this batch has their row.
 	deferred []*pendingPage
 }
@@ -209,7 +212,7 @@ func (b *batcher) armTimer(lane *lane, deadline time.Time) {
 
 // startBatch removes pages from the front of lane and starts their transaction.
 func (b *batcher) startBatch(lane *lane) {
-	next := &batch{lane: lane}
+	next := &batch{lane: lane, timeout: b.getTimeout(lane)}
 	var batchBytes int64
 	for len(lane.pages) > 0 && len(next.pages) < b.limits.maxBatchPages && batchBytes < b.limits.maxBatchBytes {
 		page := lane.pages[0]
@@ -232,7 +235,7 @@ func (b *batcher) startBatch(lane *lane) {
 }
 
 func (b *batcher) runBatch(current *batch) {
-	unwritten, err := b.writePages(current.pages)
+	unwritten, err := b.writePages(current.pages, current.timeout)
 	var ranges []client.Range
 	if err != nil {
 		ranges = b.listRanges()
@@ -258,12 +261,13 @@ func (b *batcher) runBatch(current *batch) {
 // writePages gives pages their outcome, except those that it returns with the
 // transient error that stopped it. It bisects a transaction that fails for any
 // other cause, so that only the page at fault fails.
-func (b *batcher) writePages(pages []*pendingPage) (unwritten []*pendingPage, err error) {
+func (b *batcher) writePages(pages []*pendingPage, timeout time.Duration) (unwritten []*pendingPage, err error) {
 	versions := make([]linkindex.Version, len(pages))
 	for index, page := range pages {
 		versions[index] = page.version
 	}
-	ctx, cancel := context.WithTimeout(b.ctx, b.limits.transactionTimeout)
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(b.ctx, timeout)
 	result, err := b.store.WritePages(ctx, versions)
 	isInterrupted := ctx.Err() != nil
 	cancel()
@@ -272,12 +276,13 @@ func (b *batcher) writePages(pages []*pendingPage) (unwritten []*pendingPage, er
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.counters.Transactions++
+		b.recordLatency(time.Since(startTime))
 		for index, page := range pages {
 			b.commitPage(page, result.Timestamp, result.IsWritten[index])
 		}
 		return nil, nil
 	case isInterrupted:
-		return pages, fmt.Errorf("%w: transaction did not finish within %s: %w", client.ErrUnavailable, b.limits.transactionTimeout, err)
+		return pages, fmt.Errorf("%w: transaction did not finish within %s: %w", client.ErrUnavailable, timeout, err)
 	case isTransientError(err):
 		return pages, err
 	case len(pages) == 1:
@@ -287,10 +292,10 @@ func (b *batcher) writePages(pages []*pendingPage) (unwritten []*pendingPage, er
 		return nil, nil
 	}
 	middle := len(pages) / 2
-	if unwritten, err = b.writePages(pages[:middle:middle]); err != nil {
+	if unwritten, err = b.writePages(pages[:middle:middle], timeout); err != nil {
 		return append(unwritten, pages[middle:]...), err
 	}
-	return b.writePages(pages[middle:])
+	return b.writePages(pages[middle:], timeout)
 }
 
 func (b *batcher) commitPage(page *pendingPage, timestamp client.Timestamp, isWritten bool) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -238,6 +239,8 @@ func TestUnavailableShardDelaysOnlyItsPages(t *testing.T) {
 				// The first request keeps the lane busy, so the next two share a transaction.
 				f.startRequest("http://first.com/")
 				healthy, affected := f.startRequest("http://a.com/"), f.startRequest("http://b.com/", "http://b.org/")
+				<-time.After(2 * limits.minTransactionTimeout)
+				require.Len(t, healthy, 1)
 				require.NoError(t, (<-healthy).err)
 				require.Empty(t, affected)
 				require.ErrorIs(t, (<-affected).err, client.ErrUnavailable)
@@ -258,6 +261,26 @@ func TestUnavailableShardDelaysOnlyItsPages(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowClusterRaisesTheTimeoutInsteadOfFailingPages(t *testing.T) {
+	runBatcherTest(t, defaultIngestLimits, func(t *testing.T, f *batcherFixture) {
+		var timeoutCount atomic.Int64
+		f.store.setFault("", func(ctx context.Context) error {
+			select {
+			case <-time.After(3 * f.limits.minTransactionTimeout):
+			case <-ctx.Done():
+				timeoutCount.Add(1)
+			}
+			return ctx.Err()
+		})
+		for range 20 {
+			require.NoError(t, (<-f.startRequest("http://a.com/")).err)
+		}
+		require.Positive(t, timeoutCount.Swap(0))
+		require.NoError(t, (<-f.startRequest("http://a.com/")).err)
+		require.Zero(t, timeoutCount.Load())
+	})
 }
 
 func TestPagesOutlastShortFailures(t *testing.T) {

@@ -43,8 +43,8 @@ type ingestLimits struct {
 	maxTransactions int
 	// maxBatchDelay bounds the wait for more pages to join a transaction.
 	maxBatchDelay time.Duration
-	// transactionTimeout bounds one attempt.
-	transactionTimeout time.Duration
+	// minTransactionTimeout and maxTransactionTimeout bound batcher.getTimeout.
+	minTransactionTimeout, maxTransactionTimeout time.Duration
 	// retryDelay separates the attempts on a failing shard.
 	retryDelay time.Duration
 	// retryTimeout bounds the retries of a page, from its first failure.
@@ -63,13 +63,15 @@ var defaultIngestLimits = ingestLimits{
 	maxRequestBytes: 8 << 20,
 	maxBlockedBytes: 64 << 20,
 
-	maxBatchPages:      512,
-	maxBatchBytes:      4 << 20,
-	maxTransactions:    8,
-	maxBatchDelay:      25 * time.Millisecond,
-	transactionTimeout: 10 * time.Second,
-	retryDelay:         100 * time.Millisecond,
-	retryTimeout:       5 * time.Second,
+	maxBatchPages:   512,
+	maxBatchBytes:   4 << 20,
+	maxTransactions: 8,
+	maxBatchDelay:   25 * time.Millisecond,
+
+	minTransactionTimeout: time.Second,
+	maxTransactionTimeout: 10 * time.Second,
+	retryDelay:            100 * time.Millisecond,
+	retryTimeout:          5 * time.Second,
 }
 
 // ingestCounters counts what the batcher does not see.

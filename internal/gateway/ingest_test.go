@@ -243,7 +243,7 @@ func TestIndexingBacklogGives429UntilWorkerCatchesUp(t *testing.T) {
 func TestStoreOutageGives503AndLosesNoAcknowledgedPage(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	limits := defaultIngestLimits
-	limits.transactionTimeout, limits.retryTimeout = time.Second, time.Nanosecond
+	limits.maxTransactionTimeout, limits.retryTimeout = time.Second, time.Nanosecond
 	gateway := startGateway(t, cluster, limits)
 	require.NoError(t, ingestWithRetries(t.Context(), gateway.Client, formatLine("http://a.com/", 1, linkToTarget)))
 

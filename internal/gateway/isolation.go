@@ -17,10 +17,32 @@ import (
 //
 // The functions in this file, except listRanges, require b.mutex.
 
+const (
+	// timeoutLatencyRatio is a transaction's timeout in units of the mean latency.
+	timeoutLatencyRatio = 8
+	// latencyWindow is the number of recent transactions that dominate the mean.
+	latencyWindow = 8
+)
+
+// getTimeout returns the timeout of the next transaction of lane. The client takes
+// seconds to declare a shard unavailable, and until then pages of other shards
+// would wait. So the timeout follows the recent latency, except in a lane that is
+// already known to fail.
+func (b *batcher) getTimeout(lane *lane) time.Duration {
+	if lane.failure != nil {
+		return b.limits.maxTransactionTimeout
+	}
+	return min(max(timeoutLatencyRatio*b.meanLatency, b.limits.minTransactionTimeout), b.limits.maxTransactionTimeout)
+}
+
+func (b *batcher) recordLatency(latency time.Duration) {
+	b.meanLatency += (latency - b.meanLatency) / latencyWindow
+}
+
 // listRanges returns the shard ranges of the page table, in order. If they cannot
 // be read, all rows are treated as one range.
 func (b *batcher) listRanges() []client.Range {
-	ctx, cancel := context.WithTimeout(b.ctx, b.limits.transactionTimeout)
+	ctx, cancel := context.WithTimeout(b.ctx, b.limits.maxTransactionTimeout)
 	defer cancel()
 	ranges, err := b.store.ListPageRanges(ctx)
 	if err != nil {
