@@ -1,0 +1,1 @@
+"""Starts, measures and checks the systems of the peer comparison."""

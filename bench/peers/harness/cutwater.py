@@ -1,0 +1,45 @@
+"""Cutwater through its command line."""
+
+import json
+from pathlib import Path
+
+from .system import BUILD_DIRECTORY, System, find_free_ports
+
+CUTWATER = BUILD_DIRECTORY / "bin/cutwater"
+# As in `cutwater bench`: short, so that the collection of old versions falls inside the measurement.
+GC_RETENTION = "15s"
+
+
+class Cutwater(System):
+    def __init__(self, directory: Path, log_path: Path, replica_count: int) -> None:
+        super().__init__(directory, log_path)
+        self.replica_count = replica_count
+        self.base_port = find_free_ports(16)
+        self.endpoint = ""
+
+    def start_servers(self) -> None:
+        data_directory = self.directory / "cluster"
+        self.start_process(
+            CUTWATER,
+            "up",
+            f"--data-dir={data_directory}",
+            f"--base-port={self.base_port}",
+            f"--stores={self.replica_count}",
+            f"--replicas={self.replica_count}",
+            f"--gc-retention={GC_RETENTION}",
+        )
+        cluster_path = data_directory / "cluster.json"
+        self.wait_until(cluster_path.exists)
+        self.endpoint = json.loads(cluster_path.read_text())["endpoint"]
+
+    def load_changes(self, input_path: Path) -> None:
+        self.run_command(CUTWATER, "ingest", "--endpoint", self.endpoint, input_path)
+        self.run_command(CUTWATER, "wait", "--endpoint", self.endpoint, "--timeout=10m")
+
+    def flush_buffers(self) -> None:
+        self.stop_processes()
+
+    def export_views(self, output_directory: Path) -> None:
+        self.start_servers()
+        self.run_command(CUTWATER, "wait", "--endpoint", self.endpoint, "--timeout=2m")
+        self.run_command(CUTWATER, "export", "--endpoint", self.endpoint, "--output-dir", output_directory)
