@@ -29,7 +29,7 @@ export CGO_ENABLED := 0
 .PHONY: build test test-race check-links check-model lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
-	$(GO) build -trimpath -o bin/cutwater ./cmd/cutwater
+	$(GO) build -o bin/cutwater ./cmd/cutwater
 
 test: ## Run the Go tests.
 	$(GO) test -timeout 20m $(TEST_FLAGS) $(PACKAGES)
