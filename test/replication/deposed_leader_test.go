@@ -34,7 +34,11 @@ func (f *fixture) deposeLeader(groupID uint64, nodes []*clustertest.Node) (depos
 		}
 		return false
 	})
-	f.waitUntil("the leader has confirmed a read", func() bool { return deposedName.Load() != nil })
+	f.waitUntil("the leader has confirmed a read", func() bool {
+		// The coordinators confirm a read for this call, the stores for their stable timestamps.
+		f.getStatus()
+		return deposedName.Load() != nil
+	})
 	for _, node := range nodes {
 		if node.Name == *deposedName.Load() {
 			deposed = node

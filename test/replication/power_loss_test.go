@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 )
 
 func (f *fixture) cyclePower(random *rand.Rand, nodes ...*clustertest.Node) {
@@ -59,7 +60,6 @@ func TestUnflushedSplitIsReplayedWithTheRightShardsLog(t *testing.T) {
 	}
 }
 
-// Failure: the right shard's log is deleted while the merge is only in the memtable.
 func TestPowerLossAfterMergeKeepsBothSides(t *testing.T) {
 	f := startFixture(t, clustertest.Options{StoreCount: 1})
 	random := rand.New(rand.NewPCG(1, 0))
@@ -71,6 +71,27 @@ func TestPowerLossAfterMergeKeepsBothSides(t *testing.T) {
 		f.cyclePower(random, f.StoreNodes...)
 	}
 	f.workload.verifyData()
+}
+
+// Failure: a replica's log is deleted while its destruction is only in the memtable,
+// so a power loss brings the replica back without its log or its tombstone.
+func TestDestroyedReplicaDoesNotReturnWithoutItsLog(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	source := f.StoreNodes[0]
+	f.splitShard(boundaryRow)
+	f.moveReplica(leftRow, source, f.AddStore())
+	var disk *vfs.MemFS
+	f.waitUntil("the deletion of the log is durable", func() bool {
+		f.setCell(rightRow, "syncs the log")
+		disk = source.CopyDisk()
+		log, err := raftlog.Open(disk, logDirectory)
+		require.NoError(t, err)
+		defer log.Close()
+		return !slices.ContainsFunc(log.ListIDs(), func(id raftlog.ID) bool { return id.Group == firstShardID })
+	})
+	restartWithDisk(source, disk)
+	require.Nil(t, f.getLocalShard(source, leftRow))
+	f.workload.verifyReplicas()
 }
 
 // Failure: the log is truncated past what the engine has flushed.

@@ -1,0 +1,89 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+)
+
+func (f *fixture) removeReplica(node *clustertest.Node) {
+	f.t.Helper()
+	request := newMove(firstShardID, f.getStoreID(node), 0)
+	f.retryUntilSuccess("remove the replica on "+node.Name, func() error { return f.callRow(leftRow, request) })
+	f.waitUntil("the replica is destroyed", func() bool { return f.getLocalShard(node, leftRow) == nil })
+}
+
+func (f *fixture) addVoter(node *clustertest.Node) {
+	f.t.Helper()
+	request := newMove(firstShardID, 0, f.getStoreID(node))
+	f.retryUntilSuccess("add a voter on "+node.Name, func() error { return f.callRow(leftRow, request) })
+}
+
+// Failure: a recovering replica hears from two of three peers, and the third is then
+// removed. It never asks those two again, so it waits for the removed one for ever.
+func TestRecoveringReplicaLearnsThatSilentPeerWasRemoved(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	leader, removed, restarted := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
+	f.transferLeader(leftRow, leader)
+	f.addVoter(f.AddStore())
+	f.setCell(leftRow, "value")
+	restarted.Stop()
+	f.addFilter(func(m message) bool { return m.involvesNode(removed.Name) && m.involvesNode(restarted.Name) })
+	leaderReplies := f.countMessages(func(m message) bool { return m.from == leader.Name && m.raft.GetRecoveryReply().GetIsRecovered() })
+	addedReplies := f.countMessages(func(m message) bool { return m.from == f.StoreNodes[3].Name && m.raft.GetRecoveryReply().GetIsRecovered() })
+	restarted.Start()
+	f.waitUntil("two peers have replied", func() bool { return leaderReplies.Load() > 0 && addedReplies.Load() > 0 })
+
+	f.removeReplica(removed)
+	f.transferLeader(leftRow, restarted)
+	require.Equal(t, "value", f.getCell(leftRow))
+}
+
+// Failure: a replica starts recovery with the membership in its engine, and then
+// replays a move from its log. No peer reports that move, so it waits for the
+// removed replica for ever.
+func TestRecoveringReplicaUsesMembershipThatItReplayed(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	leader, removed, lagging, added := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2], f.AddStore()
+	f.transferLeader(leftRow, leader)
+	f.getStoreID(added)
+	diskWithoutReplica := added.CopyDisk()
+	resumeEntries := f.withholdEntries(firstShardID, lagging)
+	f.addVoter(added)
+	f.removeReplica(removed)
+	f.setCell(leftRow, "value")
+
+	leaderDisk := leader.CopyDisk()
+	leader.Stop()
+	restartWithDisk(added, diskWithoutReplica)
+	resumeEntries()
+	restartWithDisk(leader, leaderDisk)
+	require.Equal(t, "value", f.getCell(leftRow))
+}
+
+// Failure: the commit index is not synced, so after a power loss only the replica
+// that destroyed itself knew that its removal was committed. The others wait for it
+// for ever.
+func TestPowerLossAfterRemovalLeavesShardAvailable(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	removed := f.StoreNodes[1]
+	f.transferLeader(leftRow, f.StoreNodes[0])
+	f.setCell(leftRow, "value")
+	f.addVoter(f.AddStore())
+	f.removeReplica(removed)
+
+	remaining, disks := excludeNode(f.StoreNodes, removed), map[*clustertest.Node]*vfs.MemFS{}
+	for _, node := range remaining {
+		disks[node] = node.CopyDisk()
+	}
+	for _, node := range remaining {
+		node.Stop()
+	}
+	for _, node := range remaining {
+		restartWithDisk(node, disks[node])
+	}
+	require.Equal(t, "value", f.getCell(leftRow))
+}
