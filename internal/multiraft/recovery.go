@@ -112,6 +112,10 @@ func (g *Group) tickRecovery() {
 		g.recovery = &recoveryRound{nonce: rand.Uint64(), replies: map[uint64]*pb.RecoveryReply{}, membership: g.membership, startTick: g.host.tickCount}
 	}
 	round := g.recovery
+	// Replaying the log can reach a membership that no peer has applied.
+	if g.membership.Version > round.membership.Version {
+		round.membership = g.membership
+	}
 	if g.standing.isRecovered && g.host.tickCount-round.startTick < recoveryRefreshTicks {
 		return
 	}
@@ -124,8 +128,9 @@ func (g *Group) tickRecovery() {
 	for _, member := range round.membership.Members {
 		peers[member.ReplicaId] = member.NodeId
 	}
+	// Peers that have replied are asked again: they may since have removed a silent one.
 	for replicaID, nodeID := range peers {
-		if replicaID != g.id.Replica && !round.replies[replicaID].GetIsRecovered() {
+		if replicaID != g.id.Replica {
 			query := &pb.RecoveryQuery{Nonce: round.nonce}
 			g.host.transport.enqueue(nodeID, &pb.RaftMessage{GroupId: g.id.Group, From: g.id.Replica, To: replicaID, RecoveryQuery: query})
 		}
