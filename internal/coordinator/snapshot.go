@@ -15,6 +15,9 @@ func (c *coordinator) IsRemoved(id raftlog.ID) bool {
 	return r != nil && id.Replica < r.group.GetID().Replica
 }
 
+// GetRemoval implements multiraft.Owner. Only lost coordinators are removed.
+func (*coordinator) GetRemoval(uint64) *pb.Membership { return nil }
+
 // snapshotSink holds a snapshot, all of which arrives in its header.
 type snapshotSink struct {
 	*coordinator

@@ -50,6 +50,9 @@ type Owner interface {
 	// IsRemoved reports whether this node has destroyed the replica for good. It
 	// must not block.
 	IsRemoved(id raftlog.ID) bool
+	// GetRemoval returns the committed membership for which this node last destroyed
+	// a replica of the group, or nil. It must not block.
+	GetRemoval(groupID uint64) *pb.Membership
 	// ReceiveSnapshot accepts or refuses a snapshot.
 	ReceiveSnapshot(header *pb.SnapshotHeader) (SnapshotSink, error)
 	// Fail reports a storage error after which the node must stop.
@@ -164,7 +167,16 @@ func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 // here is a vote, an acknowledgement or a confirmation of leadership.
 func (h *Host) answerForAbsentReplica(message *pb.RaftMessage) *pb.RaftMessage {
 	id := raftlog.ID{Group: message.GroupId, Replica: message.To}
-	if _, isStarting := h.config.Log.GetState(id); isStarting || h.config.Owner.IsRemoved(id) {
+	if h.config.Owner.IsRemoved(id) {
+		// The commit index is not synced, so after a power loss no other node may know
+		// that the removal was committed. Under an older membership, this node's answer
+		// must not count, since it has forgotten what it acknowledged.
+		if removal := h.config.Owner.GetRemoval(id.Group); removal != nil && message.RecoveryQuery != nil {
+			return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: message.RecoveryQuery.Nonce, Membership: removal}}
+		}
+		return nil
+	}
+	if _, isStarting := h.config.Log.GetState(id); isStarting {
 		return nil
 	}
 	if query := message.RecoveryQuery; query != nil {

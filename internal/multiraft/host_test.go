@@ -22,10 +22,11 @@ type isolatedOwner struct {
 	t *testing.T
 }
 
-func (isolatedOwner) ResolveAddress(uint64) string { return "" }
-func (isolatedOwner) IsLost(uint64) bool           { return false }
-func (isolatedOwner) IsRemoved(id raftlog.ID) bool { return id.Replica == removedReplicaID }
-func (o isolatedOwner) Fail(err error)             { o.t.Error(err) }
+func (isolatedOwner) ResolveAddress(uint64) string     { return "" }
+func (isolatedOwner) IsLost(uint64) bool               { return false }
+func (isolatedOwner) IsRemoved(id raftlog.ID) bool     { return id.Replica == removedReplicaID }
+func (isolatedOwner) GetRemoval(uint64) *pb.Membership { return nil }
+func (o isolatedOwner) Fail(err error)                 { o.t.Error(err) }
 
 const removedReplicaID = 99
 

@@ -99,7 +99,7 @@ func (a *applier) applyMembership(entry *multiraft.Entry) error {
 		return nil
 	}
 	if entry.Membership.FindReplica(a.id.Replica) == nil {
-		return a.destroySelf(a.id.Replica)
+		return a.destroySelf(a.id.Replica, entry.Membership)
 	}
 	if l := a.leader.Load(); l != nil && len(entry.Membership.Members) < len(a.state.Shard.Membership.Members) {
 		a.store.events.record(eventMove, 1)
@@ -110,8 +110,8 @@ func (a *applier) applyMembership(entry *multiraft.Entry) error {
 	return nil
 }
 
-func (a *applier) destroySelf(tombstone uint64) error {
-	a.store.tasks.Go(func() { a.store.destroyReplica(a.replica, tombstone, nil) })
+func (a *applier) destroySelf(tombstone uint64, removal *pb.Membership) error {
+	a.store.tasks.Go(func() { a.store.destroyReplica(a.replica, tombstone, removal, nil) })
 	return multiraft.ErrStopped
 }
 

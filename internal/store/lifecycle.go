@@ -31,13 +31,16 @@ func (s *store) withLifecycle(cancelled <-chan struct{}, change func() error) er
 // openReplicas starts the replicas that are on disk. None can apply a split or
 // a merge until all are open.
 func (s *store) openReplicas() error {
-	s.tombstones = map[uint64]uint64{}
+	s.tombstones, s.removals = map[uint64]uint64{}, map[uint64]*pb.Membership{}
 	err := s.withLifecycle(nil, func() error {
 		return errors.Join(
 			s.FS.RemoveAll(s.GetPath(stagingDirectoryName)),
 			s.visitShardKeys(keyspaceTombstone, func(shardID uint64, value []byte) error {
-				s.tombstones[shardID] = binary.BigEndian.Uint64(value)
-				return nil
+				if s.tombstones[shardID] = binary.BigEndian.Uint64(value); len(value) == 8 {
+					return nil
+				}
+				s.removals[shardID] = &pb.Membership{}
+				return s.removals[shardID].UnmarshalVT(value[8:])
 			}),
 			s.visitShardKeys(keyspaceState, func(shardID uint64, _ []byte) error {
 				return s.startReplica(shardID, multiraft.Standing{}, false)
@@ -115,13 +118,17 @@ func (s *store) stopReplica(r *replica) multiraft.Standing {
 	return standing
 }
 
-// recordTombstone bars the replicas up to replicaID from returning. It returns
-// the engine entry that must be stored.
-func (s *store) recordTombstone(shardID, replicaID uint64) (key, value []byte) {
+// recordTombstone bars the replicas up to replicaID from returning. removal, which
+// may be nil, is a committed membership that has none of this store's replicas up to
+// replicaID. It returns the engine entry that must be stored.
+func (s *store) recordTombstone(shardID, replicaID uint64, removal *pb.Membership) (key, value []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tombstones[shardID] = max(s.tombstones[shardID], replicaID)
-	return encodeShardKey(keyspaceTombstone, shardID), binary.BigEndian.AppendUint64(nil, s.tombstones[shardID])
+	if replicaID >= s.tombstones[shardID] {
+		s.tombstones[shardID], s.removals[shardID] = replicaID, removal
+	}
+	value = binary.BigEndian.AppendUint64(nil, s.tombstones[shardID])
+	return encodeShardKey(keyspaceTombstone, shardID), append(value, pb.MustMarshal(s.removals[shardID])...)
 }
 
 // removeLogs deletes the logs of replicas whose state has been deleted. The
@@ -142,7 +149,7 @@ func (s *store) removeLogs(ids ...raftlog.ID) error {
 // destroyReplica deletes a replica and its data, unless it has already stopped
 // or isAllowed, which runs under the lifecycle lock, refuses. The tombstone is
 // zero for a replica that should be rebuilt from a snapshot.
-func (s *store) destroyReplica(r *replica, tombstone uint64, isAllowed func() bool) {
+func (s *store) destroyReplica(r *replica, tombstone uint64, removal *pb.Membership, isAllowed func() bool) {
 	_ = s.checkEngineError(s.withLifecycle(s.ctx.Done(), func() error {
 		if s.findShardReplica(r.getShard()) != r || (isAllowed != nil && !isAllowed()) {
 			return nil
@@ -157,7 +164,7 @@ func (s *store) destroyReplica(r *replica, tombstone uint64, isAllowed func() bo
 			}
 		}
 		writer.Delete(encodeShardKey(keyspaceState, shard.Id))
-		writer.Set(s.recordTombstone(shard.Id, tombstone))
+		writer.Set(s.recordTombstone(shard.Id, tombstone, removal))
 		if err := commitBatch(writer.Batch); err != nil {
 			return err
 		}
@@ -188,9 +195,9 @@ func (s *store) destroyIfStale(r *replica, current *pb.ShardDescriptor) {
 	isAllowed := func() bool { return s.findAbsorber(r) == nil }
 	switch shard := r.getShard(); {
 	case isMergedAway(shard, current):
-		s.destroyReplica(r, allReplicas, isAllowed)
+		s.destroyReplica(r, allReplicas, nil, isAllowed)
 	case current.Id == shard.Id && current.Membership.Version > shard.Membership.Version && current.Membership.FindReplica(r.id.Replica) == nil:
-		s.destroyReplica(r, r.id.Replica, isAllowed)
+		s.destroyReplica(r, r.id.Replica, current.Membership, isAllowed)
 	}
 }
 

@@ -153,7 +153,7 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	right := s.findShardReplica(intent.Right)
 	if right == nil || !right.state.Load().Freeze.EqualVT(intent) {
 		s.Logger.Warn("merge finds no frozen replica, so this disk was rolled back; rebuilding from a snapshot", "shard", a.id.Group)
-		return a.destroySelf(0)
+		return a.destroySelf(0, nil)
 	}
 	s.stopReplica(right)
 	absorbed, state := right.state.Load(), a.state
@@ -167,7 +167,7 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 		state.ObservedColumns = addObservedColumn(state.ObservedColumns, column)
 	}
 	a.writer.Delete(encodeShardKey(keyspaceState, right.id.Group))
-	a.writer.Set(s.recordTombstone(right.id.Group, allReplicas))
+	a.writer.Set(s.recordTombstone(right.id.Group, allReplicas, nil))
 	return a.changeEpoch(func(wasLeader bool) (err error) {
 		if wasLeader {
 			s.events.record(eventMerge, 1)

@@ -205,7 +205,7 @@ func (sink *snapshotSink) replaceReplicas(replaced []*replica) error {
 		if r.id.Group == sink.id.Group {
 			tombstone = r.id.Replica
 		}
-		key, value := s.recordTombstone(r.id.Group, tombstone)
+		key, value := s.recordTombstone(r.id.Group, tombstone, nil)
 		shardEntries[string(key)], shardEntries[string(encodeShardKey(keyspaceState, r.id.Group))] = value, nil
 		removedLogs = append(removedLogs, r.id)
 	}

@@ -73,6 +73,8 @@ type store struct {
 	replicas shardmap.Map[*replica]
 	// tombstones has, by shard, the greatest replica ID that was destroyed here.
 	tombstones map[uint64]uint64
+	// removals has, by shard, the membership that removed that replica, if known.
+	removals map[uint64]*pb.Membership
 
 	dispatchers, claims, checksums sync.Map
 	scanSlots, snapshotSlots       chan struct{}
@@ -156,6 +158,13 @@ func (s *store) IsRemoved(id raftlog.ID) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return id.Replica <= s.tombstones[id.Group]
+}
+
+// GetRemoval implements multiraft.Owner.
+func (s *store) GetRemoval(shardID uint64) *pb.Membership {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.removals[shardID]
 }
 
 // findReplica returns the local replica that holds row, or nil.
