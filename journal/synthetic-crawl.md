@@ -35,7 +35,7 @@ At one million changes:
 | rank^-1, rank^-1/8 | 55% | 0.90 | 0.82 | 0.68 |
 | rank^-9/8, rank^-1/8 (chosen) | 55% | 0.90 | 0.85 | 0.69 |
 
-The exponent below the plateau grows with the length: 0.81 at 200,000 changes, which only just passes, and 0.87 at 3 million. The all-ranks figure is outside 10% of 0.9, and the docs say so.
+The exponent below the plateau grows with the length: 0.81 at 200,000 changes, which only just passes, 0.87 at 3 million and 0.88 at 10 million. The all-ranks figure is outside 10% of 0.9, and the docs say so.
 
 Domain popularity first measured 1.02, because a growing set of domains starves the newest ranks. Drawing from 8 times as many domains as are crawled, instead of twice as many, gave 0.97.
 
