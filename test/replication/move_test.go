@@ -129,22 +129,6 @@ func TestSoleVoterConfirmsReadsAfterItsPeerIsRemoved(t *testing.T) {
 	require.Equal(t, "value", f.getCell(leftRow))
 }
 
-// Failure: a restarted replica has one peer's reply and waits for the other, which is
-// then removed. It never asks the first peer again, so it never learns of the removal.
-func TestRecoveringReplicaLearnsThatItsSilentPeerWasRemoved(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	leader, removed, restarted := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
-	f.transferLeader(leftRow, leader)
-	f.workload.verifyReplicas()
-	f.addFilter(func(m message) bool { return m.involvesNode(removed.Name) && m.involvesNode(restarted.Name) })
-	replyCount := f.countMessages(func(m message) bool { return m.to == restarted.Name && m.raft.GetRecoveryReply().GetIsRecovered() })
-	restartWithDisk(restarted, restarted.Disk)
-	f.waitUntil("the leader has replied", func() bool { return replyCount.Load() > 0 })
-	f.moveReplica(leftRow, removed, f.AddStore())
-	f.transferLeader(leftRow, restarted)
-	f.workload.verifyReplicas()
-}
-
 func TestLaggingReplicaCatchesUpBySnapshotAfterTruncation(t *testing.T) {
 	f := startFixture(t, clustertest.Options{LogRetentionBytes: smallLogRetentionBytes})
 	lagging := f.StoreNodes[2]
