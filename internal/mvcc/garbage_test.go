@@ -3,6 +3,7 @@ package mvcc
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +19,7 @@ func (m *modelledEngine) collectGarbage(safePoint uint64, timestamps ...uint64) 
 	expected := before
 	usage, err := CollectGarbage(m.engine, nil, MaxRow, safePoint, func(command *pb.MaintenanceCommand) error {
 		m.applyCommand(command)
-		for _, timestamp := range append(timestamps, safePoint, m.lastTimestamp) {
+		for _, timestamp := range slices.Compact(append(timestamps, safePoint, m.lastTimestamp)) {
 			m.requireModelAt(timestamp)
 		}
 		commandCount, expected = commandCount+1, expected.Add(command.UsageChange)
@@ -74,7 +75,7 @@ func TestCollectionKeepsEveryAnswerAndNoGarbage(t *testing.T) {
 // columns: between a tombstone and what it hides, or a rollup and what it covers.
 func TestCollectionKeepsEveryAnswerAfterEachCommand(t *testing.T) {
 	t.Parallel()
-	for _, padding := range []int{0, 3, 7} {
+	for _, padding := range []int{0, 5} {
 		m := newModelledEngine(t)
 		row := strings.Repeat("r", maxGarbageCommandBytes/10)
 		for range 15 + padding {

@@ -96,8 +96,8 @@ func (m *modelledEngine) applyCommand(command *pb.MaintenanceCommand) {
 func (m *modelledEngine) read(start []byte, read func(*Reader)) {
 	reader, err := NewReader(m.engine, start, MaxRow)
 	require.NoError(m.t, err)
+	defer func() { require.NoError(m.t, reader.Close()) }()
 	read(reader)
-	require.NoError(m.t, reader.Close())
 }
 
 func (m *modelledEngine) writeRollup(row, column string, timestamp uint64) (isWritten bool) {
@@ -145,14 +145,15 @@ func (m *modelledEngine) commitRandomHistory(t *rapid.T) {
 	}
 }
 
-// formatCell omits the timestamp of a counter, which collection may change.
+// formatCell shortens a long row, and omits the timestamp of a counter, which
+// collection may change.
 func formatCell(target address, value []byte, timestamp uint64) string {
 	if timestamp == 0 {
 		return ""
 	} else if target.family == FamilyCounter {
 		timestamp = 0
 	}
-	return fmt.Sprintf("%q/%q=%q@%d ", target.row, target.column, value, timestamp)
+	return fmt.Sprintf("%.8q/%q=%q@%d ", target.row, target.column, value, timestamp)
 }
 
 func (m *modelledEngine) getExpected(target address, timestamp uint64) string {

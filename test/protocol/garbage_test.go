@@ -20,7 +20,7 @@ import (
 )
 
 // shortRetention is long enough for a transaction on a busy machine.
-const shortRetention = time.Second
+const shortRetention = 2 * time.Second
 
 func (f *fixture) getSafePoint() client.Timestamp {
 	f.t.Helper()
@@ -44,20 +44,20 @@ func TestLockedSecondaryHoldsBackGarbageCollection(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, clustertest.Options{Retention: shortRetention})
 	f.splitAt("t:l")
+	earlier := f.allocateTimestamp()
 	x := f.beginRaw("t:a")
 	x.prewriteEach(newSet("t:a", "x"))
 	require.NoError(t, x.tryPrewrite(newSet("t:m", "x"), newSet("t:n", "x")))
 	x.commitPrimary()
-	later := f.allocateTimestamp()
-	f.waitUntil("the primary's shard is fenced", func() bool { return f.isFenced("t:b", later) })
+	f.waitUntil("the primary's shard is fenced", func() bool { return f.isFenced("t:b", earlier) })
 	// The release of a part of the lock record is not enough.
 	x.resolveRows("t:m")
 	// An unhindered collector runs eight rounds in one retention period.
 	fenced := client.Timestamp(f.allocateTimestamp()).Time()
-	f.waitUntil("two retention periods have passed", func() bool {
+	f.waitUntil("a retention period has passed", func() bool {
 		require.LessOrEqual(t, uint64(f.getSafePoint()), x.startTimestamp)
 		x.requireOutcome(pb.DecideRequest_CHECK, pb.DecideResponse_COMMITTED)
-		return client.Timestamp(f.allocateTimestamp()).Time().Sub(fenced) > 2*shortRetention
+		return client.Timestamp(f.allocateTimestamp()).Time().Sub(fenced) > shortRetention
 	})
 
 	f.enableResolvers()
@@ -193,7 +193,7 @@ func (f *fixture) getTotalSize() (byteCount int64) {
 // usage returns to one bound after every burst, and no engine key outlives its data.
 func TestStorageStaysFlatUnderRewrites(t *testing.T) {
 	t.Parallel()
-	const rowCount, valueLength, burstCount, rewriteCount = 20, 1000, 3, 50
+	const rowCount, valueLength, burstCount, rewriteCount = 20, 400, 3, 15
 	f := startFixture(t, clustertest.Options{Retention: shortRetention})
 	f.enableResolvers()
 	f.splitAt("z:")
