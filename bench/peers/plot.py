@@ -16,7 +16,9 @@ def format_text(x: float, y: float, text: str, attributes: str = "") -> str:
 
 
 def draw_panel(left: int, metric: str, runs_by_system: dict[str, list[dict[str, Any]]]) -> list[str]:
-    samples = {name: [run["figures"][metric] for run in runs if run["figures"]] for name, runs in runs_by_system.items()}
+    samples = {
+        name: [run["figures"][metric] for run in runs if run["figures"]] for name, runs in runs_by_system.items()
+    }
     scale = BAR_WIDTH / max((value for values in samples.values() for value in values), default=1)
     elements = [format_text(left, HEADER_HEIGHT - 10, METRICS[metric], 'font-weight="bold"')]
     for index, (name, values) in enumerate(samples.items()):
@@ -45,7 +47,9 @@ def draw_chart(reports: list[dict[str, Any]]) -> str:
         label = f"{name}, {run['copy_count']} {'copy' if run['copy_count'] == 1 else 'copies'}"
         if run["change_count"] < change_count:
             label += f", first {run['change_count']:,}"
-        elements.append(format_text(LABEL_WIDTH - 10, HEADER_HEIGHT + index * ROW_HEIGHT + 16, label, 'text-anchor="end"'))
+        elements.append(
+            format_text(LABEL_WIDTH - 10, HEADER_HEIGHT + index * ROW_HEIGHT + 16, label, 'text-anchor="end"')
+        )
     for index, metric in enumerate(METRICS):
         elements += draw_panel(LABEL_WIDTH + index * PANEL_WIDTH, metric, runs_by_system)
     width, height = LABEL_WIDTH + len(METRICS) * PANEL_WIDTH, HEADER_HEIGHT + len(runs_by_system) * ROW_HEIGHT + 8

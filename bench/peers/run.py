@@ -68,7 +68,7 @@ def measure_system(system: System, input_path: Path, change_count: int) -> Figur
         system.export_views(export_directory)
     finally:
         system.stop_processes()
-    system.run_command(BUILD_DIRECTORY / "bin/check", input_path, export_directory)
+    system.run_command(BUILD_DIRECTORY / "bin/check", input_path, export_directory, env={**os.environ, "GOGC": "200"})
     cpu_seconds = end_cpu - start_cpu
     return Figures(
         load_seconds, cpu_seconds, end_cpu - loaded_cpu, change_count / load_seconds, change_count / cpu_seconds

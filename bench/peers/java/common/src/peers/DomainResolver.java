@@ -25,7 +25,7 @@ public final class DomainResolver {
   }
 
   /** url is normalized. An IP address, a public suffix and a one-label host are their own domains. */
-  String getDomain(String url) {
+  public String getDomain(String url) {
     int start = url.indexOf('/') + 2;
     String authority = url.substring(start, url.indexOf('/', start));
     if (authority.startsWith("[")) {

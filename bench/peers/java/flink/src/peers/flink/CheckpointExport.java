@@ -2,7 +2,9 @@ package peers.flink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.ValueState;
@@ -51,6 +53,8 @@ final class CheckpointExport {
   }
 
   private static final class ViewReader extends KeyedStateReaderFunction<Tuple2<Long, Long>, Void> {
+    /** The State Processor API may pass a key more than once if it has both states. */
+    private final Set<Tuple2<Long, Long>> exportedKeys = new HashSet<>();
     private transient ValueState<byte[]> counterState;
     private transient MapState<byte[], byte[]> memberState;
 
@@ -62,6 +66,9 @@ final class CheckpointExport {
 
     @Override
     public void readKey(Tuple2<Long, Long> key, Context context, Collector<Void> collector) throws Exception {
+      if (!exportedKeys.add(key.copy())) {
+        return;
+      }
       Counters counters = Counters.decodeCounters(counterState.value());
       String name = new String(counters.name(), UTF_8);
       switch (counters.kind()) {

@@ -1,11 +1,17 @@
 package peers.fluo;
 
-import com.google.common.collect.Lists;
 import java.io.File;
 import java.io.RandomAccessFile;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.apache.accumulo.core.client.admin.TableOperations;
 import org.apache.accumulo.minicluster.MemoryUnit;
 import org.apache.accumulo.minicluster.MiniAccumuloCluster;
@@ -14,7 +20,6 @@ import org.apache.accumulo.minicluster.ServerType;
 import org.apache.fluo.api.client.FluoAdmin;
 import org.apache.fluo.api.client.FluoClient;
 import org.apache.fluo.api.client.FluoFactory;
-import org.apache.fluo.api.client.LoaderExecutor;
 import org.apache.fluo.api.client.Snapshot;
 import org.apache.fluo.api.config.FluoConfiguration;
 import org.apache.fluo.api.mini.MiniFluo;
@@ -32,10 +37,12 @@ public final class FluoPeer implements Peer {
   private static final String TABLE = "links", USER = "root", PASSWORD = "benchmark";
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int BUCKET_COUNT = Integer.getInteger("buckets", 4 * CORE_COUNT);
-  private static final int PAGES_PER_TRANSACTION = Integer.getInteger("pagesPerTransaction", 1);
+  private static final int PAGES_PER_TRANSACTION = Integer.getInteger("pagesPerTransaction", 50);
+  private static final int MAX_QUEUED_TRANSACTIONS = 4;
 
   private final File dataDirectory;
   private final DomainResolver resolver;
+  private final Executor loaderThreads = Executors.newCachedThreadPool();
   private TableOperations tables;
   private MiniFluo fluo;
   private FluoClient client;
@@ -73,7 +80,7 @@ public final class FluoPeer implements Peer {
         .setAccumuloInstance(accumulo.getInstanceName()).setAccumuloZookeepers(accumulo.getZooKeepers())
         .setAccumuloUser(USER).setAccumuloPassword(PASSWORD).setAccumuloTable(TABLE)
         .setInstanceZookeepers(accumulo.getZooKeepers() + "/fluo")
-        .setWorkerThreads(4 * CORE_COUNT).setLoaderThreads(2 * CORE_COUNT).setLoaderQueueSize(2 * CORE_COUNT);
+        .setWorkerThreads(4 * CORE_COUNT);
     configuration.setObserverProvider(CounterObservers.class);
     configuration.setProperty("fluo.impl.worker.finder.minSleep", 1000);
     configuration.setProperty("fluo.impl.worker.finder.maxSleep", 1000);
@@ -92,14 +99,50 @@ public final class FluoPeer implements Peer {
   @Override
   public void loadChanges(String inputPath) throws Exception {
     CombineQueue<String, Counters> queue = CombineQueue.getInstance(Schema.QUEUE_ID, client.getAppConfiguration());
-    try (RandomAccessFile file = new RandomAccessFile(inputPath, "r"); LoaderExecutor executor = client.newLoaderExecutor()) {
+    // Each domain has one partition, whose transactions run in sequence and so never collide on a page.
+    Partition[] partitions = new Partition[2 * CORE_COUNT];
+    Arrays.setAll(partitions, index -> new Partition(queue));
+    try (RandomAccessFile file = new RandomAccessFile(inputPath, "r")) {
       for (long chunkIndex = 0; chunkIndex < PageParser.countChunks(file); chunkIndex++) {
-        for (List<Page> pages : Lists.partition(PageParser.readChunk(file, chunkIndex), PAGES_PER_TRANSACTION)) {
-          executor.execute(new PageLoader(pages, resolver, queue));
+        for (Page page : PageParser.readChunk(file, chunkIndex)) {
+          partitions[Math.floorMod(resolver.getDomain(page.url).hashCode(), partitions.length)].addPage(page);
         }
       }
     }
+    for (Partition partition : partitions) {
+      partition.submitBatch();
+    }
+    for (Partition partition : partitions) {
+      partition.transactions.getLast().get();
+    }
     fluo.waitForObservers();
+  }
+
+  private final class Partition {
+    private final CombineQueue<String, Counters> queue;
+    private final Deque<CompletableFuture<Void>> transactions = new ArrayDeque<>();
+    private List<Page> batch = new ArrayList<>();
+
+    Partition(CombineQueue<String, Counters> queue) {
+      this.queue = queue;
+      transactions.add(CompletableFuture.completedFuture(null));
+    }
+
+    void addPage(Page page) {
+      batch.add(page);
+      if (batch.size() == PAGES_PER_TRANSACTION) {
+        submitBatch();
+      }
+    }
+
+    void submitBatch() {
+      PageTransaction transaction = new PageTransaction(batch, resolver, queue);
+      batch = new ArrayList<>();
+      transactions.add(transactions.getLast().thenRunAsync(() -> transaction.commitPages(client), loaderThreads));
+      if (transactions.size() > MAX_QUEUED_TRANSACTIONS) {
+        transactions.remove().join();
+      }
+    }
   }
 
   /** The flush also runs Fluo's garbage collection iterator. */

@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.apache.fluo.api.client.Loader;
-import org.apache.fluo.api.client.TransactionBase;
+import org.apache.fluo.api.client.FluoClient;
+import org.apache.fluo.api.client.Transaction;
 import org.apache.fluo.api.data.Bytes;
 import org.apache.fluo.api.data.RowColumn;
 import org.apache.fluo.recipes.core.combine.CombineQueue;
@@ -16,7 +16,7 @@ import peers.ViewUpdates;
 import peers.fluo.CounterSerializer.Counters;
 
 /** One transaction: stores some pages, their reverse links and cluster members, and queues their counter deltas. */
-final class PageLoader implements Loader, ViewUpdates {
+final class PageTransaction implements ViewUpdates {
   private final List<Page> pages;
   private final DomainResolver resolver;
   private final CombineQueue<String, Counters> queue;
@@ -24,18 +24,22 @@ final class PageLoader implements Loader, ViewUpdates {
   private final Map<String, byte[]> writes = new HashMap<>();
   private final Map<String, Counters> counterDeltas = new HashMap<>();
 
-  PageLoader(List<Page> pages, DomainResolver resolver, CombineQueue<String, Counters> queue) {
+  PageTransaction(List<Page> pages, DomainResolver resolver, CombineQueue<String, Counters> queue) {
     this.pages = pages;
     this.resolver = resolver;
     this.queue = queue;
   }
 
-  /** Fluo calls it again after a collision. */
-  @Override
-  public void load(TransactionBase transaction, Context context) {
-    writes.clear();
-    counterDeltas.clear();
-    Map<RowColumn, Bytes> storedPages = transaction.get(pages.stream().map(PageLoader::getPageCell).collect(Collectors.toSet()));
+  /** The caller is the only writer of these pages, so a collision is an error. */
+  void commitPages(FluoClient client) {
+    try (Transaction transaction = client.newTransaction()) {
+      writePages(transaction);
+      transaction.commit();
+    }
+  }
+
+  private void writePages(Transaction transaction) {
+    Map<RowColumn, Bytes> storedPages = transaction.get(pages.stream().map(PageTransaction::getPageCell).collect(Collectors.toSet()));
     for (Page page : pages) {
       String row = Schema.formatRow(Schema.PAGES, page.url);
       Bytes encoded = storedPages.get(getPageCell(page));
