@@ -6,17 +6,23 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/test/faults/network"
 )
 
-// foreignDiskError is part of the message with which a node refuses the data
-// directory of another cluster.
-const foreignDiskError = "belongs to cluster"
+const (
+	// foreignDiskError is part of the message with which a node refuses the data
+	// directory of another cluster.
+	foreignDiskError = "belongs to cluster"
+	// staleQuorumDuration is enough for a restart and an election.
+	staleQuorumDuration = 4 * time.Second
+)
 
 // injectDiskFaults runs the faults of one role in order. The promise covers the
 // loss of a minority of each group, so a store's disk loses data only once the
@@ -44,20 +50,52 @@ func (r *run) injectDiskFaults(faultContext context.Context, faults []fault) err
 }
 
 func (r *run) injectDiskFault(faultContext context.Context, p *process, f fault) error {
-	copyDirectory := p.config.DataDirectory + ".copy"
-	switch f.Kind {
-	case faultRollBack:
-		if err := copyDisk(p, copyDirectory); err != nil {
-			return err
-		}
-		r.logger.Info("disk was copied", "process", p.config.Name)
-		_ = rpc.Sleep(faultContext, f.Amount)
-	case faultDrain:
+	if f.Kind == faultRollBack {
+		return r.rollBackDisk(faultContext, p, f)
+	}
+	if f.Kind == faultDrain {
 		r.logger.Info("drain begins", "process", p.config.Name)
 		if err := r.waitForProgress("drain", func(ctx context.Context) error { return r.client.Drain(ctx, p.config.Name) }); err != nil {
 			return err
 		}
 	}
+	return r.replaceDisk(faultContext, p, f)
+}
+
+// rollBackDisk restores a copy that is f.Amount old. If f has a lagging peer, that
+// peer misses the same entries, and the two are then partitioned from the rest. They
+// are a majority of some groups, and would lose commits if they elected a leader.
+func (r *run) rollBackDisk(faultContext context.Context, p *process, f fault) error {
+	if err := copyDisk(p); err != nil {
+		return err
+	}
+	r.logger.Info("disk was copied", "process", p.config.Name, "lagging", f.Peers)
+	if f.Peers == nil {
+		_ = rpc.Sleep(faultContext, f.Amount)
+		return r.replaceDisk(faultContext, p, f)
+	}
+	reconnectPeer := r.blockMessages(f.Peers, p.config.Role)
+	_ = rpc.Sleep(faultContext, f.Amount)
+	defer r.blockMessages(slices.Concat(f.Targets, f.Peers), p.config.Role)()
+	err := r.replaceDisk(faultContext, p, f)
+	reconnectPeer()
+	_ = rpc.Sleep(faultContext, staleQuorumDuration)
+	return err
+}
+
+// blockMessages partitions names from the other nodes of a role until unblock is called.
+func (r *run) blockMessages(names []string, nodeRole role) (unblock func()) {
+	others := slices.DeleteFunc(r.cluster.layout.listNames(nodeRole), func(name string) bool { return slices.Contains(names, name) })
+	removeOutbound := r.cluster.addRule(network.Rule{From: names, To: others, BlocksMessages: true})
+	removeInbound := r.cluster.addRule(network.Rule{From: others, To: names, BlocksMessages: true})
+	return func() {
+		removeOutbound()
+		removeInbound()
+	}
+}
+
+// replaceDisk kills a node, and starts it again with the disk that f calls for.
+func (r *run) replaceDisk(faultContext context.Context, p *process, f fault) error {
 	p.ownership.Lock()
 	defer p.ownership.Unlock()
 	defer r.recordFault(f)()
@@ -65,7 +103,7 @@ func (r *run) injectDiskFault(faultContext context.Context, p *process, f fault)
 	var err error
 	switch f.Kind {
 	case faultRollBack:
-		err = errors.Join(os.RemoveAll(p.config.DataDirectory), os.Rename(copyDirectory, p.config.DataDirectory))
+		err = errors.Join(os.RemoveAll(p.config.DataDirectory), os.Rename(getCopyDirectory(p), p.config.DataDirectory))
 	case faultForeignDisk:
 		err = r.requireForeignDiskRefusal(p)
 	case faultDeclareLost:
@@ -81,8 +119,10 @@ func (r *run) injectDiskFault(faultContext context.Context, p *process, f fault)
 	return p.start()
 }
 
+func getCopyDirectory(p *process) string { return p.config.DataDirectory + ".copy" }
+
 // copyDisk copies the data directory of a running process at one instant.
-func copyDisk(p *process, copyDirectory string) error {
+func copyDisk(p *process) error {
 	p.ownership.Lock()
 	defer p.ownership.Unlock()
 	p.sendSignal(syscall.SIGSTOP)
@@ -94,7 +134,7 @@ func copyDisk(p *process, copyDirectory string) error {
 	if err := os.MkdirAll(p.config.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	return os.CopyFS(copyDirectory, os.DirFS(p.config.DataDirectory))
+	return os.CopyFS(getCopyDirectory(p), os.DirFS(p.config.DataDirectory))
 }
 
 // waitUntilStopped returns once no thread of the process is inside a system call.

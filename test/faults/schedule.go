@@ -40,7 +40,8 @@ type fault struct {
 	Kind            faultKind
 	Start, Duration time.Duration
 	Targets         []string
-	// Peers is the other side of a network fault. Empty means all other processes.
+	// Peers is the other side of a network fault, where nil means all other
+	// processes. In a rollback it is the node that lags, if any.
 	Peers []string
 	// IsOutbound selects the direction from Targets to Peers in a one-way partition.
 	IsOutbound bool
@@ -92,9 +93,8 @@ func newSchedule(seed uint64, duration time.Duration, l layout) schedule {
 	// interval in which the load advances.
 	for start := p.drawSeconds(1, 3); start < duration; {
 		end := start
-		for range 1 + p.IntN(3) {
-			f := p.drawClusterFault()
-			f.Start = start + p.drawSeconds(0, 1.5)
+		for _, f := range p.drawEpisode() {
+			f.Start += start
 			s.timedFaults, end = append(s.timedFaults, f), max(end, f.Start+f.Duration)
 		}
 		start = end + p.drawSeconds(0.5, 4)
@@ -109,14 +109,14 @@ func newSchedule(seed uint64, duration time.Duration, l layout) schedule {
 
 	for start := p.drawSeconds(2, 10); start < duration; start += p.drawSeconds(8, 20) {
 		kind := choose(p.Rand, faultWipe, faultWipe, faultRollBack, faultRollBack, faultRollBack, faultRollBack, faultForeignDisk, faultDeclareLost, faultDrain)
-		s.storeDiskFaults = append(s.storeDiskFaults, p.drawDiskFault(kind, start, p.drawNames(1, roleStore)))
+		s.storeDiskFaults = append(s.storeDiskFaults, p.drawDiskFault(kind, start, p.drawNames(2, roleStore)))
 	}
 	// The status does not show when a coordinator has caught up. So only one loses
 	// data in a run, and it is replaced at most once.
-	victim := p.drawNames(1, roleCoordinator)
+	coordinators := p.drawNames(2, roleCoordinator)
 	for start, kind := p.drawSeconds(2, 30), faultRollBack; start < duration && kind != faultWipe; start += p.drawSeconds(10, 30) {
 		kind = choose(p.Rand, faultWipe, faultWipe, faultRollBack, faultRollBack, faultRollBack, faultForeignDisk)
-		s.coordinatorDiskFaults = append(s.coordinatorDiskFaults, p.drawDiskFault(kind, start, victim))
+		s.coordinatorDiskFaults = append(s.coordinatorDiskFaults, p.drawDiskFault(kind, start, coordinators))
 	}
 	return s
 }
@@ -146,6 +146,38 @@ func (p planner) drawTargets() []string {
 	default:
 		return p.drawNames(1+p.IntN(4), roleCoordinator, roleStore, roleGateway, roleWorker)
 	}
+}
+
+// drawEpisode returns faults whose Start is relative to that of the episode.
+func (p planner) drawEpisode() []fault {
+	if p.IntN(5) == 0 {
+		return p.drawDeposedLeader()
+	}
+	faults := make([]fault, 1+p.IntN(3))
+	for index := range faults {
+		faults[index] = p.drawClusterFault()
+		faults[index].Start = p.drawSeconds(0, 1.5)
+	}
+	return faults
+}
+
+// drawDeposedLeader pauses a node together with a client until other leaders have
+// been elected, and keeps the node partitioned after both resume. The node still
+// believes that it leads, and the client still sends to it. Independent faults
+// rarely produce this: a partitioned leader steps down as fast as others elect one.
+func (p planner) drawDeposedLeader() []fault {
+	targets := choose(p.Rand, []string{coordinatorLeader}, p.drawNames(1, roleStore))
+	pauseDuration := p.drawSeconds(3.5, 5)
+	duration := pauseDuration + 1500*time.Millisecond
+	faults := []fault{
+		{Kind: faultPartition, Targets: targets, Peers: p.layout.listNames(roleCoordinator, roleStore), Duration: duration},
+		{Kind: faultPause, Targets: slices.Concat(targets, p.drawNames(1, roleClient)), Duration: pauseDuration},
+	}
+	if targets[0] == coordinatorLeader {
+		// The oracle then finds its timestamps still below the committed ceiling.
+		faults = append(faults, fault{Kind: faultClockStep, Targets: targets, Amount: -time.Minute, Duration: duration})
+	}
+	return faults
 }
 
 func (p planner) drawClusterFault() fault {
@@ -195,9 +227,14 @@ func (p planner) drawClientFault() fault {
 	return f
 }
 
-func (p planner) drawDiskFault(kind faultKind, start time.Duration, targets []string) fault {
-	f := fault{Kind: kind, Start: start, Targets: targets, Duration: p.drawSeconds(0, 2)}
-	if kind == faultRollBack {
+// drawDiskFault targets names[0]. In some rollbacks, names[1] lags.
+func (p planner) drawDiskFault(kind faultKind, start time.Duration, names []string) fault {
+	f := fault{Kind: kind, Start: start, Targets: names[:1], Duration: p.drawSeconds(0, 2)}
+	switch {
+	case kind != faultRollBack:
+	case p.IntN(3) == 0:
+		f.Peers, f.Amount, f.Duration = names[1:], p.drawSeconds(1, 3), 0
+	default:
 		f.Amount = choose(p.Rand, p.drawSeconds(0.05, 1), p.drawSeconds(1, 12))
 	}
 	return f

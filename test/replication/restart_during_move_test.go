@@ -33,7 +33,9 @@ func TestRecoveringReplicaLearnsThatSilentPeerWasRemoved(t *testing.T) {
 	restarted.Stop()
 	f.addFilter(func(m message) bool { return m.involvesNode(removed.Name) && m.involvesNode(restarted.Name) })
 	leaderReplies := f.countMessages(func(m message) bool { return m.from == leader.Name && m.raft.GetRecoveryReply().GetIsRecovered() })
-	addedReplies := f.countMessages(func(m message) bool { return m.from == f.StoreNodes[3].Name && m.raft.GetRecoveryReply().GetIsRecovered() })
+	addedReplies := f.countMessages(func(m message) bool {
+		return m.from == f.StoreNodes[3].Name && m.raft.GetRecoveryReply().GetIsRecovered()
+	})
 	restarted.Start()
 	f.waitUntil("two peers have replied", func() bool { return leaderReplies.Load() > 0 && addedReplies.Load() > 0 })
 
