@@ -29,10 +29,16 @@ func CollectGarbage(source pebble.Reader, start, end []byte, safePoint uint64, e
 		}
 		return emit(command)
 	}
-	err := VisitKeys(source, KeyspaceData.GetSpan(start, end), func(key, value []byte) error {
-		usage.Record(len(key), len(value))
-		c.visitKey(key, value)
-		if c.commandBytes < maxGarbageCommandBytes {
+	err := visitPositions(source, KeyspaceData.GetSpan(start, end), func(iterator *pebble.Iterator) (err error) {
+		key, valueLength := dataKey(iterator.Key()), getValueLength(iterator)
+		usage.Record(len(key), valueLength)
+		var value []byte
+		if key.getKind() != kindValue {
+			if value, err = iterator.ValueAndErr(); err != nil {
+				return err
+			}
+		}
+		if c.visitKey(key, value, valueLength); c.commandBytes < maxGarbageCommandBytes {
 			return nil
 		}
 		return flush()
@@ -71,7 +77,8 @@ type coveredEntry struct {
 	valueLength int
 }
 
-func (c *collector) visitKey(key dataKey, value []byte) {
+// visitKey is not given the value of a cell or an outcome.
+func (c *collector) visitKey(key dataKey, value []byte, valueLength int) {
 	if key.getTimestamp() > c.safePoint {
 		return
 	}
@@ -79,24 +86,24 @@ func (c *collector) visitKey(key dataKey, value []byte) {
 	if family == familyOutcome {
 		// A transaction that started at the safe point can still prewrite.
 		if key.getTimestamp() < c.safePoint {
-			c.deleteKey(key, len(value))
+			c.deleteKey(key, valueLength)
 		}
 		return
 	}
 	if len(c.newest) == 0 || !bytes.Equal(key.getColumnPrefix(), c.newest.getColumnPrefix()) {
 		c.finishColumn()
-		c.newest, c.newestValueLength = append(c.newest, key...), len(value)
+		c.newest, c.newestValueLength = append(c.newest, key...), valueLength
 		if family == FamilyCounter {
 			c.sum, c.isSumComplete = c.sum[:0].AddEncoded(value), key.getKind() == kindRollup
 		}
 		return
 	}
 	if family == FamilyCell || c.isSumComplete {
-		c.deleteKey(key, len(value))
+		c.deleteKey(key, valueLength)
 		return
 	}
 	c.sum, c.isSumComplete = c.sum.AddEncoded(value), key.getKind() == kindRollup
-	c.covered = append(c.covered, coveredEntry{key.getTimestamp(), key.getKind(), len(value)})
+	c.covered = append(c.covered, coveredEntry{key.getTimestamp(), key.getKind(), valueLength})
 }
 
 // finishColumn removes the newest version if it stands for nothing. That comes
@@ -138,16 +145,17 @@ func FindMiddleRow(source pebble.Reader, start, end []byte, byteCount int64) (ro
 	errFound := errors.New("row found")
 	below = &pb.Usage{}
 	var rowPrefix []byte
-	err = VisitKeys(source, KeyspaceData.GetSpan(start, end), func(key, value []byte) error {
+	err = visitPositions(source, KeyspaceData.GetSpan(start, end), func(iterator *pebble.Iterator) error {
+		key := iterator.Key()
 		if below.ByteCount < byteCount {
-			below.Record(len(key), len(value))
+			below.Record(len(key), getValueLength(iterator))
 			if below.ByteCount >= byteCount {
 				rowPrefix = bytes.Clone(key[:getRowPrefixLength(key)])
 			}
 			return nil
 		}
 		if bytes.HasPrefix(key, rowPrefix) {
-			below.Record(len(key), len(value))
+			below.Record(len(key), getValueLength(iterator))
 			return nil
 		}
 		row = DecodeRow(key)

@@ -103,16 +103,28 @@ func LoadLocks(reader pebble.Reader, start, end []byte) (LockTable, error) {
 // VisitKeys calls visit for each engine key in span, in order, until it fails.
 // The arguments of visit are valid only during the call.
 func VisitKeys(reader pebble.Reader, span *pebble.IterOptions, visit func(key, value []byte) error) error {
+	return visitPositions(reader, span, func(iterator *pebble.Iterator) error {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		return visit(iterator.Key(), value)
+	})
+}
+
+// getValueLength does not fetch a value that is stored apart from its key.
+func getValueLength(iterator *pebble.Iterator) int {
+	value := iterator.LazyValue()
+	return value.Len()
+}
+
+func visitPositions(reader pebble.Reader, span *pebble.IterOptions, visit func(*pebble.Iterator) error) error {
 	iterator, err := reader.NewIter(span)
 	if err != nil {
 		return err
 	}
 	for valid := iterator.First(); valid; valid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err == nil {
-			err = visit(iterator.Key(), value)
-		}
-		if err != nil {
+		if err := visit(iterator); err != nil {
 			return errors.Join(err, iterator.Close())
 		}
 	}

@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	defaultLogRetentionBytes = 256 << 20
 	shutdownTimeout          = 20 * time.Second
 )
 
@@ -34,7 +33,8 @@ type Config struct {
 	// AdvertiseAddress is where others reach the node. The default is the
 	// listener's address.
 	AdvertiseAddress string
-	// LogRetentionBytes is how much Raft log is kept for lagging replicas.
+	// LogRetentionBytes is how much Raft log is kept for lagging replicas. Each
+	// role has its own default.
 	LogRetentionBytes int64
 	Logger            *slog.Logger
 
@@ -66,7 +66,6 @@ type fatalError struct{ error }
 func Run(ctx context.Context, config Config, role string, runRole func(context.Context, *Node) error) (err error) {
 	n := &Node{Config: config}
 	n.Logger = cmp.Or(n.Logger, slog.Default())
-	n.LogRetentionBytes = cmp.Or(n.LogRetentionBytes, defaultLogRetentionBytes)
 	if n.FS == nil {
 		n.FS = vfs.Default
 	}

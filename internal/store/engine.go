@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -23,9 +25,15 @@ const (
 	keyspaceTombstone = 't'
 
 	// The limits on the depth of level 0: compact, refuse ingest, stall all writes.
-	l0CompactionThreshold = 8
-	l0OverloadThreshold   = 24
-	l0StopWritesThreshold = 60
+	// Links arrive in random order, so each compaction of level 0 rewrites all of
+	// the next level. A deep level 0 makes that rare, and Bloom filters keep it cheap.
+	l0CompactionDepth = 10
+	l0OverloadDepth   = 30
+	l0StopWritesDepth = 60
+
+	// Values of minSeparatedValueBytes or more go to blob files, which compactions
+	// do not rewrite until half of their content is garbage.
+	minSeparatedValueBytes = 512
 )
 
 func encodeShardKey(keyspace byte, shardID uint64) []byte {
@@ -33,6 +41,7 @@ func encodeShardKey(keyspace byte, shardID uint64) []byte {
 }
 
 func (s *store) newEngineOptions() *pebble.Options {
+	memTableBytes := uint64(min(s.config.MemoryBytes/6, 1<<30))
 	options := &pebble.Options{
 		FS:                 s.FS,
 		Comparer:           mvcc.Comparer,
@@ -42,13 +51,15 @@ func (s *store) newEngineOptions() *pebble.Options {
 		DisableWAL: true,
 		// Memtables are charged to the cache.
 		CacheSize:                   s.config.MemoryBytes,
-		MemTableSize:                uint64(min(s.config.MemoryBytes/16, 256<<20)),
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       l0CompactionThreshold,
-		L0StopWritesThreshold:       l0StopWritesThreshold,
-		LBaseMaxBytes:               512 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/4, 2) },
-		Logger:                      engineLogger{s.Logger},
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 3,
+		// Pebble compares this threshold with twice the depth.
+		L0CompactionThreshold:      2 * l0CompactionDepth,
+		L0CompactionFileThreshold:  2000,
+		L0StopWritesThreshold:      l0StopWritesDepth,
+		LBaseMaxBytes:              int64(memTableBytes) * l0CompactionDepth,
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/4, 2) },
+		Logger:                     engineLogger{s.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { s.Fail(fmt.Errorf("data engine: %w", err)) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.Fail(fmt.Errorf("data engine is corrupt: %w", info.Details)) },
@@ -56,10 +67,23 @@ func (s *store) newEngineOptions() *pebble.Options {
 	}
 	// Without a WAL, an ingestion that is queued behind memtables is not durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.Experimental.EnableValueBlocks = func() bool { return false }
+	// Released locks and cleared notifications leave dense tombstones in ranges
+	// that are almost never read, and reads are spread too thinly to earn a compaction.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
+	options.Experimental.ReadSamplingMultiplier = -1
+	// Keys with one prefix are not only old versions, so their values stay with them.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: minSeparatedValueBytes, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5,
+		}
+	}
 	options.TargetFileSizes[0] = 16 << 20
 	for level := range options.Levels {
 		options.Levels[level].BlockSize = 16 << 10
+		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
 		options.Levels[level].IndexBlockSize = 256 << 10
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}

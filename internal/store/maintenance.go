@@ -20,7 +20,7 @@ const (
 func (s *store) maintainShards() {
 	now := time.Now()
 	s.forgetExpiredClaims(now)
-	s.isCompactionLagging.Store(s.engine.Metrics().Levels[0].Sublevels >= l0OverloadThreshold)
+	s.isCompactionLagging.Store(s.engine.Metrics().Levels[0].Sublevels >= l0OverloadDepth)
 	for _, l := range s.listLeaders() {
 		if !l.isFrozen {
 			l.maintain(now)

@@ -35,7 +35,7 @@ type Config struct {
 	// FailureDomain groups the stores that can fail together. By default each
 	// store is its own.
 	FailureDomain string
-	// MemoryBytes is for the engine's block cache and memtables. The default is 1 GiB.
+	// MemoryBytes is for the engine's block cache and memtables. The default is 2 GiB.
 	MemoryBytes int64
 	// SplitBytes is the uncompressed size at which a shard splits. The default is 512 MiB.
 	SplitBytes int64
@@ -85,11 +85,13 @@ type store struct {
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
 func Run(ctx context.Context, config Config) error {
-	config.MemoryBytes = cmp.Or(config.MemoryBytes, 1<<30)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, 2<<30)
 	config.SplitBytes = cmp.Or(config.SplitBytes, 512<<20)
 	config.SplitLoad = cmp.Or(config.SplitLoad, 100_000)
 	config.MergeDelay = cmp.Or(config.MergeDelay, 5*time.Minute)
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
+	// A shorter log would force flushes of memtables that are not full.
+	config.Node.LogRetentionBytes = cmp.Or(config.Node.LogRetentionBytes, config.MemoryBytes/2)
 	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {
 		s := &store{
 			Node: n, config: config, ctx: ctx,
