@@ -158,7 +158,9 @@ func (r *replica) copyState() *pb.CoordinatorState {
 }
 
 // MakeDurable implements multiraft.StateMachine.
-func (r *replica) MakeDurable(uint64) error { return r.coordinator.saveState(r.copyState()) }
+func (r *replica) MakeDurable(index uint64) (uint64, error) {
+	return index, r.coordinator.saveState(r.copyState())
+}
 
 // OpenSnapshot implements multiraft.StateMachine. The header holds all the state.
 func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {

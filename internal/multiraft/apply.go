@@ -23,9 +23,9 @@ type StateMachine interface {
 	StepDown()
 	// OpenSnapshot returns the applied state, for another replica.
 	OpenSnapshot() (*Snapshot, error)
-	// MakeDurable returns once the entries up to index, which are applied, would
-	// not have to be applied again after a power loss.
-	MakeDurable(index uint64) error
+	// MakeDurable is asked to do without the entries up to index, which are applied,
+	// even after a power loss. It returns the index up to which it can.
+	MakeDurable(index uint64) (uint64, error)
 }
 
 // Entry is a committed log entry. At most one of Command and Membership is set.

@@ -34,7 +34,7 @@ func (h *Host) takeCheckpoint() {
 	h.isTruncating = true
 	h.tasks.Go(func() {
 		for group, index := range targets {
-			if err := group.stateMachine.MakeDurable(index); err != nil {
+			if index, err := group.stateMachine.MakeDurable(index); err != nil {
 				h.config.Owner.Fail(fmt.Errorf("flush group %d: %w", group.id.Group, err))
 			} else {
 				group.post(func() { group.writeLog(logWrite{update: &raftlog.Update{ID: group.id, TruncateThrough: index}}) })

@@ -78,7 +78,8 @@ func (l *Lock) Partition(start, end []byte) (inside, outside *Lock) {
 	return l.WithRows(within), l.WithRows(slices.Concat(below, above))
 }
 
-func (l *Lock) encodeKey() []byte {
+// EncodeKey returns the engine key of the lock record.
+func (l *Lock) EncodeKey() []byte {
 	return binary.BigEndian.AppendUint64(KeyspaceLocks.GetBound(l.FirstRow), l.StartTimestamp)
 }
 

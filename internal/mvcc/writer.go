@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +32,8 @@ type Writer struct {
 	// Batch must not be indexed: only an indexed batch can refuse a write.
 	Batch *pebble.Batch
 	Locks LockTable
+	// Deferred has those of Locks whose record is only in the log, with its index.
+	Deferred map[*Lock]uint64
 	// Written counts the data keys added to Batch.
 	Written pb.Usage
 
@@ -49,8 +52,25 @@ func (w *Writer) AddLock(lock *Lock) {
 	w.Locks[lock.StartTimestamp] = append(w.Locks[lock.StartTimestamp], lock)
 }
 
+// AddDeferredLock is AddLock for a record that can be read again from the log.
+// Most locks are released within milliseconds, and so never reach the engine.
+func (w *Writer) AddDeferredLock(lock *Lock, logIndex uint64) {
+	w.Locks[lock.StartTimestamp] = append(w.Locks[lock.StartTimestamp], lock)
+	w.Deferred[lock] = logIndex
+}
+
+// WriteDeferredLocks stores the deferred records with a log index below logIndex.
+func (w *Writer) WriteDeferredLocks(logIndex uint64) {
+	for lock, index := range w.Deferred {
+		if index < logIndex {
+			w.putLockRecord(lock)
+			delete(w.Deferred, lock)
+		}
+	}
+}
+
 func (w *Writer) putLockRecord(lock *Lock) {
-	key, record := lock.encodeKey(), lock.GetRecord()
+	key, record := lock.EncodeKey(), lock.GetRecord()
 	operation := w.Batch.SetDeferred(len(key), record.SizeVT())
 	copy(operation.Key, key)
 	_, _ = record.MarshalToSizedBufferVT(operation.Value)
@@ -69,7 +89,11 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 			kept = append(kept, lock)
 			continue
 		}
-		w.Delete(lock.encodeKey())
+		if _, isDeferred := w.Deferred[lock]; isDeferred {
+			delete(w.Deferred, lock)
+		} else {
+			w.Delete(lock.EncodeKey())
+		}
 		if remaining != nil {
 			w.putLockRecord(remaining)
 			kept = append(kept, remaining)
@@ -141,6 +165,7 @@ func IsObserved(column *pb.ObservedColumn, row []byte, mutation Mutation) bool {
 // SplitLocks partitions the records that straddle boundary, and removes the
 // locks at or above it from the table, but not from the engine.
 func (w *Writer) SplitLocks(boundary []byte) {
+	w.WriteDeferredLocks(math.MaxUint64)
 	for startTimestamp, locks := range w.Locks {
 		var kept []*Lock
 		for _, lock := range locks {

@@ -2,12 +2,23 @@ package store
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// maxDeferredLockAge is how many entries a lock may hold the log back by.
+	maxDeferredLockAge = 1024
+	// maxRetainedBatchBytes lets the engine's pool keep the buffers of large commits.
+	maxRetainedBatchBytes = 16 << 20
 )
 
 // applier applies a run of entries to a replica. Its results depend only on the
@@ -50,12 +61,14 @@ func (a *applier) begin() {
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp,
 		Usage: old.Usage, Uncollected: old.Uncollected, Merge: old.Merge, Freeze: old.Freeze,
 	}
-	a.writer = mvcc.Writer{Batch: a.store.engine.NewBatch(), Locks: a.locks}
+	a.writer = mvcc.Writer{Batch: a.store.engine.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes)), Locks: a.locks, Deferred: a.deferredLocks}
 }
 
 // commit writes the batch together with the applied position, and publishes both.
 func (a *applier) commit() error {
 	a.foldUsage()
+	a.writer.WriteDeferredLocks(max(a.state.AppliedIndex, maxDeferredLockAge) - maxDeferredLockAge)
+	a.state.DeferredLockIndexes = slices.Sorted(maps.Values(a.deferredLocks))
 	a.writer.Set(encodeShardKey(keyspaceState, a.id.Group), pb.MustMarshal(a.state))
 	if err := commitBatch(a.writer.Batch); err != nil {
 		return err
@@ -127,7 +140,7 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 	}
 	switch effect := command.Effect.(type) {
 	case *pb.Command_Lock:
-		entry.Result = a.applyLock(effect.Lock, entry.Attachment)
+		entry.Result = a.applyLock(effect.Lock, entry)
 	case *pb.Command_Release:
 		a.applyRelease(effect.Release)
 	case *pb.Command_Maintenance:
@@ -147,7 +160,7 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 			return err
 		}
 		if entry.IsFirstApplication {
-			a.store.startChecksum(effect.Checksum.ChecksumId, a.state.Shard)
+			return a.startChecksum(effect.Checksum.ChecksumId)
 		}
 	default:
 		return fmt.Errorf("entry %d has an effect that this release does not know", entry.Position.Index)
@@ -155,17 +168,18 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 	return nil
 }
 
-func (a *applier) applyLock(record *pb.LockRecord, attachment any) error {
+func (a *applier) applyLock(record *pb.LockRecord, entry *multiraft.Entry) error {
 	if err := checkFence(a.state, record.StartTimestamp); err != nil {
 		return err
 	}
-	held, isProposer := attachment.(*heldLock)
-	if !isProposer {
-		a.writer.AddLock(mvcc.NewLock(record))
-		return nil
+	var lock *mvcc.Lock
+	if held, isProposer := entry.Attachment.(*heldLock); isProposer {
+		lock = held.Lock
+		a.updateLeader(func(*leader) { held.markApplied() })
+	} else {
+		lock = mvcc.NewLock(record)
 	}
-	a.writer.AddLock(held.Lock)
-	a.updateLeader(func(*leader) { held.markApplied() })
+	a.writer.AddDeferredLock(lock, entry.Position.Index)
 	return nil
 }
 
@@ -212,6 +226,8 @@ func addObservedColumn(columns []*pb.ObservedColumn, column *pb.ObservedColumn) 
 func (a *applier) changeEpoch(afterCommit func(wasLeader bool) error) error {
 	l := a.leader.Load()
 	a.StepDown()
+	// Another shard may take over these locks, and cannot read this shard's log.
+	a.writer.WriteDeferredLocks(math.MaxUint64)
 	if err := a.commit(); err != nil {
 		return err
 	}

@@ -29,28 +29,33 @@ func (s *store) getChecksumJob(checksumID uint64) *checksumJob {
 }
 
 // startChecksum must be called between two of the shard's batches.
-func (s *store) startChecksum(checksumID uint64, shard *pb.ShardDescriptor) {
+func (r *replica) startChecksum(checksumID uint64) error {
+	s := r.store
 	job := s.getChecksumJob(checksumID)
 	select {
 	case <-job.started:
 		// The request was repeated. Every replica keeps the first result.
-		return
+		return nil
 	default:
-		close(job.started)
 	}
-	view := s.engine.NewSnapshot()
+	view, err := r.openView()
+	if err != nil {
+		return err
+	}
+	close(job.started)
 	s.tasks.Go(func() {
 		defer close(job.finished)
 		defer func() { _ = view.Close() }()
 		hash := sha256.New()
 		var entry []byte
-		job.err = visitShardData(view, shard, func(key, value []byte) error {
+		job.err = view.visitEntries(func(key, value []byte) error {
 			entry = appendEntry(entry[:0], key, value)
 			hash.Write(entry)
 			return s.ctx.Err()
 		})
 		job.checksum = hash.Sum(nil)
 	})
+	return nil
 }
 
 func (s *store) awaitChecksum(c call, request *pb.ChecksumCommand) ([]byte, error) {

@@ -130,16 +130,6 @@ func (s *store) visitShardKeys(keyspace byte, visit func(shardID uint64, value [
 	return mvcc.VisitKeys(s.engine, span, func(key, value []byte) error { return visit(binary.BigEndian.Uint64(key[1:]), value) })
 }
 
-// visitShardData visits every engine key of a shard's rows, in order.
-func visitShardData(reader pebble.Reader, shard *pb.ShardDescriptor, visit func(key, value []byte) error) error {
-	for _, keyspace := range mvcc.RowKeyspaces {
-		if err := mvcc.VisitKeys(reader, keyspace.GetSpan(shard.Start, shard.End), visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // commitBatch applies and releases a batch.
 func commitBatch(batch *pebble.Batch) error {
 	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())

@@ -83,9 +83,9 @@ func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campai
 	if err != nil {
 		return fmt.Errorf("read the state of shard %d: %w", shardID, err)
 	}
-	r := &replica{store: s}
+	r := &replica{store: s, id: raftlog.ID{Group: shardID, Replica: state.Shard.Membership.FindNode(s.GetID()).GetReplicaId()}}
 	r.state.Store(state)
-	if r.locks, err = mvcc.LoadLocks(s.engine, state.Shard.Start, state.Shard.End); err != nil {
+	if err := r.loadLocks(); err != nil {
 		return err
 	}
 	r.group, err = s.host.NewGroup(multiraft.GroupConfig{
@@ -95,7 +95,6 @@ func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campai
 	if err != nil {
 		return err
 	}
-	r.id = r.group.GetID()
 	s.indexReplica(r)
 	r.group.Start()
 	return nil

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -168,13 +167,12 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	}
 	a.writer.Delete(encodeShardKey(keyspaceState, right.id.Group))
 	a.writer.Set(s.recordTombstone(right.id.Group, allReplicas, nil))
-	return a.changeEpoch(func(wasLeader bool) (err error) {
+	return a.changeEpoch(func(wasLeader bool) error {
 		if wasLeader {
 			s.events.record(eventMerge, 1)
 		}
 		s.indexReplica(a.replica)
 		s.tasks.Go(func() { _ = s.checkEngineError(s.removeLogs(right.id)) })
-		a.locks, err = mvcc.LoadLocks(s.engine, shard.Start, shard.End)
-		return err
+		return a.loadLocks()
 	})
 }

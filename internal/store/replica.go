@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -21,8 +23,9 @@ type replica struct {
 	// leader is nil unless this replica leads.
 	leader atomic.Pointer[leader]
 
-	// locks belongs to the apply goroutine.
-	locks mvcc.LockTable
+	// The lock table and its deferred part belong to the apply goroutine.
+	locks         mvcc.LockTable
+	deferredLocks map[*mvcc.Lock]uint64
 }
 
 func (r *replica) getShard() *pb.ShardDescriptor { return r.state.Load().Shard }
@@ -49,12 +52,47 @@ func (r *replica) StepDown() {
 }
 
 // MakeDurable implements multiraft.StateMachine.
-func (r *replica) MakeDurable(index uint64) error {
+func (r *replica) MakeDurable(index uint64) (uint64, error) {
 	durable, err := readShardState(r.store.engine, r.id.Group, true)
-	if err != nil || durable.GetAppliedIndex() >= index {
+	if err == nil && durable.GetAppliedIndex() < index {
+		if err = r.store.flushEngine(); err == nil {
+			durable, err = readShardState(r.store.engine, r.id.Group, true)
+		}
+	}
+	if deferred := durable.GetDeferredLockIndexes(); len(deferred) > 0 {
+		index = min(index, deferred[0]-1)
+	}
+	return index, err
+}
+
+// readDeferredLocks reads from the log the lock records that state has deferred.
+func (r *replica) readDeferredLocks(state *pb.ShardState) (map[*mvcc.Lock]uint64, error) {
+	locks := map[*mvcc.Lock]uint64{}
+	for _, index := range state.DeferredLockIndexes {
+		data, err := r.store.host.ReadCommand(r.id, index)
+		if err != nil {
+			return nil, err
+		}
+		var command pb.Command
+		if err := command.UnmarshalVTUnsafe(data); err != nil || command.GetLock() == nil {
+			return nil, errors.Join(fmt.Errorf("entry %d of shard %d is not a lock record", index, r.id.Group), err)
+		}
+		locks[mvcc.NewLock(command.GetLock())] = index
+	}
+	return locks, nil
+}
+
+// loadLocks fills the lock table from the engine and the log.
+func (r *replica) loadLocks() (err error) {
+	state := r.state.Load()
+	if r.locks, err = mvcc.LoadLocks(r.store.engine, state.Shard.Start, state.Shard.End); err != nil {
 		return err
 	}
-	return r.store.flushEngine()
+	r.deferredLocks, err = r.readDeferredLocks(state)
+	for lock := range r.deferredLocks {
+		r.locks[lock.StartTimestamp] = append(r.locks[lock.StartTimestamp], lock)
+	}
+	return err
 }
 
 func getAppliedPosition(state *pb.ShardState) raftlog.Position {

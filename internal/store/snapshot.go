@@ -27,14 +27,13 @@ const (
 // OpenSnapshot implements multiraft.StateMachine. A chunk is a sequence of
 // engine keys and values, each prefixed by its length.
 func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {
-	view := r.store.engine.NewSnapshot()
-	state, err := readShardState(view, r.id.Group, false)
+	view, err := r.openView()
 	if err != nil {
-		return nil, errors.Join(err, view.Close())
+		return nil, err
 	}
 	writeChunks := func(send func([]byte) error) error {
 		var chunk []byte
-		err := visitShardData(view, state.Shard, func(key, value []byte) (err error) {
+		err := view.visitEntries(func(key, value []byte) (err error) {
 			if chunk = appendEntry(chunk, key, value); len(chunk) >= multiraft.SnapshotChunkBytes {
 				chunk, err = chunk[:0], send(chunk)
 			}
@@ -45,7 +44,7 @@ func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {
 		}
 		return send(chunk)
 	}
-	return &multiraft.Snapshot{Applied: getAppliedPosition(state), State: pb.MustMarshal(state), WriteChunks: writeChunks, Close: func() { _ = view.Close() }}, nil
+	return &multiraft.Snapshot{Applied: getAppliedPosition(view.state), State: pb.MustMarshal(view.state), WriteChunks: writeChunks, Close: func() { _ = view.Close() }}, nil
 }
 
 func appendEntry(chunk, key, value []byte) []byte {

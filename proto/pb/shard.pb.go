@@ -252,9 +252,12 @@ type ShardState struct {
 	// Set while this shard is absorbing its right neighbor.
 	Merge *MergeIntent `protobuf:"bytes,10,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set while this shard is frozen, to be absorbed by its left neighbor.
-	Freeze        *MergeIntent `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Freeze *MergeIntent `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	// The ascending log indexes of the lock records that are held but have not been
+	// written to the engine. The log is not truncated past them.
+	DeferredLockIndexes []uint64 `protobuf:"varint,12,rep,packed,name=deferred_lock_indexes,json=deferredLockIndexes,proto3" json:"deferred_lock_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -360,6 +363,13 @@ func (x *ShardState) GetMerge() *MergeIntent {
 func (x *ShardState) GetFreeze() *MergeIntent {
 	if x != nil {
 		return x.Freeze
+	}
+	return nil
+}
+
+func (x *ShardState) GetDeferredLockIndexes() []uint64 {
+	if x != nil {
+		return x.DeferredLockIndexes
 	}
 	return nil
 }
@@ -1183,7 +1193,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +
-	"\x06column\x18\x03 \x01(\fR\x06column\"\xda\x03\n" +
+	"\x06column\x18\x03 \x01(\fR\x06column\"\x8e\x04\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -1198,7 +1208,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\vuncollected\x18\t \x01(\v2\x0f.cutwater.UsageR\vuncollected\x12+\n" +
 	"\x05merge\x18\n" +
 	" \x01(\v2\x15.cutwater.MergeIntentR\x05merge\x12-\n" +
-	"\x06freeze\x18\v \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\"C\n" +
+	"\x06freeze\x18\v \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\x122\n" +
+	"\x15deferred_lock_indexes\x18\f \x03(\x04R\x13deferredLockIndexes\"C\n" +
 	"\x05Usage\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x12R\bkeyCount\x12\x1d\n" +
 	"\n" +
