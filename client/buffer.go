@@ -18,6 +18,8 @@ type writeBuffer struct {
 	writes []write
 	// The first sortedCount writes are sorted, with at most one for each target.
 	sortedCount int
+	// copiedValues has the value of each copy, by the offset of its write.
+	copiedValues map[uint32][]byte
 	// err is the first invalid write. Commit reports it.
 	err error
 }
@@ -44,7 +46,10 @@ func (b *writeBuffer) getMutation(w write) mvcc.Mutation {
 // getTargetKind is equal for operations on one column that replace or combine
 // with each other.
 func getTargetKind(operation mvcc.Operation) mvcc.Operation {
-	return max(operation, mvcc.OperationDelete)
+	if (mvcc.Mutation{Operation: operation}).WritesCell() {
+		return mvcc.OperationSet
+	}
+	return operation
 }
 
 func (b *writeBuffer) compareTargets(first, second write) int {
@@ -73,6 +78,14 @@ func (b *writeBuffer) appendWrite(operation mvcc.Operation, key Key, value []byt
 	}
 	b.writes = append(b.writes, write{uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
 	b.arena = append(append(appendRowKey(b.arena, key.Table, key.Row), key.Column...), value...)
+}
+
+func (b *writeBuffer) appendCopy(key Key, reference mvcc.Reference, value []byte) {
+	if b.copiedValues == nil {
+		b.copiedValues = map[uint32][]byte{}
+	}
+	b.copiedValues[uint32(len(b.arena))] = value
+	b.appendWrite(mvcc.OperationCopy, key, reference)
 }
 
 // sortWrites keeps the last set or delete of each cell, and one sum for each counter.
@@ -129,13 +142,17 @@ func isInFamily(mutation mvcc.Mutation, family mvcc.Family) bool {
 	return mutation.WritesCell()
 }
 
-// applyMutation changes a stored cell into what the transaction should see.
-func applyMutation(cell *pb.Cell, mutation mvcc.Mutation) {
-	exists := mutation.Operation == mvcc.OperationSet
-	if mutation.Operation == mvcc.OperationAdd {
+// applyWrite changes a stored cell into what the transaction should see.
+func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
+	mutation := b.getMutation(w)
+	exists := mutation.Operation != mvcc.OperationDelete
+	switch mutation.Operation {
+	case mvcc.OperationAdd:
 		cell.Value = mvcc.Vector(nil).AddEncoded(cell.Value).AddEncoded(mutation.Value).AppendEncoded(nil)
 		exists = len(cell.Value) > 0
-	} else {
+	case mvcc.OperationCopy:
+		cell.Value = bytes.Clone(b.copiedValues[w.offset])
+	default:
 		cell.Value = bytes.Clone(mutation.Value)
 	}
 	if cell.Timestamp = uncommittedTimestamp; !exists {
@@ -151,7 +168,7 @@ func (b *writeBuffer) overlayCell(family mvcc.Family, address, stored *pb.Cell) 
 			break
 		}
 		if isInFamily(mutation, family) {
-			applyMutation(stored, mutation)
+			b.applyWrite(stored, w)
 		}
 	}
 	return stored
@@ -175,7 +192,7 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte,
 		if isStored {
 			cell, stored = stored[0], stored[1:]
 		}
-		if applyMutation(cell, mutation); cell.Timestamp != 0 {
+		if b.applyWrite(cell, w); cell.Timestamp != 0 {
 			merged = append(merged, cell)
 		}
 	}

@@ -16,6 +16,10 @@ type ReadWriter interface {
 	StartTimestamp() Timestamp
 	// Set writes a cell.
 	Set(key Key, value []byte)
+	// Copy writes the value of source, or its absence, to a column of the same row.
+	// The value is neither sent nor stored again if this transaction read source,
+	// and column sorts before source's. So source must not have been modified.
+	Copy(source Cell, column string)
 	// Delete removes a cell.
 	Delete(key Key)
 	// Add adds deltas to a counter, element by element. It never conflicts.
@@ -46,6 +50,19 @@ func (t *Transaction) StartTimestamp() Timestamp { return Timestamp(t.clock.time
 
 // Set writes a cell.
 func (t *Transaction) Set(key Key, value []byte) { t.writes.appendWrite(mvcc.OperationSet, key, value) }
+
+// Copy writes the value of source, or its absence, to a column of the same row.
+func (t *Transaction) Copy(source Cell, column string) {
+	key := Key{Table: source.Table, Row: source.Row, Column: column}
+	switch {
+	case !source.Exists:
+		t.Delete(key)
+	case source.readAt == t.StartTimestamp() && column < source.Column:
+		t.writes.appendCopy(key, mvcc.NewReference(source.Column, uint64(source.Timestamp)), source.Value)
+	default:
+		t.Set(key, source.Value)
+	}
+}
 
 // Delete removes a cell.
 func (t *Transaction) Delete(key Key) { t.writes.appendWrite(mvcc.OperationDelete, key, nil) }

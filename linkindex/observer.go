@@ -106,12 +106,7 @@ func (d *pageDiffer) indexPage(row string, source, indexed client.Cell) error {
 		d.sourceDelta[pagesField]++
 	}
 	moveClusterMember(d.transaction, url, getClusterHash(&d.indexed), getClusterHash(&d.source))
-	if source.Exists {
-		d.transaction.Set(indexedKey, source.Value)
-	} else {
-		d.transaction.Delete(indexedKey)
-	}
-	d.writtenBytes += len(source.Value)
+	d.transaction.Copy(source, indexedColumn)
 	return nil
 }
 

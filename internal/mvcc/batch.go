@@ -11,7 +11,7 @@ import (
 // Operation is the kind of a mutation. The values are part of the stored format.
 type Operation byte
 
-// The operations. Only OperationSet and OperationDelete can conflict.
+// The operations. Only those that write a cell can conflict.
 const (
 	OperationSet Operation = 1 + iota
 	OperationDelete
@@ -19,6 +19,8 @@ const (
 	OperationAdd
 	// OperationNotify notifies the observers of a column without writing to it.
 	OperationNotify
+	// OperationCopy sets a cell to a Reference.
+	OperationCopy
 )
 
 // Mutation is one write to one column of a row.
@@ -29,7 +31,34 @@ type Mutation struct {
 
 // WritesCell reports whether the mutation needs an exclusive lock on its cell.
 func (m Mutation) WritesCell() bool {
-	return m.Operation == OperationSet || m.Operation == OperationDelete
+	return m.Operation == OperationSet || m.Operation == OperationDelete || m.Operation == OperationCopy
+}
+
+func (m Mutation) isValid() bool {
+	if m.Operation == OperationCopy {
+		return len(m.Value) > timestampLength && bytes.Compare(m.Column, Reference(m.Value).getColumn()) < 0
+	}
+	return m.Value != nil && OperationSet <= m.Operation && m.Operation <= OperationNotify
+}
+
+// Reference stands for the value of another version in the same row, which is so
+// stored once. It is that version's commit timestamp, and then its column, which
+// must sort after the referring one: garbage collection reads a row only once.
+// The version must be a plain value that the referring transaction can read.
+type Reference []byte
+
+// NewReference returns a reference to a version of column.
+func NewReference(column string, timestamp uint64) Reference {
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, timestampLength+len(column)), timestamp), column...)
+}
+
+func (r Reference) getTimestamp() uint64 { return binary.BigEndian.Uint64(r) }
+func (r Reference) getColumn() []byte    { return r[timestampLength:] }
+
+// encodeKey returns the engine key of the version, given one of its row's keys.
+func (r Reference) encodeKey(rowKey []byte) []byte {
+	rowPrefix := append(make([]byte, 0, len(rowKey)+len(r)), rowKey[:getRowPrefixLength(rowKey)]...)
+	return appendVersion(appendColumn(rowPrefix, FamilyCell, r.getColumn()), r.getTimestamp(), kindValue)
 }
 
 // Mutations is the encoded list of one row's mutations. Each is an operation
@@ -138,7 +167,7 @@ func (b Batch) Validate(start, end []byte) error {
 		}
 		previous = row
 		for mutation := range mutations.All() {
-			if mutation.Value == nil || mutation.Operation < OperationSet || mutation.Operation > OperationNotify {
+			if !mutation.isValid() {
 				return fmt.Errorf("row %q has a malformed mutation", row)
 			}
 		}

@@ -19,7 +19,7 @@ const maxGarbageCommandBytes = 256 << 10
 //
 // No lock below safePoint may exist in any shard, now or later.
 func CollectGarbage(source pebble.Reader, start, end []byte, safePoint uint64, emit func(*pb.MaintenanceCommand) error) (*pb.Usage, error) {
-	c := &collector{safePoint: safePoint, command: newGarbageCommand()}
+	c := &collector{safePoint: safePoint, command: newGarbageCommand(), referenced: map[string]struct{}{}}
 	usage := &pb.Usage{}
 	flush := func() error {
 		command := c.command
@@ -69,6 +69,11 @@ type collector struct {
 	sum           Vector
 	isSumComplete bool
 	covered       []coveredEntry
+
+	// referenced has the keys that the row's remaining references point to.
+	referenced map[string]struct{}
+	// hidesReferenced is set if newest hides an older version that has to stay.
+	hidesReferenced bool
 }
 
 type coveredEntry struct {
@@ -79,7 +84,12 @@ type coveredEntry struct {
 
 // visitKey is not given the value of a cell or an outcome.
 func (c *collector) visitKey(key dataKey, value []byte, valueLength int) {
+	_, isReferenced := c.referenced[string(key)]
+	if isReferenced {
+		delete(c.referenced, string(key))
+	}
 	if key.getTimestamp() > c.safePoint {
+		c.keepVersion(key, value)
 		return
 	}
 	family := key.getFamily()
@@ -93,9 +103,14 @@ func (c *collector) visitKey(key dataKey, value []byte, valueLength int) {
 	if len(c.newest) == 0 || !bytes.Equal(key.getColumnPrefix(), c.newest.getColumnPrefix()) {
 		c.finishColumn()
 		c.newest, c.newestValueLength = append(c.newest, key...), valueLength
+		c.keepVersion(key, value)
 		if family == FamilyCounter {
 			c.sum, c.isSumComplete = c.sum[:0].AddEncoded(value), key.getKind() == kindRollup
 		}
+		return
+	}
+	if isReferenced {
+		c.hidesReferenced = true
 		return
 	}
 	if family == FamilyCell || c.isSumComplete {
@@ -106,6 +121,15 @@ func (c *collector) visitKey(key dataKey, value []byte, valueLength int) {
 	c.covered = append(c.covered, coveredEntry{key.getTimestamp(), key.getKind(), valueLength})
 }
 
+// keepVersion protects what a version refers to. A reference that commits during
+// the collection needs no protection: it points to a version that was readable at
+// or above the safe point.
+func (c *collector) keepVersion(key dataKey, value []byte) {
+	if key.getKind() == kindReference {
+		c.referenced[string(Reference(value).encodeKey(key))] = struct{}{}
+	}
+}
+
 // finishColumn removes the newest version if it stands for nothing. That comes
 // last, because until then it hides the older versions.
 func (c *collector) finishColumn() {
@@ -113,7 +137,7 @@ func (c *collector) finishColumn() {
 		return
 	}
 	isCounter := c.newest.getFamily() == FamilyCounter
-	isEmpty := c.newest.getKind() == kindTombstone || (isCounter && len(c.sum.Trim()) == 0)
+	isEmpty := (c.newest.getKind() == kindTombstone && !c.hidesReferenced) || (isCounter && len(c.sum.Trim()) == 0)
 	if len(c.covered) > 0 && !isEmpty {
 		key := appendVersion(bytes.Clone(c.newest.getColumnPrefix()), c.newest.getTimestamp(), kindRollup)
 		rollup := &pb.KeyValue{Key: key, Value: c.sum.AppendEncoded(nil)}
@@ -128,7 +152,7 @@ func (c *collector) finishColumn() {
 	if isEmpty || len(c.covered) > 0 {
 		c.deleteKey(c.newest, c.newestValueLength)
 	}
-	c.newest, c.covered = c.newest[:0], c.covered[:0]
+	c.newest, c.covered, c.hidesReferenced = c.newest[:0], c.covered[:0], false
 }
 
 func (c *collector) deleteKey(key []byte, valueLength int) {

@@ -59,10 +59,14 @@ const (
 	kindDelta
 	kindValue
 	kindTombstone
+	kindReference
 )
 
-// versionLength is the length of the timestamp and kind that end a data key.
-const versionLength = 9
+const (
+	timestampLength = 8
+	// versionLength is the length of the timestamp and kind that end a data key.
+	versionLength = timestampLength + 1
+)
 
 // Comparer orders keys bytewise. Its prefix is the row, so that a Bloom filter
 // tells whether a table holds any key of a row.

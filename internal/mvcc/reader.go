@@ -3,12 +3,18 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
+
+// ErrDanglingReference reports a Reference to a version that does not exist. Only
+// a client that breaks the protocol can write one.
+var ErrDanglingReference = errors.New("cell refers to a version that does not exist")
 
 // LongSumLength is the number of terms from which a counter is worth a rollup.
 const LongSumLength = 32
@@ -27,11 +33,13 @@ type Reader struct {
 	// OnLongSum, if set, is called for each counter whose read was a long sum.
 	OnLongSum func(row, column []byte)
 
-	iterator     *pebble.Iterator
-	err          error
-	columnPrefix []byte
-	seekKey      []byte
-	sum          Vector
+	iterator *pebble.Iterator
+	// referenceIterator follows references without moving iterator.
+	referenceIterator *pebble.Iterator
+	err               error
+	columnPrefix      []byte
+	seekKey           []byte
+	sum               Vector
 }
 
 // NewReader returns a reader of the rows [start, end).
@@ -48,6 +56,9 @@ func NewReader(source pebble.Reader, start, end []byte) (*Reader, error) {
 // Close releases the view and returns the first engine error, if any.
 func (r *Reader) Close() error {
 	r.recordError(r.iterator.Close())
+	if r.referenceIterator != nil {
+		r.recordError(r.referenceIterator.Close())
+	}
 	return r.err
 }
 
@@ -60,11 +71,12 @@ func (r *Reader) recordError(err error) {
 // Get returns the value of a cell or the encoded sum of a counter at timestamp.
 // The result has no address, and a zero Timestamp if there is nothing to return.
 func (r *Reader) Get(family Family, row, column []byte, timestamp uint64) *pb.Cell {
-	cell := &pb.Cell{}
 	if r.seekVersion(family, row, column, timestamp) {
-		cell.Value, cell.Timestamp = r.readColumn(family)
+		if cell := r.readColumn(family); cell != nil {
+			return cell
+		}
 	}
-	return cell
+	return &pb.Cell{}
 }
 
 // GetLatestCommit returns the commit timestamp of the newest version of a cell,
@@ -136,11 +148,11 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 		suffix := r.columnPrefix[rowPrefixLength:]
 		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || suffix[1] != ReservedColumnPrefix)
 		if isSelected && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), options.Timestamp, kindRollup)) {
-			if value, timestamp := r.readColumn(options.Family); timestamp != 0 {
-				cell := &pb.Cell{Row: DecodeRow(rowPrefix), Value: value, Timestamp: timestamp}
+			if cell := r.readColumn(options.Family); cell != nil {
+				cell.Row = DecodeRow(rowPrefix)
 				cell.Column, _ = cutEscaped(suffix[1:])
 				cells = append(cells, cell)
-				byteCount += len(cell.Row) + len(cell.Column) + len(value)
+				byteCount += len(cell.Row) + len(cell.Column) + len(cell.Value)
 			}
 		}
 		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
@@ -179,16 +191,20 @@ func (r *Reader) isInColumn() bool {
 	return bytes.HasPrefix(r.iterator.Key(), r.columnPrefix)
 }
 
-// readColumn reads from the current version. The timestamp is zero for a
-// deleted cell or a zero sum.
-func (r *Reader) readColumn(family Family) (value []byte, timestamp uint64) {
+// readColumn reads from the current version. It returns nil for a deleted cell or
+// a zero sum.
+func (r *Reader) readColumn(family Family) *pb.Cell {
 	key := r.getKey()
-	timestamp = key.getTimestamp()
+	timestamp := key.getTimestamp()
 	if family == FamilyCell {
-		if key.getKind() == kindTombstone {
-			return nil, 0
+		switch key.getKind() {
+		case kindTombstone:
+			return nil
+		case kindReference:
+			return &pb.Cell{Value: r.followReference(), Timestamp: timestamp, IsCopy: true}
+		default:
+			return &pb.Cell{Value: bytes.Clone(r.getValue()), Timestamp: timestamp}
 		}
-		return bytes.Clone(r.getValue()), timestamp
 	}
 	deltaCount := r.sumDeltas()
 	if r.OnLongSum != nil && deltaCount >= LongSumLength {
@@ -196,10 +212,30 @@ func (r *Reader) readColumn(family Family) (value []byte, timestamp uint64) {
 		column, _ := cutEscaped(rest[1:])
 		r.OnLongSum(row, column)
 	}
-	if value = r.sum.AppendEncoded(nil); len(value) == 0 {
-		return nil, 0
+	if len(r.sum.Trim()) == 0 {
+		return nil
 	}
-	return value, timestamp
+	return &pb.Cell{Value: r.sum.AppendEncoded(nil), Timestamp: timestamp}
+}
+
+// followReference returns a copy of the value that the current version refers to.
+func (r *Reader) followReference() []byte {
+	reference := Reference(r.getValue())
+	if r.referenceIterator == nil && r.err == nil {
+		r.referenceIterator, r.err = r.iterator.Clone(pebble.CloneOptions{})
+	}
+	if r.err != nil {
+		return nil
+	}
+	key := reference.encodeKey(r.getKey())
+	if !r.referenceIterator.SeekPrefixGE(key) || !bytes.Equal(r.referenceIterator.Key(), key) {
+		r.recordError(r.referenceIterator.Error())
+		r.recordError(fmt.Errorf("%w: %q", ErrDanglingReference, r.getKey()))
+		return nil
+	}
+	value, err := r.referenceIterator.ValueAndErr()
+	r.recordError(err)
+	return bytes.Clone(value)
 }
 
 // sumDeltas sets r.sum to the current and older entries down to the first

@@ -131,6 +131,8 @@ func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.Observe
 				w.setVersion(FamilyCell, mutation, timestamp, kindValue)
 			case OperationDelete:
 				w.setVersion(FamilyCell, mutation, timestamp, kindTombstone)
+			case OperationCopy:
+				w.setVersion(FamilyCell, mutation, timestamp, kindReference)
 			case OperationAdd:
 				w.setVersion(FamilyCounter, mutation, timestamp, kindDelta)
 			case OperationNotify:

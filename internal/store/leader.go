@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -170,10 +171,11 @@ func (l *leader) readEngine(start, end []byte, timestamp uint64, read func(*mvcc
 	} else {
 		read(reader)
 	}
-	if closeError := l.store.checkEngineError(reader.Close()); closeError != nil {
+	closeError := reader.Close()
+	if errors.Is(closeError, mvcc.ErrDanglingReference) {
 		return closeError
 	}
-	return err
+	return cmp.Or(l.store.checkEngineError(closeError), err)
 }
 
 // startJob runs job in the background, unless isRunning shows that it is running.
