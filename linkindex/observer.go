@@ -20,8 +20,12 @@ const maxBatchWriteBytes = 32 << 20
 
 // Observer returns the observer that maintains the views. Pass it to
 // observer.Run in each worker, and to observer.Wait.
+//
+// It needs no ack cell, because the indexed version is one: every run that has an
+// effect on a page writes that cell, so of two concurrent runs one aborts, and a
+// later run finds nothing to do. A source version never returns once replaced.
 func (x *Index) Observer() observer.Observer {
-	return observer.Observer{Name: "links", Table: pageTable, Column: sourceColumn, Observe: x.indexPages}
+	return observer.Observer{Name: "links", Table: pageTable, Column: sourceColumn, Weak: true, Observe: x.indexPages}
 }
 
 // indexPages brings the views from the indexed version of each page in rows to
