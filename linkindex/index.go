@@ -98,7 +98,6 @@ func splitTables(ctx context.Context, cluster *client.Client) error {
 	}{
 		{pageTable, urlKeyBoundaries},
 		{inlinkTable, urlKeyBoundaries},
-		{inlinkCountTable, urlKeyBoundaries},
 		{clusterMemberTable, []string{""}},
 		{clusterSizeTable, []string{""}},
 		{domainTable, []string{""}},

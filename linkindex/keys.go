@@ -10,7 +10,6 @@ const (
 	metadataTable      = "linkindex"
 	pageTable          = "pg"
 	inlinkTable        = "ln"
-	inlinkCountTable   = "lc"
 	clusterMemberTable = "cm"
 	clusterSizeTable   = "cs"
 	domainTable        = "dm"

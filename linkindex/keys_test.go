@@ -66,20 +66,28 @@ func TestURLKeysOfHostAndSubdomainsFormOneRange(t *testing.T) {
 	})
 }
 
-func TestInlinkRowsSortByTargetThenSource(t *testing.T) {
+func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var writer inlinkWriter
 		targets, sources := rapid.SliceOfN(anyURL, 2, 2).Draw(t, "targets"), rapid.SliceOfN(anyURL, 2, 2).Draw(t, "sources")
 		if rapid.Bool().Draw(t, "hasSameTarget") {
 			targets[1] = targets[0]
 		}
+		if rapid.Bool().Draw(t, "hasSourceUnderTarget") {
+			padding := "/" + strings.Repeat("p", rapid.IntRange(0, 300).Draw(t, "paddingLength"))
+			targets[0] += padding
+			sources[0] = targets[0] + rapid.StringMatching(`[a-c]{0,2}`).Draw(t, "suffix")
+		}
 		linkA, countA := writer.buildKeys(encodeURLKey(sources[0]), targets[0])
 		linkB, countB := writer.buildKeys(encodeURLKey(sources[1]), targets[1])
-		require.Equal(t, encodeURLKey(targets[0]), countA.Row)
-		require.Equal(t,
-			cmp.Or(cmp.Compare(countA.Row, countB.Row), cmp.Compare(encodeURLKey(sources[0]), encodeURLKey(sources[1]))),
-			cmp.Compare(linkA.Row, linkB.Row))
-		require.Equal(t, targets[0] == targets[1], strings.HasPrefix(linkB.Row, countA.Row+inlinkSeparator))
+		require.Equal(t, encodeURLKey(targets[0])+inlinkSeparator, countA.Row)
+		if targets[0] == targets[1] {
+			require.Equal(t, sources[0] == sources[1], linkA.Row == linkB.Row)
+		} else {
+			require.Equal(t, cmp.Compare(countA.Row, countB.Row), cmp.Compare(linkA.Row, linkB.Row))
+		}
+		require.Equal(t, targets[0] == targets[1], strings.HasPrefix(linkB.Row, countA.Row))
+		require.Equal(t, encodeURLKey(sources[0]), decodeRelativeSourceKey(encodeURLKey(targets[0]), linkA.Row[len(countA.Row):]))
 	})
 }
 

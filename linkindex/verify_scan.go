@@ -35,7 +35,7 @@ type viewScanner struct {
 // rows and, if checkSources is set, the results of checking source versions.
 func (s *viewScanner) scanViews(ctx context.Context, sink rowSink, checkSources bool) (*Report, error) {
 	var scans []*rangeScan
-	for _, table := range []string{pageTable, inlinkTable, inlinkCountTable, clusterMemberTable, clusterSizeTable, domainTable} {
+	for _, table := range []string{pageTable, inlinkTable, clusterMemberTable, clusterSizeTable, domainTable} {
 		ranges, err := s.index.cluster.ListRanges(ctx, table)
 		if err != nil {
 			return nil, fmt.Errorf("list ranges of table %s: %w", table, err)
@@ -87,13 +87,15 @@ func (s *rangeScan) scanRange(ctx context.Context) error {
 	snapshot, counts := s.scanner.snapshot, &s.report.RowCounts
 	switch s.rows.Table {
 	case inlinkTable:
-		return forEachRow(s, ViewInlinks, scanInlinks(ctx, snapshot, s.rows), func(link Inlink) {
+		err := forEachRow(s, ViewInlinks, scanInlinks(ctx, snapshot, s.rows), func(link Inlink) {
 			counts.Inlinks++
 			value := newRowValue(1, int64(link.Rel))
 			value.anchor = link.Anchor
 			s.sink.addRow(actualSide, rowID{ViewInlinks, link.Target, link.Source}, value)
 		})
-	case inlinkCountTable:
+		if err != nil {
+			return err
+		}
 		return forEachRow(s, ViewInlinkCounts, scanInlinkCounts(ctx, snapshot, s.rows), func(count InlinkCount) {
 			counts.InlinkCounts++
 			s.sink.addRow(actualSide, rowID{view: ViewInlinkCounts, key: count.Target}, newRowValue(count.Count))

@@ -68,14 +68,26 @@ const (
 	versionLength = timestampLength + 1
 )
 
-// Comparer orders keys bytewise. Its prefix is the row, so that a Bloom filter
-// tells whether a table holds any key of a row.
+// Comparer orders keys bytewise. Its prefix is the row key up to its first byte 0
+// or 1. So a Bloom filter tells whether a table holds any key of a row, and also
+// serves scans of the rows that an application groups under such a separator.
 var Comparer = func() *pebble.Comparer {
 	comparer := *pebble.DefaultComparer
 	comparer.Name = "cutwater.rows.v1"
-	comparer.Split = getRowPrefixLength
+	comparer.Split = getGroupPrefixLength
 	return &comparer
 }()
+
+func getGroupPrefixLength(key []byte) int {
+	if index := bytes.IndexByte(key, 1); index >= 0 {
+		key = key[:index+1]
+	}
+	return getRowPrefixLength(key)
+}
+
+func isSameGroup(first, second []byte) bool {
+	return bytes.HasPrefix(second, first[:getGroupPrefixLength(first)])
+}
 
 func getRowPrefixLength(key []byte) int {
 	if index := bytes.IndexByte(key, 0); index >= 0 {

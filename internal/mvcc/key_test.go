@@ -60,9 +60,9 @@ func TestKeysRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		parts := keyPartsGenerator.Draw(t, "parts")
 		key := parts.encode()
-		column, _ := cutEscaped(key[Comparer.Split(key)+1:])
+		column, _ := cutEscaped(key[getRowPrefixLength(key)+1:])
 		require.Equal(t, parts, keyParts{DecodeRow(key), column, key.getFamily(), key.getTimestamp(), key.getKind()})
-		require.Equal(t, KeyspaceData.GetBound(parts.row), []byte(key[:Comparer.Split(key)]))
+		require.Equal(t, KeyspaceData.GetBound(parts.row), []byte(key[:getRowPrefixLength(key)]))
 
 		notification := Notification{Observer: string(parts.column), Row: parts.row, Timestamp: parts.timestamp}
 		require.Equal(t, notification, decodeNotificationKey(EncodeNotificationKey(notification)))

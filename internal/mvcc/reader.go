@@ -36,10 +36,15 @@ type Reader struct {
 	iterator *pebble.Iterator
 	// referenceIterator follows references without moving iterator.
 	referenceIterator *pebble.Iterator
-	err               error
-	columnPrefix      []byte
-	seekKey           []byte
-	sum               Vector
+	lowerBound        []byte
+	// isOneGroup is set if all the rows share a Bloom filter prefix.
+	isOneGroup bool
+	// isInGroup is set while iterator ends with the group of its last seek.
+	isInGroup    bool
+	err          error
+	columnPrefix []byte
+	seekKey      []byte
+	sum          Vector
 }
 
 // NewReader returns a reader of the rows [start, end).
@@ -50,7 +55,7 @@ func NewReader(source pebble.Reader, start, end []byte) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{iterator: iterator}, nil
+	return &Reader{iterator: iterator, lowerBound: options.LowerBound, isOneGroup: isSameGroup(options.LowerBound, options.UpperBound)}, nil
 }
 
 // Close releases the view and returns the first engine error, if any.
@@ -134,7 +139,8 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 	}
 	var rowPrefix []byte
 	byteCount := 0
-	r.iterator.First()
+	r.isInGroup, r.seekKey = r.isOneGroup, r.seekKey[:0]
+	r.seek(r.lowerBound)
 	for columnCount := 0; r.iterator.Valid(); columnCount++ {
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)
@@ -168,18 +174,31 @@ func (r *Reader) advanceTo(target []byte) bool {
 		if stepCount < stepsBeforeSeek {
 			r.iterator.Next()
 		} else {
-			r.iterator.SeekGE(target)
+			r.seek(target)
 		}
 	}
 	return r.isInColumn()
 }
 
+func (r *Reader) seek(target []byte) {
+	if r.isInGroup {
+		r.iterator.SeekPrefixGE(target)
+	} else {
+		r.iterator.SeekGE(target)
+	}
+}
+
 // seekVersion moves to the newest version of a column at or below timestamp.
 func (r *Reader) seekVersion(family Family, row, column []byte, timestamp uint64) bool {
 	r.columnPrefix = appendColumnPrefix(r.columnPrefix[:0], row, family, column)
-	r.seekKey = appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)
-	r.iterator.SeekPrefixGE(r.seekKey)
-	return r.isInColumn()
+	// A later column of the last row is usually a step or two away.
+	isAhead := r.isInGroup && len(r.seekKey) > 0 && isSameGroup(r.seekKey, r.columnPrefix) && bytes.Compare(r.seekKey, r.columnPrefix) < 0
+	target := appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)
+	if !isAhead {
+		r.isInGroup = true
+		r.seek(target)
+	}
+	return r.advanceTo(target)
 }
 
 func (r *Reader) isInColumn() bool {
