@@ -9,8 +9,13 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxGarbageCommandBytes bounds one command of a collection.
-const maxGarbageCommandBytes = 256 << 10
+const (
+	// maxGarbageCommandBytes bounds one command of a collection.
+	maxGarbageCommandBytes = 256 << 10
+	// MinFoldedEntries is how many entries of a counter are worth replacing by a
+	// rollup. Deleting an entry costs more than keeping it.
+	MinFoldedEntries = 16
+)
 
 // CollectGarbage finds the keys of the rows [start, end) that no read at or
 // above safePoint needs, and passes their removal to emit as a sequence of
@@ -138,6 +143,9 @@ func (c *collector) finishColumn() {
 	}
 	isCounter := c.newest.getFamily() == FamilyCounter
 	isEmpty := (c.newest.getKind() == kindTombstone && !c.hidesReferenced) || (isCounter && len(c.sum.Trim()) == 0)
+	if len(c.covered)+1 < MinFoldedEntries && !isEmpty {
+		c.covered = c.covered[:0]
+	}
 	if len(c.covered) > 0 && !isEmpty {
 		key := appendVersion(bytes.Clone(c.newest.getColumnPrefix()), c.newest.getTimestamp(), kindRollup)
 		rollup := &pb.KeyValue{Key: key, Value: c.sum.AppendEncoded(nil)}

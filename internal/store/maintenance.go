@@ -13,7 +13,7 @@ const (
 	maxPendingRollups = 1024
 	// A shard is collected once this fraction of its keys or bytes has not been
 	// examined. That bounds its garbage, and makes scanning cost a constant per write.
-	uncollectedDivisor = 3
+	uncollectedDivisor = 2
 )
 
 // maintainShards does the periodic work of the shards that the store leads.
