@@ -3,8 +3,10 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -24,8 +26,23 @@ type writeBuffer struct {
 	err error
 }
 
+// maxPooledArenaBytes keeps one huge transaction from pinning its memory.
+const maxPooledArenaBytes = 32 << 20
+
+var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}
+
+// release returns the buffer to the pool. Nothing may refer to it afterwards.
+func (b *writeBuffer) release() {
+	if cap(b.arena) <= maxPooledArenaBytes {
+		*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0]}
+		writeBufferPool.Put(b)
+	}
+}
+
 // write has no pointers, so that sorting it is cheap and the collector skips it.
 type write struct {
+	// sortKey is scratch space of sortByRow.
+	sortKey uint64
 	// offset also orders the writes by age.
 	offset       uint32
 	valueLength  uint32
@@ -76,7 +93,7 @@ func (b *writeBuffer) appendWrite(operation mvcc.Operation, key Key, value []byt
 		// Doubling copies less than append's gentler growth of large slices.
 		b.arena = slices.Grow(b.arena, max(length, len(b.arena)))
 	}
-	b.writes = append(b.writes, write{uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
+	b.writes = append(b.writes, write{0, uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
 	b.arena = append(append(appendRowKey(b.arena, key.Table, key.Row), key.Column...), value...)
 }
 
@@ -93,12 +110,7 @@ func (b *writeBuffer) sortWrites() {
 	if b.sortedCount == len(b.writes) {
 		return
 	}
-	slices.SortFunc(b.writes, func(first, second write) int {
-		if order := b.compareTargets(first, second); order != 0 {
-			return order
-		}
-		return cmp.Compare(first.offset, second.offset)
-	})
+	b.sortByRow(b.writes, 0)
 	combined := b.writes[:0]
 	var sum mvcc.Vector
 	for low, high := 0, 0; low < len(b.writes); low = high {
@@ -121,6 +133,39 @@ func (b *writeBuffer) sortWrites() {
 		}
 	}
 	b.writes, b.sortedCount = combined, len(combined)
+}
+
+// sortByRow sorts writes whose rows agree in their first depth bytes, by target
+// and then by age. It compares eight bytes at a time as integers, because rows
+// such as URLs share long prefixes that a comparison would read again and again.
+func (b *writeBuffer) sortByRow(writes []write, depth int) {
+	const minRadixCount = 8
+	hasMoreBytes := false
+	for index := 0; index < len(writes) && len(writes) >= minRadixCount; index++ {
+		var chunk [8]byte
+		if row := b.getRow(writes[index]); len(row) > depth {
+			hasMoreBytes = copy(chunk[:], row[depth:]) > 0
+		}
+		writes[index].sortKey = binary.BigEndian.Uint64(chunk[:])
+	}
+	if !hasMoreBytes {
+		slices.SortFunc(writes, func(first, second write) int {
+			if order := b.compareTargets(first, second); order != 0 {
+				return order
+			}
+			return cmp.Compare(first.offset, second.offset)
+		})
+		return
+	}
+	slices.SortFunc(writes, func(first, second write) int { return cmp.Compare(first.sortKey, second.sortKey) })
+	for low, high := 0, 0; low < len(writes); low = high {
+		for high++; high < len(writes) && writes[high].sortKey == writes[low].sortKey; {
+			high++
+		}
+		if high-low > 1 {
+			b.sortByRow(writes[low:high], depth+8)
+		}
+	}
 }
 
 // listWritesFrom returns the sorted writes at or after a cell.
@@ -199,7 +244,7 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte,
 	return append(merged, stored...)
 }
 
-// encodedRows is a Batch with the position of each row.
+// encodedRows is a Batch with the position of each row. It does not alias the buffer.
 type encodedRows struct {
 	batch mvcc.Batch
 	rows  [][]byte
@@ -225,7 +270,7 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 	for index, w := range b.writes {
 		row, mutation := b.getRow(w), b.getMutation(w)
 		if mutations = mutations.Append(mutation); encoded.primaryIndex < 0 && mutation.WritesCell() {
-			encoded.primaryIndex = len(encoded.rows)
+			encoded.primaryIndex = len(encoded.offsets) - 1
 		}
 		if index+1 < len(b.writes) && bytes.Equal(b.getRow(b.writes[index+1]), row) {
 			continue
@@ -234,7 +279,10 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 			return nil, fmt.Errorf("%w: it writes %d bytes to the row of %s; the limit is %d", ErrTooLarge, len(mutations), decodeKey(row, mutation.Column), MaxRowWriteBytes)
 		}
 		encoded.batch, mutations = encoded.batch.Append(row, mutations), mutations[:0]
-		encoded.rows, encoded.offsets = append(encoded.rows, row), append(encoded.offsets, len(encoded.batch))
+		encoded.offsets = append(encoded.offsets, len(encoded.batch))
+	}
+	for row := range encoded.batch.All() {
+		encoded.rows = append(encoded.rows, row)
 	}
 	encoded.primaryIndex = max(encoded.primaryIndex, 0)
 	return encoded, nil

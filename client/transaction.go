@@ -42,7 +42,7 @@ func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Transaction{client: c, reader: reader{router: c.router, clock: newFixedClock(timestamp), writes: &writeBuffer{}}}, nil
+	return &Transaction{client: c, reader: reader{router: c.router, clock: newFixedClock(timestamp), writes: writeBufferPool.Get().(*writeBuffer)}}, nil
 }
 
 // StartTimestamp returns the timestamp of the snapshot that is read.
@@ -85,6 +85,8 @@ func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 	}
 	t.isFinished = true
 	encoded, err := t.writes.encode()
+	t.writes.release()
+	t.writes = &writeBuffer{}
 	if err != nil {
 		return 0, err
 	}

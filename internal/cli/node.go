@@ -12,6 +12,7 @@ import (
 	"net/http/pprof"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -68,6 +69,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			defer server.Close()
 		}
 		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version)
+		defer runtime.KeepAlive(tuneCollector(command.Name()))
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {
 			return err
@@ -76,6 +78,23 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		return nil
 	}
 	return command
+}
+
+// tuneCollector sets the pace of Go's collector for a role, unless GOGC does. The
+// result must stay reachable.
+func tuneCollector(role string) (ballast []byte) {
+	switch {
+	case os.Getenv("GOGC") != "" || role == "coordinator":
+		return nil
+	case role == "store":
+		// Most of a store's heap is cache without pointers, which is cheap to mark.
+		debug.SetGCPercent(30)
+		return nil
+	default:
+		// Gateways and workers allocate far more than they keep. Untouched memory that
+		// counts as live spaces their collections out by at least its size.
+		return make([]byte, 128<<20)
+	}
 }
 
 // resolveCoordinators validates addresses, or those of the environment if there are none.
