@@ -75,7 +75,7 @@ linters:
     #   internal/coordinator, internal/store
     #   internal/routing, internal/node
     #   internal/mvcc, internal/multiraft
-    #   internal/rpc, internal/queue, internal/shardmap
+    #   internal/rpc, internal/queue, internal/shardmap, internal/writebuffer
     #   proto
     depguard:
       rules:
@@ -126,6 +126,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
+            - github.com/cutwater/cutwater/internal/writebuffer
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -143,6 +144,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
+            - github.com/cutwater/cutwater/internal/writebuffer
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -159,6 +161,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
+            - github.com/cutwater/cutwater/internal/writebuffer
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -173,6 +176,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
+            - github.com/cutwater/cutwater/internal/writebuffer
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -185,6 +189,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
+            - github.com/cutwater/cutwater/internal/writebuffer
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -195,6 +200,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
+            - github.com/cutwater/cutwater/internal/writebuffer
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}

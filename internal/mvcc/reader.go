@@ -47,8 +47,13 @@ type Reader struct {
 	sum          Vector
 }
 
+// Source is an engine, or a view of one.
+type Source interface {
+	NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
+}
+
 // NewReader returns a reader of the rows [start, end).
-func NewReader(source pebble.Reader, start, end []byte) (*Reader, error) {
+func NewReader(source Source, start, end []byte) (*Reader, error) {
 	options := KeyspaceData.GetSpan(start, end)
 	options.UseL6Filters = true
 	iterator, err := source.NewIter(options)

@@ -6,20 +6,14 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const (
-	// maxDeferredLockAge is how many entries a lock may hold the log back by.
-	maxDeferredLockAge = 1024
-	// maxRetainedBatchBytes lets the engine's pool keep the buffers of large commits.
-	maxRetainedBatchBytes = 16 << 20
-)
+// maxDeferredLockAge is how many entries a lock may hold the log back by.
+const maxDeferredLockAge = 1024
 
 // applier applies a run of entries to a replica. Its results depend only on the
 // entries and the replicated state, so all replicas stay identical.
@@ -61,7 +55,7 @@ func (a *applier) begin() {
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp,
 		Usage: old.Usage, Uncollected: old.Uncollected, Merge: old.Merge, Freeze: old.Freeze,
 	}
-	a.writer = mvcc.Writer{Batch: a.store.engine.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes)), Locks: a.locks, Deferred: a.deferredLocks}
+	a.writer = mvcc.Writer{Batch: a.buffer.NewBatch(), Locks: a.locks, Deferred: a.deferredLocks}
 }
 
 // commit writes the batch together with the applied position, and publishes both.
@@ -69,8 +63,9 @@ func (a *applier) commit() error {
 	a.foldUsage()
 	a.writer.WriteDeferredLocks(max(a.state.AppliedIndex, maxDeferredLockAge) - maxDeferredLockAge)
 	a.state.DeferredLockIndexes = slices.Sorted(maps.Values(a.deferredLocks))
-	a.writer.Set(encodeShardKey(keyspaceState, a.id.Group), pb.MustMarshal(a.state))
-	if err := commitBatch(a.writer.Batch); err != nil {
+	// Splits, merges and snapshots read a new descriptor from the engine.
+	mayDelay := a.state.Shard == a.replica.getShard()
+	if err := a.buffer.Commit(a.writer.Batch, encodeShardKey(keyspaceState, a.id.Group), pb.MustMarshal(a.state), mayDelay); err != nil {
 		return err
 	}
 	a.replica.state.Store(a.state)

@@ -25,7 +25,7 @@ func (l *leader) findOutcome(primaryRow []byte, startTimestamp uint64) (outcome 
 	if isAbsent {
 		return nil, nil
 	}
-	err = l.readEngine(primaryRow, mvcc.GetSuccessor(primaryRow), 0, func(reader *mvcc.Reader) {
+	err = l.readEngine(primaryRow, mvcc.GetSuccessor(primaryRow), nil, 0, func(reader *mvcc.Reader) {
 		if commitTimestamp, found := reader.GetOutcome(primaryRow, startTimestamp); found {
 			outcome = newOutcome(commitTimestamp)
 		}

@@ -130,11 +130,6 @@ func (s *store) visitShardKeys(keyspace byte, visit func(shardID uint64, value [
 	return mvcc.VisitKeys(s.engine, span, func(key, value []byte) error { return visit(binary.BigEndian.Uint64(key[1:]), value) })
 }
 
-// commitBatch applies and releases a batch.
-func commitBatch(batch *pebble.Batch) error {
-	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
-}
-
 // checkEngineError stops the node after a failed read or write of its disk.
 func (s *store) checkEngineError(err error) error {
 	if err == nil {

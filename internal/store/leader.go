@@ -1,15 +1,18 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/writebuffer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -73,6 +76,9 @@ func newLeader(r *replica, term uint64) (*leader, error) {
 			l.locks.add(held)
 			held.markApplied()
 		}
+	}
+	if err := r.buffer.Drain(0); err != nil {
+		return nil, err
 	}
 	notifications, err := mvcc.LoadNotifications(r.store.engine, l.shard.Start, l.shard.End)
 	if err != nil {
@@ -157,8 +163,11 @@ func (l *leader) acquireLatch(startTimestamp uint64) (release func()) {
 
 // readEngine runs read on a view of the rows [start, end) that is valid at
 // timestamp, which may be zero for a read that garbage collection cannot affect.
-func (l *leader) readEngine(start, end []byte, timestamp uint64, read func(*mvcc.Reader)) error {
-	reader, err := mvcc.NewReader(l.store.engine, start, end)
+// If rows is not nil, only those rows are read.
+func (l *leader) readEngine(start, end []byte, rows iter.Seq[[]byte], timestamp uint64, read func(*mvcc.Reader)) error {
+	view := &writebuffer.View{Buffer: l.replica.buffer, Spans: listDataSpans(start, end, rows)}
+	defer view.Close()
+	reader, err := mvcc.NewReader(view, start, end)
 	if err != nil {
 		return l.store.checkEngineError(err)
 	}
@@ -176,6 +185,36 @@ func (l *leader) readEngine(start, end []byte, timestamp uint64, read func(*mvcc
 		return closeError
 	}
 	return cmp.Or(l.store.checkEngineError(closeError), err)
+}
+
+func listDataSpans(start, end []byte, rows iter.Seq[[]byte]) iter.Seq[writebuffer.Span] {
+	return func(yield func(writebuffer.Span) bool) {
+		if rows == nil {
+			yield(writebuffer.Span{Start: mvcc.KeyspaceData.GetBound(start), End: mvcc.KeyspaceData.GetBound(end)})
+			return
+		}
+		var previous []byte
+		for row := range rows {
+			if !bytes.Equal(row, previous) && !yield(writebuffer.Span{Start: mvcc.KeyspaceData.GetBound(row), End: mvcc.KeyspaceData.GetBound(mvcc.GetSuccessor(row))}) {
+				return
+			}
+			previous = row
+		}
+	}
+}
+
+// listCellRows returns nil if there are no cells.
+func listCellRows(cells []*pb.Cell) iter.Seq[[]byte] {
+	if len(cells) == 0 {
+		return nil
+	}
+	return func(yield func([]byte) bool) {
+		for _, cell := range cells {
+			if !yield(cell.Row) {
+				return
+			}
+		}
+	}
 }
 
 // startJob runs job in the background, unless isRunning shows that it is running.

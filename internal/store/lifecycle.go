@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/writebuffer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -83,7 +84,7 @@ func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campai
 	if err != nil {
 		return fmt.Errorf("read the state of shard %d: %w", shardID, err)
 	}
-	r := &replica{store: s, id: raftlog.ID{Group: shardID, Replica: state.Shard.Membership.FindNode(s.GetID()).GetReplicaId()}}
+	r := &replica{store: s, buffer: writebuffer.New(s.engine), id: raftlog.ID{Group: shardID, Replica: state.Shard.Membership.FindNode(s.GetID()).GetReplicaId()}}
 	r.state.Store(state)
 	if err := r.loadLocks(); err != nil {
 		return err
@@ -111,6 +112,8 @@ func (s *store) indexReplica(r *replica) {
 func (s *store) stopReplica(r *replica) multiraft.Standing {
 	standing := r.group.Stop()
 	r.StepDown()
+	// A replica that starts again applies those entries again.
+	r.buffer.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replicas.Delete(r.getShard())
@@ -164,7 +167,7 @@ func (s *store) destroyReplica(r *replica, tombstone uint64, removal *pb.Members
 		}
 		writer.Delete(encodeShardKey(keyspaceState, shard.Id))
 		writer.Set(s.recordTombstone(shard.Id, tombstone, removal))
-		if err := commitBatch(writer.Batch); err != nil {
+		if err := errors.Join(writer.Batch.Commit(pebble.NoSync), writer.Batch.Close()); err != nil {
 			return err
 		}
 		return s.removeLogs(r.id)

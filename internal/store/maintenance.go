@@ -9,6 +9,7 @@ import (
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
+	maxBufferAge        = 3 * time.Second
 	// maxPendingRollups bounds the counters that wait for a rollup in one shard.
 	maxPendingRollups = 1024
 	// A shard is collected once this fraction of its keys or bytes has not been
@@ -25,6 +26,14 @@ func (s *store) maintainShards() {
 		if !l.isFrozen {
 			l.maintain(now)
 		}
+	}
+}
+
+// drainIdleBuffers bounds the memory of the write buffers by the rate of writes,
+// and not by the number of shards.
+func (s *store) drainIdleBuffers() {
+	for _, r := range s.listReplicas() {
+		_ = s.checkEngineError(r.buffer.Drain(maxBufferAge))
 	}
 }
 
@@ -82,13 +91,17 @@ func (l *leader) requestRollup(row, column []byte) {
 // writeRollups records the sums of the requested counters at the stable timestamp.
 func (l *leader) writeRollups() {
 	l.mutex.Lock()
-	requested, stable := l.rollups, l.stableTimestamp
+	var requested []*pb.Cell
+	for address := range l.rollups {
+		requested = append(requested, &pb.Cell{Row: []byte(address.row), Column: []byte(address.column)})
+	}
+	stable := l.stableTimestamp
 	l.rollups = map[counterAddress]struct{}{}
 	l.mutex.Unlock()
 	command := &pb.MaintenanceCommand{ReadTimestamp: stable, UsageChange: &pb.Usage{}}
-	err := l.readEngine(l.shard.Start, l.shard.End, stable, func(reader *mvcc.Reader) {
-		for address := range requested {
-			if rollup := reader.ComputeRollup([]byte(address.row), []byte(address.column), stable); rollup != nil {
+	err := l.readEngine(l.shard.Start, l.shard.End, listCellRows(requested), stable, func(reader *mvcc.Reader) {
+		for _, counter := range requested {
+			if rollup := reader.ComputeRollup(counter.Row, counter.Column, stable); rollup != nil {
 				command.Sets = append(command.Sets, rollup)
 				command.UsageChange.Record(len(rollup.Key), len(rollup.Value))
 			}
@@ -119,6 +132,9 @@ func needsCollection(state *pb.ShardState) bool {
 // collectGarbage deletes through the log, so that the replicas stay identical.
 func (l *leader) collectGarbage(planned *plannedCollection) {
 	state := l.replica.state.Load()
+	if l.store.checkEngineError(l.replica.buffer.Drain(0)) != nil {
+		return
+	}
 	var proposalError error
 	usage, err := mvcc.CollectGarbage(l.store.engine, l.shard.Start, l.shard.End, state.SafePoint, func(command *pb.MaintenanceCommand) error {
 		if proposalError = l.proposeMaintenance(command); proposalError == nil {

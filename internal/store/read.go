@@ -48,7 +48,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 			}
 		}
 	}
-	err := l.readEngine(c.Start, c.End, response.Timestamp, func(reader *mvcc.Reader) {
+	err := l.readEngine(c.Start, c.End, listCellRows(request.Keys), response.Timestamp, func(reader *mvcc.Reader) {
 		reader.OnLongSum = l.requestRollup
 		fillResponse(reader, request, response)
 	})

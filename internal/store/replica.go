@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/writebuffer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -18,6 +20,8 @@ type replica struct {
 	store *store
 	id    raftlog.ID
 	group *multiraft.Group
+	// buffer holds the last applied entries' writes, which the engine lacks.
+	buffer *writebuffer.Buffer
 	// state is the last applied state, and is immutable.
 	state atomic.Pointer[pb.ShardState]
 	// leader is nil unless this replica leads.
@@ -55,7 +59,7 @@ func (r *replica) StepDown() {
 func (r *replica) MakeDurable(index uint64) (uint64, error) {
 	durable, err := readShardState(r.store.engine, r.id.Group, true)
 	if err == nil && durable.GetAppliedIndex() < index {
-		if err = r.store.flushEngine(); err == nil {
+		if err = cmp.Or(r.buffer.Drain(0), r.store.flushEngine()); err == nil {
 			durable, err = readShardState(r.store.engine, r.id.Group, true)
 		}
 	}

@@ -10,12 +10,19 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+func (l *leader) findMiddleRow(end []byte, byteCount int64) (row []byte, below *pb.Usage, err error) {
+	if err := l.replica.buffer.Drain(0); err != nil {
+		return nil, nil, err
+	}
+	return mvcc.FindMiddleRow(l.store.engine, l.shard.Start, end, byteCount)
+}
+
 func (l *leader) splitBySize() {
 	byteCount := l.replica.state.Load().Usage.GetByteCount()
-	row, leftUsage, err := mvcc.FindMiddleRow(l.store.engine, l.shard.Start, l.shard.End, byteCount/2)
+	row, leftUsage, err := l.findMiddleRow(l.shard.End, byteCount/2)
 	if err == nil && row == nil {
 		// The last row has most of the data, so split off the rows before it.
-		row, leftUsage, err = mvcc.FindMiddleRow(l.store.engine, l.shard.Start, l.shard.End, byteCount/8)
+		row, leftUsage, err = l.findMiddleRow(l.shard.End, byteCount/8)
 	}
 	if l.store.checkEngineError(err) != nil {
 		return
@@ -47,7 +54,7 @@ func (l *leader) split(row []byte, leftUsage *pb.Usage, isPinned bool) error {
 		}
 		command.RightShardId = allocated.ShardId
 		if leftUsage == nil {
-			if _, command.LeftUsage, err = mvcc.FindMiddleRow(l.store.engine, l.shard.Start, row, math.MaxInt64); err != nil {
+			if _, command.LeftUsage, err = l.findMiddleRow(row, math.MaxInt64); err != nil {
 				return l.store.checkEngineError(err)
 			}
 		}

@@ -132,6 +132,7 @@ func (s *store) run() (err error) {
 		s.tasks.Go(heartbeats.run)
 		s.tasks.Go(s.runStableRounds)
 		s.tasks.Go(func() { rpc.Repeat(s.ctx, maintenanceInterval, s.maintainShards) })
+		s.tasks.Go(func() { rpc.Repeat(s.ctx, maxBufferAge/4, s.drainIdleBuffers) })
 		s.Logger.Info("store started", "name", s.Name, "address", s.AdvertiseAddress)
 	}
 

@@ -20,6 +20,9 @@ type shardView struct {
 }
 
 func (r *replica) openView() (view *shardView, err error) {
+	if err := r.buffer.Drain(0); err != nil {
+		return nil, err
+	}
 	view = &shardView{Snapshot: r.store.engine.NewSnapshot()}
 	if err := view.loadLocks(r); err != nil {
 		return nil, errors.Join(err, view.Close())
