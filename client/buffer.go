@@ -20,6 +20,9 @@ type writeBuffer struct {
 	writes []write
 	// The first sortedCount writes are sorted, with at most one for each target.
 	sortedCount int
+	// readVersions has the stored versions that a copy may refer to, by the address
+	// of their value.
+	readVersions map[*byte]readVersion
 	// copiedValues has the value of each copy, by the offset of its write.
 	copiedValues map[uint32][]byte
 	// err is the first invalid write. Commit reports it.
@@ -95,6 +98,29 @@ func (b *writeBuffer) appendWrite(operation mvcc.Operation, key Key, value []byt
 	}
 	b.writes = append(b.writes, write{0, uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
 	b.arena = append(append(appendRowKey(b.arena, key.Table, key.Row), key.Column...), value...)
+}
+
+// minReferencedBytes is the size from which a reference is cheaper than a value.
+const minReferencedBytes = 64
+
+type readVersion struct {
+	key         Key
+	timestamp   Timestamp
+	valueLength int
+}
+
+func (b *writeBuffer) recordRead(cell Cell) {
+	if len(cell.Value) < minReferencedBytes {
+		return
+	}
+	if b.readVersions == nil {
+		b.readVersions = map[*byte]readVersion{}
+	}
+	b.readVersions[&cell.Value[0]] = readVersion{cell.Key, cell.Timestamp, len(cell.Value)}
+}
+
+func (b *writeBuffer) hasRead(cell Cell) bool {
+	return len(cell.Value) > 0 && b.readVersions[&cell.Value[0]] == readVersion{cell.Key, cell.Timestamp, len(cell.Value)}
 }
 
 func (b *writeBuffer) appendCopy(key Key, reference mvcc.Reference, value []byte) {

@@ -42,9 +42,6 @@ type Cell struct {
 	// Timestamp is when the value was committed. It is zero if the cell does not
 	// exist, or was written by the reading transaction.
 	Timestamp Timestamp
-
-	// readAt is the start timestamp of the transaction that read a stored, plain value.
-	readAt Timestamp
 }
 
 // Counter is the sum of a counter's deltas at a snapshot.

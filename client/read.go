@@ -39,7 +39,13 @@ func (r *reader) Sum(ctx context.Context, key Key) (Counter, error) {
 
 // BatchGet returns a cell for each key, in the same order.
 func (r *reader) BatchGet(ctx context.Context, keys []Key) ([]Cell, error) {
-	return getAll(ctx, r, keys, mvcc.FamilyCell, r.newCell)
+	return getAll(ctx, r, keys, mvcc.FamilyCell, func(key Key, stored *pb.Cell) Cell {
+		cell := newCell(key, stored)
+		if r.writes != nil && cell.Timestamp != 0 && !stored.IsCopy {
+			r.writes.recordRead(cell)
+		}
+		return cell
+	})
 }
 
 // BatchSum returns a counter for each key, in the same order.
@@ -49,7 +55,7 @@ func (r *reader) BatchSum(ctx context.Context, keys []Key) ([]Counter, error) {
 
 // Scan yields the existing cells of a range, by row and then by column.
 func (r *reader) Scan(ctx context.Context, rows Range) iter.Seq2[Cell, error] {
-	return scanAll(ctx, r, rows, mvcc.FamilyCell, r.newCell)
+	return scanAll(ctx, r, rows, mvcc.FamilyCell, newCell)
 }
 
 // ScanCounters yields the counters of a range that are not all zero.
@@ -60,13 +66,10 @@ func (r *reader) ScanCounters(ctx context.Context, rows Range) iter.Seq2[Counter
 // uncommittedTimestamp marks a pb.Cell that the reading transaction wrote.
 const uncommittedTimestamp = 1<<64 - 1
 
-func (r *reader) newCell(key Key, stored *pb.Cell) Cell {
+func newCell(key Key, stored *pb.Cell) Cell {
 	cell := Cell{Key: key, Value: slices.Clip(stored.Value), Exists: stored.Timestamp != 0}
 	if stored.Timestamp != uncommittedTimestamp {
 		cell.Timestamp = Timestamp(stored.Timestamp)
-		if r.writes != nil && cell.Exists && !stored.IsCopy {
-			cell.readAt = Timestamp(r.clock.timestamp.Load())
-		}
 	}
 	return cell
 }

@@ -17,8 +17,9 @@ type ReadWriter interface {
 	// Set writes a cell.
 	Set(key Key, value []byte)
 	// Copy writes the value of source, or its absence, to a column of the same row.
-	// The value is neither sent nor stored again if this transaction read source,
-	// and column sorts before source's. So source must not have been modified.
+	// A large value is neither sent nor stored again if source came from this
+	// transaction's Get or BatchGet, and column sorts before source's. The bytes
+	// of source must not have been modified.
 	Copy(source Cell, column string)
 	// Delete removes a cell.
 	Delete(key Key)
@@ -57,7 +58,7 @@ func (t *Transaction) Copy(source Cell, column string) {
 	switch {
 	case !source.Exists:
 		t.Delete(key)
-	case source.readAt == t.StartTimestamp() && column < source.Column:
+	case column < source.Column && t.writes.hasRead(source):
 		t.writes.appendCopy(key, mvcc.NewReference(source.Column, uint64(source.Timestamp)), source.Value)
 	default:
 		t.Set(key, source.Value)

@@ -179,3 +179,35 @@ func TestOversizedTransactionIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrTooLarge)
 	require.ErrorContains(t, err, "exceed the limit of 134217728 bytes")
 }
+
+func TestCopyKeepsTheValueThatWasRead(t *testing.T) {
+	t.Parallel()
+	c, ctx := startClient(t), t.Context()
+	inRow := func(column string) client.Key { return client.Key{Table: "t", Row: "row", Column: column} }
+	original := []byte(strings.Repeat("original ", 100))
+	_, err := commitWrites(t, c, func(transaction client.ReadWriter) { transaction.Set(inRow("m"), original) })
+	require.NoError(t, err)
+	requireCopy := func(source, target string, expected []byte) {
+		transaction := beginTransaction(t, c)
+		cell, err := transaction.Get(ctx, inRow(source))
+		require.NoError(t, err)
+		transaction.Copy(cell, target)
+		transaction.Set(inRow(source), []byte("overwritten"))
+		uncommitted, err := transaction.Get(ctx, inRow(target))
+		require.NoError(t, err)
+		_, err = transaction.Commit(ctx)
+		require.NoError(t, err)
+		committed := collectResults(t, beginTransaction(t, c).Scan(ctx, client.Range{Table: "t", Column: target}))
+		require.Equal(t, expected, uncommitted.Value)
+		if expected == nil {
+			require.Empty(t, committed)
+		} else {
+			require.Equal(t, expected, committed[0].Value)
+		}
+	}
+	requireCopy("m", "c", original)
+	requireCopy("c", "b", original)
+	requireCopy("b", "y", original)
+	requireCopy("y", "z", original)
+	requireCopy("absent", "z", nil)
+}

@@ -9,22 +9,18 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const (
-	// maxGarbageCommandBytes bounds one command of a collection.
-	maxGarbageCommandBytes = 256 << 10
-	// MinFoldedEntries is how many entries of a counter are worth replacing by a
-	// rollup. Deleting an entry costs more than keeping it.
-	MinFoldedEntries = 16
-)
+// maxGarbageCommandBytes bounds one command of a collection.
+const maxGarbageCommandBytes = 256 << 10
 
 // CollectGarbage finds the keys of the rows [start, end) that no read at or
 // above safePoint needs, and passes their removal to emit as a sequence of
 // commands. Every answer stays the same after each prefix of that sequence. It
 // returns the usage of the rows before the removal.
 //
-// No lock below safePoint may exist in any shard, now or later.
-func CollectGarbage(source pebble.Reader, start, end []byte, safePoint uint64, emit func(*pb.MaintenanceCommand) error) (*pb.Usage, error) {
-	c := &collector{safePoint: safePoint, command: newGarbageCommand(), referenced: map[string]struct{}{}}
+// A counter whose sum is not zero may keep up to spareDeltaCount entries more than
+// it needs. No lock below safePoint may exist in any shard, now or later.
+func CollectGarbage(source pebble.Reader, start, end []byte, safePoint uint64, spareDeltaCount int, emit func(*pb.MaintenanceCommand) error) (*pb.Usage, error) {
+	c := &collector{safePoint: safePoint, spareDeltaCount: spareDeltaCount, command: newGarbageCommand(), referenced: map[string]struct{}{}}
 	usage := &pb.Usage{}
 	flush := func() error {
 		command := c.command
@@ -61,9 +57,10 @@ func newGarbageCommand() *pb.MaintenanceCommand {
 
 // collector examines the versions of one column at a time, newest first.
 type collector struct {
-	safePoint    uint64
-	command      *pb.MaintenanceCommand
-	commandBytes int
+	safePoint       uint64
+	spareDeltaCount int
+	command         *pb.MaintenanceCommand
+	commandBytes    int
 
 	// newest is the newest key of the column at or below the safe point. It is
 	// empty until there is one.
@@ -143,7 +140,7 @@ func (c *collector) finishColumn() {
 	}
 	isCounter := c.newest.getFamily() == FamilyCounter
 	isEmpty := (c.newest.getKind() == kindTombstone && !c.hidesReferenced) || (isCounter && len(c.sum.Trim()) == 0)
-	if len(c.covered)+1 < MinFoldedEntries && !isEmpty {
+	if len(c.covered) <= c.spareDeltaCount && !isEmpty {
 		c.covered = c.covered[:0]
 	}
 	if len(c.covered) > 0 && !isEmpty {

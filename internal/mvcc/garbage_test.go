@@ -17,7 +17,7 @@ import (
 func (m *modelledEngine) collectGarbage(safePoint uint64, timestamps ...uint64) (commandCount int) {
 	before := m.measureUsage()
 	expected := before
-	usage, err := CollectGarbage(m.engine, nil, MaxRow, safePoint, func(command *pb.MaintenanceCommand) error {
+	usage, err := CollectGarbage(m.engine, nil, MaxRow, safePoint, m.spareDeltaCount, func(command *pb.MaintenanceCommand) error {
 		m.applyCommand(command)
 		for _, timestamp := range slices.Compact(append(timestamps, safePoint, m.lastTimestamp)) {
 			m.requireModelAt(timestamp)
@@ -102,7 +102,7 @@ func TestCollectionStopsAtFailedCommand(t *testing.T) {
 		m.commitMutation(strings.Repeat("r", maxGarbageCommandBytes/10), Mutation{Operation: OperationDelete, Column: []byte("c")})
 	}
 	errRefused, commandCount := errors.New("proposal refused"), 0
-	_, err := CollectGarbage(m.engine, nil, MaxRow, m.lastTimestamp, func(*pb.MaintenanceCommand) error {
+	_, err := CollectGarbage(m.engine, nil, MaxRow, m.lastTimestamp, m.spareDeltaCount, func(*pb.MaintenanceCommand) error {
 		commandCount++
 		return errRefused
 	})
@@ -127,4 +127,47 @@ func TestFindMiddleRowSplitsBetweenRows(t *testing.T) {
 	row, _, err = FindMiddleRow(m.engine, nil, MaxRow, m.written.ByteCount-1)
 	require.NoError(t, err)
 	require.Nil(t, row)
+}
+
+func TestCollectionLeavesFewDeltasUnfolded(t *testing.T) {
+	t.Parallel()
+	m := newModelledEngine(t)
+	m.spareDeltaCount = 3
+	for column, deltas := range map[string][]int64{"few": {1, 1, 1, 1}, "many": {1, 1, 1, 1, 1}, "zero": {1, -1}} {
+		for _, delta := range deltas {
+			m.addDelta("row", column, delta)
+		}
+	}
+	m.collectGarbage(m.lastTimestamp)
+	require.EqualValues(t, 4+1+0, m.measureUsage().KeyCount)
+}
+
+func TestCollectionKeepsReferencedVersionsOnly(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		m, safePoint := newModelledEngine(t), uint64(0)
+		source := address{"row", "source", FamilyCell}
+		for step := range rapid.IntRange(1, 30).Draw(t, "step count") {
+			versions := m.versions[source]
+			switch action := rapid.SampledFrom([]string{"set", "delete", "copy", "copy", "collect"}).Draw(t, "action"); {
+			case action == "set":
+				m.commitMutation("row", Mutation{Operation: OperationSet, Column: []byte("source"), Value: []byte{byte(step)}})
+			case action == "delete":
+				m.commitMutation("row", Mutation{Operation: OperationDelete, Column: []byte("source")})
+			case action == "copy" && len(versions) > 0 && versions[len(versions)-1].Operation == OperationSet:
+				latest := versions[len(versions)-1]
+				m.commitMutation("row", Mutation{Operation: OperationCopy, Column: []byte("copy"), Value: NewReference("source", latest.timestamp)})
+				copies := m.versions[address{"row", "copy", FamilyCell}]
+				copies[len(copies)-1].Mutation = latest.Mutation
+			case action == "collect":
+				safePoint = m.lastTimestamp - rapid.Uint64Range(0, m.lastTimestamp-safePoint).Draw(t, "safe point lag")
+				m.collectGarbage(safePoint)
+			}
+			m.requireModelAt(safePoint)
+			m.requireModelAt(m.lastTimestamp)
+		}
+		m.collectGarbage(m.lastTimestamp)
+		m.requireModelAt(m.lastTimestamp)
+		require.LessOrEqual(t, m.measureUsage().KeyCount, int64(3), "the copy, the version that it refers to, and the newest version")
+	})
 }

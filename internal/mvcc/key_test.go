@@ -73,9 +73,10 @@ func TestComparerMeetsPebbleContract(t *testing.T) {
 	var prefixes, suffixes [][]byte
 	for _, text := range []string{"", "\x00", "\x00\x00", "\x01", "\x02", "a", "a\x00", "a\xff", "\xff"} {
 		prefix := KeyspaceData.GetBound([]byte(text))
-		prefixes = append(prefixes, prefix)
+		prefixLength := Comparer.Split(prefix)
+		prefixes = append(prefixes, prefix[:prefixLength])
 		for _, timestamp := range []uint64{0, 1, math.MaxUint64} {
-			suffixes = append(suffixes, appendVersion(appendColumn(nil, FamilyCell, []byte(text)), timestamp, kindValue))
+			suffixes = append(suffixes, appendVersion(appendColumn(bytes.Clone(prefix[prefixLength:]), FamilyCell, []byte(text)), timestamp, kindValue))
 		}
 	}
 	require.NoError(t, pebble.CheckComparer(Comparer, prefixes, suffixes))

@@ -38,8 +38,9 @@ type modelledEngine struct {
 	locks    LockTable
 	versions map[address][]version
 	// lastTimestamp is that of the last commit. Start timestamps are odd.
-	lastTimestamp uint64
-	written       *pb.Usage
+	lastTimestamp   uint64
+	written         *pb.Usage
+	spareDeltaCount int
 }
 
 func newModelledEngine(t testingT) *modelledEngine {

@@ -15,6 +15,9 @@ const (
 	// A shard is collected once this fraction of its keys or bytes has not been
 	// examined. That bounds its garbage, and makes scanning cost a constant per write.
 	uncollectedDivisor = 2
+	// spareDeltaCount is how many deltas a counter keeps unfolded. Deleting a delta
+	// on three replicas costs more than adding it up in the occasional read.
+	spareDeltaCount = 15
 )
 
 // maintainShards does the periodic work of the shards that the store leads.
@@ -136,7 +139,7 @@ func (l *leader) collectGarbage(planned *plannedCollection) {
 		return
 	}
 	var proposalError error
-	usage, err := mvcc.CollectGarbage(l.store.engine, l.shard.Start, l.shard.End, state.SafePoint, func(command *pb.MaintenanceCommand) error {
+	usage, err := mvcc.CollectGarbage(l.store.engine, l.shard.Start, l.shard.End, state.SafePoint, spareDeltaCount, func(command *pb.MaintenanceCommand) error {
 		if proposalError = l.proposeMaintenance(command); proposalError == nil {
 			l.store.events.record(eventCollectedKey, len(command.Deletes))
 		}
