@@ -3,6 +3,7 @@ package linkindex
 import (
 	"context"
 	"iter"
+	"math"
 	"strings"
 
 	"github.com/cutwater/cutwater/client"
@@ -22,42 +23,37 @@ import (
 // are contiguous.
 const inlinkSeparator = "\x00"
 
-// Most links stay within a host. The source of such a link is stored as
-// sameHostMarker, which starts no URL key, a byte with the length of the prefix
-// that it shares with the target after the host, and the rest.
+// Most links stay within a host, so a source key is stored relative to its target:
+// one byte, and then what the two keys do not share. The byte is otherHostMarker,
+// or sameHostMarker plus the length that they share after the host. It is never 0
+// or 1, which the store would escape.
 const (
-	sameHostMarker = '/'
-	// The length is stored plus this offset, as the store escapes the bytes 0 and 1.
-	sharedLengthOffset = 2
-	maxSharedLength    = 255 - sharedLengthOffset
+	otherHostMarker = 2
+	sameHostMarker  = 3
 )
 
-func writeRelativeSourceKey(row *strings.Builder, targetKey, sourceKey string) {
+func cutRelativeSourceKey(targetKey, sourceKey string) (marker byte, rest string) {
 	hostLength, sharedLength := strings.IndexByte(targetKey, '/')+1, countSharedBytes(targetKey, sourceKey)
-	if sharedLength >= hostLength {
-		sharedLength = min(sharedLength, hostLength+maxSharedLength)
-		row.WriteByte(sameHostMarker)
-		row.WriteByte(byte(sharedLength - hostLength + sharedLengthOffset))
-		sourceKey = sourceKey[sharedLength:]
+	if sharedLength < hostLength {
+		return otherHostMarker, sourceKey
 	}
-	row.WriteString(sourceKey)
+	sharedLength = min(sharedLength, hostLength+math.MaxUint8-sameHostMarker)
+	return byte(sameHostMarker + sharedLength - hostLength), sourceKey[sharedLength:]
 }
 
-// decodeRelativeSourceKey returns "" unless writeRelativeSourceKey writes relative.
+// decodeRelativeSourceKey returns "" unless relative is the stored form of a key.
 func decodeRelativeSourceKey(targetKey, relative string) string {
-	hostLength := strings.IndexByte(targetKey, '/') + 1
-	if len(relative) < 2 || relative[0] != sameHostMarker {
-		if strings.HasPrefix(relative, targetKey[:hostLength]) {
-			return ""
-		}
-		return relative
-	}
-	sharedLength, rest := hostLength+int(relative[1])-sharedLengthOffset, relative[2:]
-	if sharedLength < hostLength || sharedLength > len(targetKey) ||
-		(sharedLength < hostLength+maxSharedLength && countSharedBytes(targetKey[sharedLength:], rest) > 0) {
+	if relative == "" {
 		return ""
 	}
-	return targetKey[:sharedLength] + rest
+	sourceKey := relative[1:]
+	if sharedLength := strings.IndexByte(targetKey, '/') + 1 + int(relative[0]) - sameHostMarker; relative[0] >= sameHostMarker {
+		sourceKey = targetKey[:min(sharedLength, len(targetKey))] + sourceKey
+	}
+	if marker, _ := cutRelativeSourceKey(targetKey, sourceKey); marker != relative[0] {
+		return ""
+	}
+	return sourceKey
 }
 
 // Inlink is one link, as seen from its target.
@@ -103,12 +99,14 @@ func (w *inlinkWriter) removeLink(sourceKey, target string) {
 }
 
 func (w *inlinkWriter) buildKeys(sourceKey, target string) (linkKey, countKey client.Key) {
-	builder := w.rows.beginString(len(target) + len(inlinkSeparator) + len(sourceKey) + 2)
+	builder := w.rows.beginString(len(target) + len(inlinkSeparator) + len(sourceKey) + 1)
 	writeURLKey(builder, target)
 	targetKey := w.rows.endString()
 	builder.WriteString(inlinkSeparator)
 	countRow := w.rows.endString()
-	writeRelativeSourceKey(builder, targetKey, sourceKey)
+	marker, rest := cutRelativeSourceKey(targetKey, sourceKey)
+	builder.WriteByte(marker)
+	builder.WriteString(rest)
 	return client.Key{Table: inlinkTable, Row: w.rows.endString(), Column: valueColumn},
 		client.Key{Table: inlinkTable, Row: countRow, Column: valueColumn}
 }
@@ -131,7 +129,7 @@ func CountInlinks(ctx context.Context, reader client.Reader, targets []string) (
 }
 
 // ListInlinks returns up to limit links to target, a normalized URL, in a fixed
-// order that keeps the sources of one host together. If afterSource is not
+// order: sources on other hosts, by domain, and then those on the same host. If afterSource is not
 // empty, the list starts after that source. A limit of zero means all.
 func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource string, limit int) ([]Inlink, error) {
 	if err := validateURL(target); err != nil {

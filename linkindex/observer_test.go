@@ -30,6 +30,7 @@ type writeCounter struct {
 }
 
 func (w *writeCounter) Set(client.Key, []byte)   { w.writeCount++ }
+func (w *writeCounter) Copy(client.Cell, string) { w.writeCount++ }
 func (w *writeCounter) Delete(client.Key)        { w.writeCount++ }
 func (w *writeCounter) Add(client.Key, ...int64) { w.writeCount++ }
 

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	shutdownTimeout          = 20 * time.Second
+	shutdownTimeout = 20 * time.Second
 )
 
 // Config configures a node. Only DataDirectory and ListenAddress are required.

@@ -64,7 +64,7 @@ func (a *applier) commit() error {
 	a.writer.WriteDeferredLocks(max(a.state.AppliedIndex, maxDeferredLockAge) - maxDeferredLockAge)
 	a.state.DeferredLockIndexes = slices.Sorted(maps.Values(a.deferredLocks))
 	// Splits, merges and snapshots read a new descriptor from the engine.
-	mayDelay := a.state.Shard == a.replica.getShard()
+	mayDelay := a.state.Shard == a.getShard()
 	if err := a.buffer.Commit(a.writer.Batch, encodeShardKey(keyspaceState, a.id.Group), pb.MustMarshal(a.state), mayDelay); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 // shardView is a consistent copy of a replica, as if no lock record were deferred.
 type shardView struct {
 	*pebble.Snapshot
+	store *store
 	state *pb.ShardState
 	// lockEntries has all lock records, in engine order.
 	lockEntries []*pb.KeyValue
@@ -23,7 +24,7 @@ func (r *replica) openView() (view *shardView, err error) {
 	if err := r.buffer.Drain(0); err != nil {
 		return nil, err
 	}
-	view = &shardView{Snapshot: r.store.engine.NewSnapshot()}
+	view = &shardView{Snapshot: r.store.engine.NewSnapshot(), store: r.store}
 	if err := view.loadLocks(r); err != nil {
 		return nil, errors.Join(err, view.Close())
 	}
@@ -58,7 +59,15 @@ func (v *shardView) visitEntries(visit func(key, value []byte) error) error {
 		}
 	}
 	for _, keyspace := range []mvcc.Keyspace{mvcc.KeyspaceData, mvcc.KeyspaceNotifications} {
-		if err := mvcc.VisitKeys(v, keyspace.GetSpan(v.state.Shard.Start, v.state.Shard.End), visit); err != nil {
+		var visitError error
+		err := mvcc.VisitKeys(v, keyspace.GetSpan(v.state.Shard.Start, v.state.Shard.End), func(key, value []byte) error {
+			visitError = visit(key, value)
+			return visitError
+		})
+		if err != nil {
+			if visitError == nil {
+				return v.store.checkEngineError(err)
+			}
 			return err
 		}
 	}

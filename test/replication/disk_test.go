@@ -182,12 +182,12 @@ func TestCorruptLogStopsStoreAtStart(t *testing.T) {
 }
 
 // corruptTables changes one byte of value, which must be incompressible, in every
-// table file of a stopped store.
-func corruptTables(t *testing.T, store *clustertest.Node, value []byte) {
+// table or blob file of a stopped store.
+func corruptTables(t *testing.T, store *clustertest.Node, suffix string, value []byte) {
 	corruptedCount := 0
-	for _, path := range listFiles(t, store.Disk, engineDirectory, ".sst") {
-		if offset := bytes.Index(readFile(t, store.Disk, path), value[1000:1016]); offset >= 0 {
-			overwriteFile(t, store.Disk, path, offset, []byte{^value[1000]})
+	for _, path := range listFiles(t, store.Disk, engineDirectory, suffix) {
+		if offset := bytes.Index(readFile(t, store.Disk, path), value[200:216]); offset >= 0 {
+			overwriteFile(t, store.Disk, path, offset, []byte{^value[200]})
 			corruptedCount++
 		}
 	}
@@ -196,12 +196,15 @@ func corruptTables(t *testing.T, store *clustertest.Node, value []byte) {
 
 func TestCorruptTableStopsStoreAndIsNeverServed(t *testing.T) {
 	t.Parallel()
-	for _, isSnapshot := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isSnapshot=%t", isSnapshot), func(t *testing.T) {
+	// A small value is stored with its key, and a large one in a blob file.
+	valueLengths := map[string]int{".sst": 400, ".blob": 64 << 10}
+	for index := range 4 {
+		isSnapshot, suffix := index%2 == 1, []string{".sst", ".blob"}[index/2]
+		t.Run(fmt.Sprintf("%s,isSnapshot=%t", suffix, isSnapshot), func(t *testing.T) {
 			f := startFixture(t, clustertest.Options{StoreCount: 1})
 			store := f.StoreNodes[0]
 			storeID := f.getStoreID(store)
-			value := make([]byte, 64<<10)
+			value := make([]byte, valueLengths[suffix])
 			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 			f.setCell(rightRow, string(value))
 			// A merge flushes the engine.
@@ -211,7 +214,7 @@ func TestCorruptTableStopsStoreAndIsNeverServed(t *testing.T) {
 			target := f.AddStore()
 			move := newRowRequest(leftRow, newMove(firstShardID, 0, f.getStoreID(target)))
 			store.Stop()
-			corruptTables(t, store, value)
+			corruptTables(t, store, suffix, value)
 			store.Start()
 
 			f.waitUntil("the store exits", func() bool {
