@@ -37,7 +37,7 @@ public final class FluoPeer implements Peer {
   private static final String TABLE = "links", USER = "root", PASSWORD = "benchmark";
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int BUCKET_COUNT = Integer.getInteger("buckets", 4 * CORE_COUNT);
-  private static final int PAGES_PER_TRANSACTION = Integer.getInteger("pagesPerTransaction", 50);
+  private static final int PAGES_PER_TRANSACTION = Integer.getInteger("pagesPerTransaction", 200);
   private static final int MAX_QUEUED_TRANSACTIONS = 4;
 
   private final File dataDirectory;
@@ -100,7 +100,7 @@ public final class FluoPeer implements Peer {
   public void loadChanges(String inputPath) throws Exception {
     CombineQueue<String, Counters> queue = CombineQueue.getInstance(Schema.QUEUE_ID, client.getAppConfiguration());
     // Each domain has one partition, whose transactions run in sequence and so never collide on a page.
-    Partition[] partitions = new Partition[2 * CORE_COUNT];
+    Partition[] partitions = new Partition[CORE_COUNT];
     Arrays.setAll(partitions, index -> new Partition(queue));
     try (RandomAccessFile file = new RandomAccessFile(inputPath, "r")) {
       for (long chunkIndex = 0; chunkIndex < PageParser.countChunks(file); chunkIndex++) {
