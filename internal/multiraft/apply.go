@@ -140,6 +140,10 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 		} else {
 			entry.Result = ErrRejected
 		}
+		// The owner may announce the change, so its commit index must be written first.
+		if err := g.host.writeAndWait(nil); err != nil {
+			return nil, err
+		}
 		if err := g.stateMachine.Apply(entries[appliedCount : index+1]); err != nil {
 			return nil, err
 		}

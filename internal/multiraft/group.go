@@ -264,17 +264,29 @@ func (g *Group) process() {
 	g.updateLeadership()
 	for g.node.HasReady() {
 		ready := g.node.Ready()
+		// A replica destroys itself once it learns that its removal is committed. If
+		// that leaves one voter, which then forgets it too, no quorum can commit it
+		// again. So with two voters, the commit index is synced before it is sent.
+		isCommitSynced := g.leadership != nil && g.membership.CountVoters() == 2
+		var heldMessages []*raftpb.Message
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
-				g.appendToLog(message, ready.MustSync)
+				g.appendToLog(message, ready.MustSync || isCommitSynced)
 			case raftpb.MsgStorageApply:
 				g.enqueueApply(message)
 			case raftpb.MsgSnap:
 				g.startSnapshot(message.GetTo())
 			default:
-				g.send(encodeMessage(message))
+				if isCommitSynced {
+					heldMessages = append(heldMessages, message)
+				} else {
+					g.send(encodeMessage(message))
+				}
 			}
+		}
+		if len(heldMessages) > 0 {
+			g.writeLog(logWrite{onDone: func() { g.deliver(heldMessages) }})
 		}
 		if g.leadership != nil && len(ready.ReadStates) > 0 {
 			g.leadership.confirmReads(ready.ReadStates, g.appliedIndex)

@@ -89,3 +89,15 @@ func TestPowerLossAfterRemovalLeavesShardAvailable(t *testing.T) {
 	}
 	require.Equal(t, "value", f.getCell(leftRow))
 }
+
+// The removed replica destroys itself, so the only voter that is left must not
+// forget that the removal was committed.
+func TestOnlyReplicaSurvivesPowerLossAfterMove(t *testing.T) {
+	f := startFixture(t, clustertest.Options{StoreCount: 1})
+	f.setCell(leftRow, "value")
+	source, target := f.StoreNodes[0], f.AddStore()
+	f.moveReplica(leftRow, source, target)
+	f.waitUntil("the replica is destroyed", func() bool { return f.getLocalShard(source, leftRow) == nil })
+	restartWithDisk(target, target.CopyDisk())
+	require.Equal(t, "value", f.getCell(leftRow))
+}
