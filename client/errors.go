@@ -20,8 +20,9 @@ var (
 	ErrOverloaded = errors.New("cluster is overloaded")
 	// ErrUnavailable reports that a shard has had no leader for several seconds.
 	ErrUnavailable = routing.ErrUnavailable
-	// ErrTooLarge reports a transaction past MaxTransactionBytes or MaxRowWriteBytes.
-	ErrTooLarge = errors.New("transaction is too large")
+	// ErrTooLarge reports a transaction past MaxTransactionBytes or MaxRowWriteBytes,
+	// or a BatchGet past MaxBatchReadBytes.
+	ErrTooLarge = errors.New("request is too large")
 	// ErrInvalidKey reports a malformed table, row or column.
 	ErrInvalidKey = errors.New("invalid key")
 	// ErrSnapshotTooOld reports a timestamp that garbage collection has passed.

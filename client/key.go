@@ -14,6 +14,8 @@ const (
 	MaxRowWriteBytes = 32 << 20
 	// MaxTransactionBytes limits the keys and values that one transaction writes.
 	MaxTransactionBytes = 128 << 20
+	// MaxBatchReadBytes limits the values that one BatchGet returns.
+	MaxBatchReadBytes = 128 << 20
 )
 
 // tableSeparator follows the table name in a row key. No name contains it.

@@ -3,8 +3,10 @@ package client
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -110,9 +112,13 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Famil
 		request.Keys = sorted[low:high]
 		return &pb.Request{Body: &pb.Request_Read{Read: request}}
 	}
+	var byteCount atomic.Int64
 	call.Handle = func(low, high int, response *pb.Response) (int, error) {
 		if isAccepted, err := r.clock.acceptResponse(response.Read); !isAccepted {
 			return 0, err
+		}
+		if byteCount.Add(int64(response.Read.SizeVT())) > MaxBatchReadBytes {
+			return 0, fmt.Errorf("%w: the values of %d keys exceed the limit of %d bytes", ErrTooLarge, len(keys), MaxBatchReadBytes)
 		}
 		return copy(stored[low:high], response.Read.Cells), nil
 	}

@@ -89,3 +89,13 @@ func TestTimestampIsDecimalStringInJSON(t *testing.T) {
 	_, err = client.ParseTimestamp("-1")
 	require.EqualError(t, err, `timestamp "-1" is not an unsigned 64-bit decimal integer`)
 }
+
+func TestOversizedBatchGetIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startClient(t)
+	const valueLength = 8 << 20
+	_, err := commitWrites(t, c, func(transaction client.ReadWriter) { transaction.Set(newKey("large"), make([]byte, valueLength)) })
+	require.NoError(t, err)
+	_, err = beginTransaction(t, c).BatchGet(t.Context(), slices.Repeat([]client.Key{newKey("large")}, client.MaxBatchReadBytes/valueLength+1))
+	require.ErrorIs(t, err, client.ErrTooLarge)
+}
