@@ -50,16 +50,12 @@ func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open link index: %w: stored suffix list: %w", ErrIncompatibleSchema, err)
 	}
-	index := &Index{cluster: cluster, domains: domains}
-	if err := observer.Register(ctx, cluster, index.Observer()); err != nil {
-		return nil, fmt.Errorf("open link index: %w", err)
-	}
-	return index, nil
+	return &Index{cluster: cluster, domains: domains}, nil
 }
 
 // initializeMetadata returns the stored suffix list. If there is no metadata, it
-// splits the tables and then stores it, so that a crash repeats the splits and a
-// later Open does not depend on the shards of the views.
+// splits the tables and registers the observer before it stores any, so that a crash
+// repeats those steps and a later Open depends on no shard but the metadata's.
 func initializeMetadata(ctx context.Context, cluster *client.Client) ([]byte, error) {
 	var suffixList []byte
 	_, err := cluster.Update(ctx, func(transaction client.ReadWriter) error {
@@ -70,6 +66,9 @@ func initializeMetadata(ctx context.Context, cluster *client.Client) ([]byte, er
 		switch version := string(cells[0].Value); {
 		case !cells[0].Exists:
 			if err := splitTables(ctx, cluster); err != nil {
+				return err
+			}
+			if err := observer.Register(ctx, cluster, new(Index).Observer()); err != nil {
 				return err
 			}
 			suffixList = domain.GetDefaultSuffixList()
