@@ -1,0 +1,35 @@
+# The Raft host, returning disks and merges
+
+## Scheduling
+
+One event loop owns all groups and does no I/O; the log writer and the appliers are separate (`AsyncStorageWrites`). A pool of loops was not needed: payloads pass through the loop as pointers.
+
+Idle groups are not quiescent. The stable timestamp needs a quorum round for every shard twenty times a second anyway, and those rounds share one message per peer. Whether that holds 20,000 shards on 400 stores within budget has not been measured.
+
+## Snapshots outside Raft
+
+The usual design creates an uninitialized replica for the first message, which then has a term, a vote and a log but no range. Here a node answers for an absent replica without any state, with just enough for the leader to send a snapshot. The receiver stops the replica if there is one, ingests the files, and starts it as after a restart. Start-up, split and snapshot therefore share one path, in which the log is reset to continue from the state machine, so the log and the engine never need an atomic update.
+
+What this missed: if two of three stores skip a split by installing later snapshots of the parent, the child has no quorum and so no leader to send snapshots. A leaderless replica now seeds absent voters.
+
+## Disks that were rolled back
+
+An old disk forgets acknowledgements and votes.
+
+- First idea: withhold the vote until a leader has caught the replica up. That is not enough. A replica that forgot its vote for term 6 accepts the deposed leader of term 5, and the two commit conflicting entries.
+- So the replica ignores Raft until it has heard from peers that cover every quorum it was in. With three replicas that is both others. The cost is that a restart during another's outage stops the shard.
+- A store that is replaced by an empty one, or declared lost, counts as having answered: it is the one disk of the minority. Without this, a wipe followed by a restart of the whole cluster would never recover.
+- A leader that holds a lost acknowledgement could remove the replica and add it again as a learner. Forcing a new term resets the leader's progress with no membership change, for the price of one election.
+- A split's child could have voted in an earlier run. It skips recovery only if the split entry is beyond every log that the parent's recovery saw. Otherwise every split would need all three stores.
+
+The fault harness then found three ways for recovery to wait for ever; see [fault-testing.md](fault-testing.md). A fourth, found by the replication tests, affects one-replica clusters: the removed voter of two destroyed itself, and the other lost the unsynced commit index. Two-voter groups now sync that index before sending it.
+
+## Merges
+
+Letting the frozen right shard drive the merge needs it to find out, after a crash, whether the left committed, and the left may have split or moved since. So the left shard records its intent, blocks its other changes, and decides, like the primary of a transaction. An abort always advances the right's epoch, which refuses a freeze that is still on its way.
+
+## Garbage collection
+
+Replicas could collect on their own, with no log traffic. Collecting through the log scans once instead of three times, cannot race with splits and snapshots, and keeps replicas identical byte for byte, which `verify --replicas` relies on.
+
+The safe point comes from timestamps sampled against the monotonic clock. Subtracting the retention from the current timestamp would let a forward clock step fail every live reader. A new coordinator leader has no samples, so it collects nothing for one retention period.
