@@ -225,7 +225,13 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 	if len(g.contacts) > maxContactCount {
 		clear(g.contacts)
 	}
-	g.contacts[message.From] = contact{nodeID: fromNodeID, lastTick: g.host.tickCount}
+	// Recovery messages also pass between replicas that no longer share a group, so
+	// they do not make their sender an active leader or follower.
+	lastTick := g.host.tickCount
+	if message.RecoveryQuery != nil || message.RecoveryReply != nil {
+		lastTick = g.contacts[message.From].lastTick
+	}
+	g.contacts[message.From] = contact{nodeID: fromNodeID, lastTick: lastTick}
 	g.markChanged()
 	switch {
 	case message.RecoveryQuery != nil:

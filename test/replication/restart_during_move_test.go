@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/clustertest"
 )
@@ -100,4 +101,22 @@ func TestOnlyReplicaSurvivesPowerLossAfterMove(t *testing.T) {
 	f.waitUntil("the replica is destroyed", func() bool { return f.getLocalShard(source, leftRow) == nil })
 	restartWithDisk(target, target.CopyDisk())
 	require.Equal(t, "value", f.getCell(leftRow))
+}
+
+// Failure: a replica that has not caught up is removed. The leader's replies to its
+// recovery queries make it believe that it still has a leader, so its store never asks
+// the coordinator about it, and its range blocks the snapshots of other shards.
+func TestReplicaRemovedBeforeCatchingUpIsDestroyed(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	leader, lagging := f.StoreNodes[0], f.StoreNodes[1]
+	f.transferLeader(leftRow, leader)
+	f.addVoter(f.AddStore())
+	lagging.Stop()
+	f.withholdEntries(firstShardID, lagging)
+	f.setCell(leftRow, "value")
+	lagging.Start()
+	f.waitForMessages("the replica follows the leader", 1, func(m message) bool { return m.from == lagging.Name && m.hasType(raftpb.MsgHeartbeatResp) })
+	// Its recovery queries resume after three election timeouts.
+	f.waitForMessages("the replica queries its peers again", 1, func(m message) bool { return m.from == lagging.Name && m.raft.GetRecoveryQuery() != nil })
+	f.removeReplica(lagging)
 }
