@@ -12,8 +12,8 @@ import (
 const DefaultWorkload = "crawl"
 
 const (
-	// viralURL is the target that every page of the viral-target workload links to.
-	viralURL = "https://viral.example/"
+	// ViralURL is the target that every page of the viral-target workload links to.
+	ViralURL = "https://viral.example/"
 	// hotPageCount is the number of pages that the hot-pages workload re-crawls.
 	hotPageCount = 16
 	// largePageLinkCount is the number of links that large-pages adds to each page.
@@ -41,7 +41,7 @@ var workloads = []Workload{
 		result.extraBodySize = largePageLinkCount
 		return result
 	}},
-	{"viral-target", "the crawl with a link from every page to " + viralURL, false, func(seed uint64, _ int64) stream {
+	{"viral-target", "the crawl with a link from every page to " + ViralURL, false, func(seed uint64, _ int64) stream {
 		return viralStream{newModel(seed, getCrawlSchedule())}
 	}},
 	{"hot-domain", "the crawl with all pages in one domain", false, func(seed uint64, _ int64) stream {
@@ -150,7 +150,7 @@ func (s queueSchedule) getPreloadLength(int64) int64 {
 	return s.baseCount
 }
 
-// viralStream adds a link to viralURL to every live page.
+// viralStream adds a link to ViralURL to every live page.
 type viralStream struct {
 	*model
 }
@@ -158,7 +158,7 @@ type viralStream struct {
 func (s viralStream) getChange(index int64) crawl.Change {
 	change := s.model.getChange(index)
 	if change.Kind == crawl.KindLive {
-		link := crawl.Link{URL: viralURL, Anchor: "Viral"}
+		link := crawl.Link{URL: ViralURL, Anchor: "Viral"}
 		position, _ := slices.BinarySearchFunc(change.Links, link, compareTargets)
 		change.Links = slices.Insert(change.Links, position, link)
 	}

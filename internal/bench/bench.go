@@ -1,4 +1,5 @@
-// Package bench measures a cluster from outside, through the gateway's public API.
+// Package bench measures a cluster from outside, through the gateway's HTTP API
+// and the transaction API.
 // docs/benchmarking.md defines the method and every figure.
 //
 // A scenario is one file with a function that takes a session, and one entry in
@@ -6,6 +7,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,11 +27,32 @@ var ErrInvalidOptions = errors.New("invalid benchmark options")
 type Scenario struct {
 	Name        string
 	Description string
-	run         func(context.Context, *session) error
+	// DefaultRate and DefaultClientCount suit the scenario, as values of Options.Rate
+	// and Options.ClientCount. The latter is zero if the scenario ignores that option.
+	DefaultRate, DefaultClientCount int
+	// workload, unless empty, replaces Options.Workload.
+	workload string
+	run      func(context.Context, *session) error
 }
 
+const defaultCrawlRate = 3000
+
 var scenarios = []Scenario{
-	{"crawl", "ingest a synthetic crawl while queries run", runCrawl},
+	{"crawl", "ingest a synthetic crawl while queries run", defaultCrawlRate, 0, "", runCrawl},
+	{"burst", "crawl above the sustainable rate, and time the drain", 20_000, 0, "", runBurst},
+	{"hot-url", "crawl with a link from every page to one URL, and read its count", defaultCrawlRate, 0, "viral-target", runHotURL},
+	{"hot-domain", "crawl one domain, and read its summary", defaultCrawlRate, 0, "hot-domain", runHotDomain},
+	{"hot-cluster", "crawl one duplicate cluster, and read its size", defaultCrawlRate, 0, "giant-cluster", runHotCluster},
+	{"kill-store", "crawl while the store with the most leaders is killed", defaultCrawlRate, 0, "", runKillStore},
+	{"kill-oracle", "crawl while the oracle's leader is killed", defaultCrawlRate, 0, "", runKillOracle},
+	{"kill-workers", "crawl while half of the workers are killed", defaultCrawlRate, 0, "", runKillWorkers},
+	{"queries", "query counts and the first 100 inlinks", 0, 64, "", runQueries},
+	{"many-inlinks", "query a target before and after it loses 99% of its inlinks", 0, 0, "", runManyInlinks},
+	{"export", "time export and verify", 0, 0, "", runExport},
+	{"hot-counter", "add to one counter in separate transactions, and read it", 40_000, 2000, "", runHotCounter},
+	{"contended-cell", "read, modify and write one cell from more and more clients", 0, 1000, "", runContendedCell},
+	{"small-transactions", "read and write two rows per transaction", 0, 1000, "", runSmallTransactions},
+	{"oracle", "allocate timestamps in batches and from separate clients", 0, 1000, "", runOracle},
 }
 
 // ListScenarios returns all scenarios, the default one first.
@@ -52,6 +75,11 @@ type Options struct {
 	Rate int `json:"rate"`
 	// QueryRate is the scheduled number of background queries per second.
 	QueryRate int `json:"query_rate"`
+	// ClientCount is the number of concurrent callers in a scenario that sends no
+	// changes, where Rate counts its operations. Zero selects the scenario's default.
+	ClientCount int `json:"clients,omitempty"`
+	// InlinkCount is the number of links to the target of the many-inlinks scenario.
+	InlinkCount int `json:"inlinks"`
 	// Endpoint is the gateway of a running cluster with an empty index, whose
 	// resource usage is not measured. If it is empty, Run starts a cluster.
 	Endpoint string `json:"endpoint,omitempty"`
@@ -70,7 +98,8 @@ func NewDefaultOptions() Options {
 		Seed:         1,
 		PreloadPages: 100_000,
 		Duration:     time.Minute,
-		Rate:         3000,
+		Rate:         defaultCrawlRate,
+		InlinkCount:  1_000_000,
 		QueryRate:    sustainedQueryRate,
 		Cluster: launcher.Config{
 			StoreCount:  launcher.DefaultStoreCount,
@@ -89,6 +118,8 @@ type session struct {
 	// cluster is nil if Options.Endpoint is set.
 	cluster *launcher.Cluster
 	report  *Report
+	// killedNames lists the nodes that the scenario has killed.
+	killedNames []string
 }
 
 // Run runs one scenario. A failed check is part of the report; an error means that
@@ -102,6 +133,11 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, fmt.Errorf("%w: duration %s must be positive; rate %d, query rate %d and preload %d must not be negative",
 			ErrInvalidOptions, options.Duration, options.Rate, options.QueryRate, options.PreloadPages)
 	}
+	if options.ClientCount < 0 || options.InlinkCount < 1 {
+		return nil, fmt.Errorf("%w: client count %d must not be negative, and inlink count %d must be positive", ErrInvalidOptions, options.ClientCount, options.InlinkCount)
+	}
+	options.ClientCount = cmp.Or(options.ClientCount, scenarios[index].DefaultClientCount)
+	options.Workload = cmp.Or(scenarios[index].workload, options.Workload)
 	generator, err := synthetic.NewWorkload(options.Workload, options.Seed, int64(options.PreloadPages))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,6 +19,8 @@ import (
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
+
+const metricVerifySeconds = "verify_s"
 
 // pageDigest identifies a set of page versions, in any order.
 type pageDigest struct {
@@ -81,12 +85,28 @@ func (s *session) waitForIndex(ctx context.Context) error {
 	return nil
 }
 
+// checkIndex runs the checks of an index that has ingested the first changeCount
+// changes of stream.
+func (s *session) checkIndex(ctx context.Context, stream changeStream, changeCount int64) error {
+	s.Logf("Verifying the views and the stored pages")
+	if err := s.checkViews(ctx); err != nil {
+		return err
+	}
+	if err := s.checkStoredPages(ctx, stream, changeCount); err != nil {
+		return err
+	}
+	s.checkNoRestart()
+	return nil
+}
+
 // checkViews adds the result of the gateway's verification to the report.
 func (s *session) checkViews(ctx context.Context) error {
+	startTime := time.Now()
 	response, err := s.gateway.Verify(ctx, api.VerifyOptions{})
 	if err != nil {
 		return fmt.Errorf("verify: %w", err)
 	}
+	s.report.addMetric(metricVerifySeconds, "Verify time", time.Since(startTime).Seconds(), "s")
 	detail := fmt.Sprintf("%d pages, %d links", response.RowCounts.Pages, response.RowCounts.Inlinks)
 	if len(response.Differences) > 0 {
 		first := response.Differences[0]
@@ -98,11 +118,11 @@ func (s *session) checkViews(ctx context.Context) error {
 
 // checkStoredPages adds to the report whether the exported pages are the result of
 // the first changeCount changes, which must all be acknowledged and indexed.
-func (s *session) checkStoredPages(ctx context.Context, changeCount int64) error {
+func (s *session) checkStoredPages(ctx context.Context, changes changeStream, changeCount int64) error {
 	var expected, actual pageDigest
 	err := forEachIndex(ctx, 0, changeCount, func(index int64) {
-		if !s.generator.IsSuperseded(index, changeCount) {
-			change := s.generator.GetChange(index)
+		if !changes.IsSuperseded(index, changeCount) {
+			change := changes.GetChange(index)
 			expected.addPage(&change)
 		}
 	})
@@ -132,8 +152,8 @@ func (s *session) checkStoredPages(ctx context.Context, changeCount int64) error
 	return nil
 }
 
-// checkNoRestart adds to the report whether every node has run since the start.
-// A process that exits takes its last resource usage with it.
+// checkNoRestart adds to the report whether every node has run since the start,
+// except for one restart of each killed node. A process that exits takes its last resource usage with it.
 func (s *session) checkNoRestart() {
 	if s.cluster == nil {
 		return
@@ -141,11 +161,18 @@ func (s *session) checkNoRestart() {
 	var exitedNames []string
 	processes := s.cluster.ListProcesses()
 	for _, process := range processes {
-		if process.RestartCount > 0 || !process.Running {
+		expectedCount := 0
+		if slices.Contains(s.killedNames, process.Name) {
+			expectedCount = 1
+		}
+		if process.RestartCount != expectedCount || !process.Running {
 			exitedNames = append(exitedNames, process.Name)
 		}
 	}
 	detail := fmt.Sprintf("%d processes", len(processes))
+	if len(s.killedNames) > 0 {
+		detail += fmt.Sprintf(", apart from the kill of %v", s.killedNames)
+	}
 	if len(exitedNames) > 0 {
 		detail = fmt.Sprintf("exited: %v", exitedNames)
 	}

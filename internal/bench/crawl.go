@@ -24,6 +24,11 @@ const (
 // crawlRun is the measured part of the crawl scenario.
 type crawlRun struct {
 	*session
+	// sendsLateChanges sends the whole schedule, however far ingest falls behind.
+	sendsLateChanges bool
+	// runAlongside, unless nil, starts with the load. The measurement waits for it.
+	runAlongside func(context.Context) error
+
 	load    *load
 	prober  *prober
 	queries *queryLoad
@@ -37,6 +42,17 @@ type crawlRun struct {
 }
 
 func runCrawl(ctx context.Context, s *session) error {
+	if err := (&crawlRun{session: s}).measureAndCheck(ctx); err != nil {
+		return err
+	}
+	s.report.UnmetCriteria = listUnmetCriteria(s.report)
+	s.report.setHeadline(formatCrawlHeadline(s.report.Metrics))
+	return nil
+}
+
+// measureAndCheck preloads the index, measures the load, and checks the result.
+func (r *crawlRun) measureAndCheck(ctx context.Context) error {
+	s := r.session
 	if err := s.requireEmptyIndex(ctx); err != nil {
 		return err
 	}
@@ -45,28 +61,16 @@ func runCrawl(ctx context.Context, s *session) error {
 	if err := s.preloadIndex(ctx, preloadLength); err != nil {
 		return err
 	}
-	run := &crawlRun{session: s}
 	var err error
 	if meter != nil {
-		err = run.measureLoadAndUsage(ctx, preloadLength, meter)
-	} else if err = run.measureLoad(ctx, preloadLength); err == nil {
-		err = run.addLoadMetrics(ctx)
+		err = r.measureLoadAndUsage(ctx, preloadLength, meter)
+	} else if err = r.measureLoad(ctx, preloadLength); err == nil {
+		err = r.addLoadMetrics(ctx)
 	}
 	if err != nil {
 		return err
 	}
-
-	s.Logf("Verifying the views and the stored pages")
-	if err := s.checkViews(ctx); err != nil {
-		return err
-	}
-	if err := s.checkStoredPages(ctx, run.load.getSentEnd()); err != nil {
-		return err
-	}
-	s.checkNoRestart()
-	s.report.UnmetCriteria = listUnmetCriteria(s.report)
-	s.report.setHeadline(formatCrawlHeadline(s.report.Metrics))
-	return nil
+	return s.checkIndex(ctx, s.generator, r.load.getSentEnd())
 }
 
 // preloadIndex brings the index to the state after the first changeCount changes,
@@ -117,10 +121,25 @@ func (r *crawlRun) measureLoadAndUsage(ctx context.Context, firstIndex int64, me
 	if err := r.addLoadMetrics(ctx); err != nil {
 		return err
 	}
+	r.addRedundantRunShare(ctx)
 	r.report.addMetric(metricSettleSeconds, "Disk writes continued after the drain for", r.settleTime.Seconds(), "s")
 	r.report.addMetric("settle_cpu_s", "Cluster CPU time after the drain, counted", (last.sumCPUTime() - drained.sumCPUTime()).Seconds(), "s")
 	meter.addMetrics(r.report, first, last, r.countEffectiveChanges(), r.elapsed+r.settleTime)
 	return nil
+}
+
+// addRedundantRunShare reports the share of observer runs that repeated another, if
+// the stores' counts determine it. That needs a stream that changes each page once,
+// since one run may serve several changes; no conflict, after which a worker runs
+// again without a claim; and no kill, which resets counts. The cluster must have
+// settled, since the counts arrive with heartbeats.
+func (r *crawlRun) addRedundantRunShare(ctx context.Context) {
+	events := r.readEvents(ctx)
+	if r.Workload != "first-crawl" || events == nil || r.firstEvents == nil || events["conflicts"] != r.firstEvents["conflicts"] || len(r.killedNames) > 0 {
+		return
+	}
+	claimedCount := float64(events["claimed_rows"] - r.firstEvents["claimed_rows"])
+	r.report.addMetric("redundant_runs_percent", "Redundant observer runs, at most", 100*(claimedCount-r.countEffectiveChanges())/claimedCount, "%")
 }
 
 // measureLoad sends changes, probes and queries until the backlog has drained.
@@ -136,7 +155,9 @@ func (r *crawlRun) measureLoad(ctx context.Context, firstIndex int64) error {
 		r.Logf("Sending %s changes per second for %s", formatNumber(float64(r.Rate)), r.Duration)
 		startTime = startTime.Add(scheduleLeadTime)
 		r.load.endIndex = min(firstIndex+max(1, int64(float64(r.Rate)*r.Duration.Seconds())), synthetic.MaxChangeCount)
-		r.load.stopTime = startTime.Add(r.Duration + maxSendDelay)
+		if !r.sendsLateChanges {
+			r.load.stopTime = startTime.Add(r.Duration + maxSendDelay)
+		}
 	}
 	r.load.startTime = startTime
 	r.queries = &queryLoad{gateway: r.gateway, generator: r.generator, rate: r.QueryRate, startTime: startTime,
@@ -146,6 +167,9 @@ func (r *crawlRun) measureLoad(ctx context.Context, firstIndex int64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.prober.runProbes(ctx, sent) })
 	group.Go(func() error { r.queries.sendQueries(ctx, drained); return nil })
+	if r.runAlongside != nil {
+		group.Go(func() error { return r.runAlongside(ctx) })
+	}
 	group.Go(func() error { r.recordTimeline(ctx, drained); return nil })
 	group.Go(func() error {
 		if err := r.load.sendChanges(ctx); err != nil {

@@ -20,11 +20,13 @@ const (
 	probeBackoffDivisor = 10
 )
 
-// probe is a sampled change that no default query has returned yet.
+// probe is a sampled change.
 type probe struct {
 	url                    string
 	fetchedAt              time.Time
 	scheduledTime, dueTime time.Time
+	// visibleTime is zero until a query has returned the change.
+	acknowledgedTime, visibleTime time.Time
 }
 
 // prober measures freshness: the time from a change's scheduled send time to the
@@ -37,13 +39,15 @@ type prober struct {
 	// waiting excludes the probes that are in a lookup; pendingCount includes them.
 	waiting      []probe
 	pendingCount int
+	// results has the probes that became visible.
+	results []probe
 }
 
 func (p *prober) addProbes(probes []probe, scheduledTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, added := range probes {
-		added.scheduledTime = scheduledTime
+		added.scheduledTime, added.acknowledgedTime = scheduledTime, time.Now()
 		p.waiting = append(p.waiting, added)
 	}
 	p.pendingCount += len(probes)
@@ -108,6 +112,8 @@ func (p *prober) lookUpProbes(ctx context.Context, probes []probe) error {
 		case page != nil && !page.FetchedAt.Before(current.fetchedAt):
 			p.freshness.addSample(age)
 			p.pendingCount--
+			current.visibleTime = now
+			p.results = append(p.results, current)
 		case age > stallTimeout:
 			return fmt.Errorf("the acknowledged change to %s is not visible after %s", current.url, stallTimeout)
 		default:

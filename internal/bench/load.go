@@ -12,7 +12,6 @@ import (
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
-	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -32,10 +31,16 @@ const (
 	probesPerRequest = 2
 )
 
+// changeStream is a sequence of changes, with the contracts of synthetic.Generator.
+type changeStream interface {
+	GetChange(index int64) crawl.Change
+	IsSuperseded(index, changeCount int64) bool
+}
+
 // load sends a contiguous range of a stream.
 type load struct {
 	gateway   *api.Client
-	generator *synthetic.Generator
+	generator changeStream
 	// firstIndex and endIndex bound the range.
 	firstIndex, endIndex int64
 	// isPreload omits the changes that a later one in the range supersedes.

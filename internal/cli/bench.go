@@ -26,16 +26,20 @@ func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench [SCENARIO]",
 		Short: "Measure throughput, CPU cost and freshness",
-		Long: `Start a local cluster, preload it, run a scenario through the HTTP API, and check
-the views and the stored pages. The last line is the headline figure. A run that
-fails a check exits with 1.
+		Long: `Start a local cluster, run a scenario on it, and check the answers. The last line
+is the headline figure. A run that fails a check exits with 1.
 
 ` + describeScenarios() + "\n" + describeWorkloads("--preload"),
-		Example: "  cutwater bench\n  cutwater bench --saturate\n  cutwater bench --sustained --rate 10000",
+		Example: "  cutwater bench\n  cutwater bench --saturate\n  cutwater bench --sustained --rate 10000\n  cutwater bench hot-counter --duration 20s",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 {
 				options.Scenario = arguments[0]
+			}
+			for _, scenario := range bench.ListScenarios() {
+				if scenario.Name == options.Scenario && !command.Flags().Changed("rate") {
+					options.Rate = scenario.DefaultRate
+				}
 			}
 			if isSaturating {
 				options.Rate = 0
@@ -50,7 +54,9 @@ fails a check exits with 1.
 		},
 	}
 	flags := command.Flags()
-	addIntegerFlag(command, &options.Rate, 1, "rate", "scheduled page changes per second")
+	addIntegerFlag(command, &options.Rate, 1, "rate", "scheduled page changes or operations per second; the default shown is that of crawl")
+	addIntegerFlag(command, &options.ClientCount, 1, "clients", "concurrent callers in a scenario that sends no changes (default depends on the scenario)")
+	addIntegerFlag(command, &options.InlinkCount, 1, "inlinks", "links to the target of many-inlinks")
 	flags.BoolVar(&isSaturating, "saturate", false, "send as fast as the cluster accepts, to find the peak throughput")
 	addDurationFlag(command, &options.Duration, "duration", "how long to send changes")
 	addIntegerFlag(command, &options.PreloadPages, 0, "preload", "live pages to index before the measurement")
@@ -85,7 +91,7 @@ fails a check exits with 1.
 func describeScenarios() string {
 	text := "Scenarios:\n"
 	for _, scenario := range bench.ListScenarios() {
-		text += fmt.Sprintf("  %-14s  %s\n", scenario.Name, scenario.Description)
+		text += fmt.Sprintf("  %-18s  %s\n", scenario.Name, scenario.Description)
 	}
 	return text
 }

@@ -1,0 +1,195 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/launcher"
+)
+
+// stablePollInterval is the resolution of the time until orphaned locks are gone.
+const stablePollInterval = 20 * time.Millisecond
+
+// killRun is the crawl scenario with a kill after a third of its duration.
+type killRun struct {
+	*crawlRun
+	selectVictims func(context.Context) ([]string, error)
+	storage       *client.Client
+
+	killTime time.Time
+	// statusBeforeKill has the event counts of the stores.
+	statusBeforeKill *client.Status
+	// unlockTime runs from the kill until no shard has a lock from before it.
+	unlockTime time.Duration
+}
+
+func runKillStore(ctx context.Context, s *session) error {
+	return runKill(ctx, s, func(ctx context.Context) ([]string, error) {
+		status, err := s.getClusterStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		busiest := slices.MaxFunc(status.Stores, func(first, second client.StoreStatus) int { return cmp.Compare(first.LeaderCount, second.LeaderCount) })
+		return []string{busiest.Name}, nil
+	})
+}
+
+func runKillOracle(ctx context.Context, s *session) error {
+	return runKill(ctx, s, func(ctx context.Context) ([]string, error) {
+		address, err := s.findOracleLeader(ctx)
+		return s.listNodeNames(func(process launcher.Process) bool { return process.Address == address }), err
+	})
+}
+
+func runKillWorkers(ctx context.Context, s *session) error {
+	return runKill(ctx, s, func(context.Context) ([]string, error) {
+		names := s.listNodeNames(func(process launcher.Process) bool { return process.Role == launcher.RoleWorker })
+		return names[:(len(names)+1)/2], nil
+	})
+}
+
+func (s *session) listNodeNames(matches func(launcher.Process) bool) (names []string) {
+	for _, process := range s.cluster.ListProcesses() {
+		if matches(process) {
+			names = append(names, process.Name)
+		}
+	}
+	return names
+}
+
+func runKill(ctx context.Context, s *session, selectVictims func(context.Context) ([]string, error)) error {
+	if s.cluster == nil {
+		return fmt.Errorf("%w: scenario %s cannot kill a node behind an endpoint", ErrInvalidOptions, s.Scenario)
+	}
+	if err := s.requireFixedRate(); err != nil {
+		return err
+	}
+	clients, closeClients, err := s.openClients(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer closeClients()
+	run := &killRun{crawlRun: &crawlRun{session: s, sendsLateChanges: true}, selectVictims: selectVictims, storage: clients[0]}
+	run.runAlongside = run.killNodes
+	if err := run.measureAndCheck(ctx); err != nil {
+		return err
+	}
+	status, err := s.getClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	run.addRecoveryMetrics(status)
+	return nil
+}
+
+// killNodes returns once the locks that the victims left are resolved.
+func (r *killRun) killNodes(ctx context.Context) (err error) {
+	if err := sleepUntil(ctx, r.load.startTime.Add(r.Duration/3)); err != nil {
+		return err
+	}
+	if r.statusBeforeKill, err = r.getClusterStatus(ctx); err != nil {
+		return err
+	}
+	if r.killedNames, err = r.selectVictims(ctx); err != nil {
+		return err
+	}
+	r.killTime = time.Now()
+	for _, name := range r.killedNames {
+		if err := r.cluster.KillProcess(name); err != nil {
+			return err
+		}
+	}
+	r.Logf("Killed %v", r.killedNames)
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	// A lock holds the stable timestamp of its shard below every later timestamp.
+	afterKill, err := r.storage.AllocateTimestamp(ctx)
+	for err == nil {
+		stable, stableErr := r.storage.GetStableTimestamp(ctx)
+		if stableErr == nil && stable >= afterKill {
+			r.unlockTime = time.Since(r.killTime)
+			return nil
+		} else if stableErr != nil && !client.IsTransient(stableErr) {
+			return stableErr
+		}
+		err = sleepUntil(ctx, time.Now().Add(stablePollInterval))
+	}
+	return fmt.Errorf("wait until the locks from before the kill are resolved: %w", err)
+}
+
+func (r *killRun) addRecoveryMetrics(finalStatus *client.Status) {
+	report, recovery := r.report, computeRecovery(r.prober.results, r.killTime)
+	headline := "no change was scheduled after the kill"
+	if recovery.hasLaterChange {
+		report.addMetric("commit_resume_s", "Kill until a later change is committed", recovery.commitTime.Seconds(), "s")
+		report.addMetric("index_resume_s", "Kill until a later change is indexed", recovery.indexTime.Seconds(), "s")
+		headline = fmt.Sprintf("commits resume after %s s and indexing after %s s; ", formatNumber(recovery.commitTime.Seconds()), formatNumber(recovery.indexTime.Seconds()))
+		if recovery.isFreshAtEnd {
+			report.addMetric("freshness_recovery_s", "Kill until p99 freshness stays under 2 s", recovery.freshnessTime.Seconds(), "s")
+			headline += fmt.Sprintf("p99 freshness under 2 s after %s s", formatNumber(recovery.freshnessTime.Seconds()))
+		} else {
+			headline += "p99 freshness still over 2 s at the end"
+		}
+	}
+	resolutionCount := countResolutions(finalStatus, nil) - countResolutions(r.statusBeforeKill, r.killedNames)
+	report.addMetric("lock_resolutions", "Orphaned locks that the stores resolved", float64(resolutionCount), "")
+	report.addMetric("unlock_s", "Kill until no earlier lock remains", r.unlockTime.Seconds(), "s")
+	report.setHeadline(fmt.Sprintf("%s; no orphaned lock after %s s", headline, formatNumber(r.unlockTime.Seconds())))
+}
+
+// countResolutions omits the stores in restartedNames, whose counts start again at zero.
+func countResolutions(status *client.Status, restartedNames []string) (count int64) {
+	for _, store := range status.Stores {
+		if !slices.Contains(restartedNames, store.Name) {
+			count += int64(store.Events["resolver_rollbacks"] + store.Events["resolver_roll_forwards"])
+		}
+	}
+	return count
+}
+
+// recoveryTimes holds durations from a kill.
+type recoveryTimes struct {
+	// commitTime and indexTime end when the first change that was scheduled after
+	// the kill is acknowledged and visible. They are valid if hasLaterChange is set.
+	commitTime, indexTime time.Duration
+	hasLaterChange        bool
+	// freshnessTime ends when all changes are visible that were scheduled in a second
+	// whose p99 freshness exceeds the target. It is valid if isFreshAtEnd is set.
+	freshnessTime time.Duration
+	isFreshAtEnd  bool
+}
+
+func computeRecovery(probes []probe, killTime time.Time) (times recoveryTimes) {
+	probesBySecond := map[int64][]probe{}
+	lastSecond := int64(math.MinInt64)
+	for _, current := range probes {
+		second := int64(math.Floor(current.scheduledTime.Sub(killTime).Seconds()))
+		probesBySecond[second], lastSecond = append(probesBySecond[second], current), max(lastSecond, second)
+		if current.scheduledTime.Before(killTime) {
+			continue
+		}
+		commitTime, indexTime := current.acknowledgedTime.Sub(killTime), current.visibleTime.Sub(killTime)
+		if times.hasLaterChange {
+			commitTime, indexTime = min(commitTime, times.commitTime), min(indexTime, times.indexTime)
+		}
+		times.commitTime, times.indexTime, times.hasLaterChange = commitTime, indexTime, true
+	}
+	times.isFreshAtEnd = true
+	for second, secondProbes := range probesBySecond {
+		var freshness latencies
+		var lastVisible time.Duration
+		for _, current := range secondProbes {
+			freshness.addSample(current.visibleTime.Sub(current.scheduledTime))
+			lastVisible = max(lastVisible, current.visibleTime.Sub(killTime))
+		}
+		if freshness.getQuantile(0.99, 0) > maxSustainedP99 {
+			times.freshnessTime, times.isFreshAtEnd = max(times.freshnessTime, lastVisible), times.isFreshAtEnd && second != lastSecond
+		}
+	}
+	return times
+}

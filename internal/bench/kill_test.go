@@ -1,0 +1,42 @@
+package bench_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/bench"
+	"github.com/cutwater/cutwater/internal/cli"
+)
+
+// runMainVariable makes a child of the test binary act as the cutwater binary.
+const runMainVariable = "CUTWATER_TEST_RUN_MAIN"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(runMainVariable) != "" {
+		os.Exit(cli.Main())
+	}
+	m.Run()
+}
+
+func TestKillScenariosPass(t *testing.T) {
+	t.Parallel()
+	for scenario, victim := range map[string]string{"kill-store": "[store-", "kill-oracle": "[coordinator-", "kill-workers": "[worker-1]"} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			options := bench.NewDefaultOptions()
+			options.Scenario, options.PreloadPages, options.Rate, options.QueryRate, options.Duration = scenario, 0, 100, 0, 1500*time.Millisecond
+			options.Cluster.DataDirectory, options.Cluster.Environment = t.TempDir(), []string{runMainVariable + "=1"}
+			options.Cluster.StoreMemoryBytes = 64 << 20
+			report, err := bench.Run(t.Context(), options)
+			require.NoError(t, err)
+			require.True(t, report.Passed, report.Checks)
+			require.Len(t, report.Checks, 3)
+			require.Contains(t, report.Checks[2].Detail, "the kill of "+victim)
+			require.EqualValues(t, 150, report.Metrics["changes"]+report.Metrics["overtaken_changes"])
+			require.Contains(t, report.Metrics, "unlock_s")
+		})
+	}
+}

@@ -1,0 +1,164 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// The batched phase sends requests for timestampsPerBatch timestamps on each of
+	// batchStreamCount streams, as that many busy processes would.
+	timestampsPerBatch = 1000
+	batchStreamCount   = 16
+	// sharedClientSampleInterval keeps the recording of latency from being the bottleneck.
+	sharedClientSampleInterval = 64
+	// maxRecordedAllocations bounds, per phase, the memory of the check for duplicates.
+	maxRecordedAllocations = 4_000_000
+)
+
+// oraclePhase is one way of allocating timestamps.
+type oraclePhase struct {
+	name, label string
+	load        operationLoad
+	// allocate returns the first of batchSize consecutive timestamps.
+	batchSize uint64
+	allocate  func(ctx context.Context, clientIndex int) (client.Timestamp, error)
+}
+
+func runOracle(ctx context.Context, s *session) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	clients, closeClients, err := s.openClients(ctx, s.ClientCount)
+	if err != nil {
+		return err
+	}
+	defer closeClients()
+	allocateBatch, err := s.openBatchStreams(ctx)
+	if err != nil {
+		return err
+	}
+	phases := []oraclePhase{
+		{"batched", "Batched", operationLoad{clientCount: batchStreamCount}, timestampsPerBatch, allocateBatch},
+		{"shared_client", "One client", operationLoad{clientCount: s.ClientCount, sampleInterval: sharedClientSampleInterval}, 1,
+			func(ctx context.Context, _ int) (client.Timestamp, error) { return clients[0].AllocateTimestamp(ctx) }},
+		{"separate_clients", "Separate clients", operationLoad{clientCount: s.ClientCount, rate: s.Rate}, 1,
+			func(ctx context.Context, clientIndex int) (client.Timestamp, error) {
+				return clients[clientIndex].AllocateTimestamp(ctx)
+			}},
+	}
+	meter := s.newUsageMeter()
+	for _, phase := range phases {
+		phase.load.duration = s.Duration / 3
+		s.Logf("%s: allocating timestamps from %d callers for %s", phase.label, phase.load.clientCount, phase.load.duration)
+		if err := phase.measureAndCheck(ctx, s.report, meter); err != nil {
+			return err
+		}
+	}
+	s.checkNoRestart()
+	metrics := s.report.Metrics
+	headline := fmt.Sprintf("%s timestamps/s batched; %s/s from %d separate clients at p99 %s ms", formatNumber(metrics["batched_per_s"]),
+		formatNumber(metrics["separate_clients_per_s"]), s.ClientCount, formatNumber(metrics["separate_clients_p99_ms"]))
+	if meter != nil {
+		headline += fmt.Sprintf(" with the leader at %s cores", formatNumber(metrics["separate_clients_leader_cores"]))
+	}
+	s.report.setHeadline(headline)
+	return nil
+}
+
+func (p oraclePhase) measureAndCheck(ctx context.Context, report *Report, meter *usageMeter) error {
+	var greatestReturned atomic.Uint64
+	var staleCount atomic.Int64
+	recorded := make([][]uint64, p.load.clientCount)
+	p.load.runOperation = func(ctx context.Context, clientIndex int) error {
+		floor := greatestReturned.Load()
+		timestamp, err := p.allocate(ctx, clientIndex)
+		first, last := uint64(timestamp), uint64(timestamp)+p.batchSize-1
+		if first <= floor {
+			staleCount.Add(1)
+		}
+		for current := greatestReturned.Load(); current < last; current = greatestReturned.Load() {
+			greatestReturned.CompareAndSwap(current, last)
+		}
+		if len(recorded[clientIndex]) < maxRecordedAllocations/len(recorded) {
+			recorded[clientIndex] = append(recorded[clientIndex], first)
+		}
+		return err
+	}
+	result, err := measureOperations(ctx, p.load, meter)
+	if err != nil {
+		return err
+	}
+	report.addMetric(p.name+"_per_s", p.label+": timestamps per second", result.perSecond*float64(p.batchSize), "")
+	result.latencies.addMetrics(report, p.name, p.label+": latency")
+	if meter != nil {
+		report.addMetric(p.name+"_leader_cores", p.label+": CPU of the leader", result.getBusiestCoreCount(launcher.RoleCoordinator), "cores")
+	}
+	firstTimestamps := slices.Concat(recorded...)
+	overlapCount := countOverlaps(firstTimestamps, p.batchSize)
+	report.addCheck(p.name+" order", staleCount.Load() == 0, fmt.Sprintf("%d of %d allocations not above one that returned before they began", staleCount.Load(), result.totalCount))
+	report.addCheck(p.name+" uniqueness", overlapCount == 0, fmt.Sprintf("%d of %d allocations overlap another", overlapCount, len(firstTimestamps)))
+	return nil
+}
+
+// countOverlaps sorts firstTimestamps, each of which begins a range of batchSize,
+// and counts the ranges that overlap their predecessor.
+func countOverlaps(firstTimestamps []uint64, batchSize uint64) (count int) {
+	slices.Sort(firstTimestamps)
+	for index := 1; index < len(firstTimestamps); index++ {
+		if firstTimestamps[index]-firstTimestamps[index-1] < batchSize {
+			count++
+		}
+	}
+	return count
+}
+
+// openBatchStreams connects batchStreamCount streams to the oracle's leader, until
+// ctx ends. The returned function allocates one batch on one of them.
+func (s *session) openBatchStreams(ctx context.Context) (func(context.Context, int) (client.Timestamp, error), error) {
+	address, err := s.findOracleLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	streams := make([]grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse], batchStreamCount)
+	for index := range streams {
+		connection, err := rpc.Dial(address, nil)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { _ = connection.Close() })
+		if streams[index], err = pb.NewCoordinatorClient(connection).AllocateTimestamps(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return func(_ context.Context, index int) (client.Timestamp, error) {
+		if err := streams[index].Send(&pb.TimestampRequest{Count: timestampsPerBatch}); err != nil {
+			return 0, err
+		}
+		response, err := streams[index].Recv()
+		return client.Timestamp(response.GetFirst()), err
+	}, nil
+}
+
+// findOracleLeader returns the address of the leading coordinator.
+func (s *session) findOracleLeader(ctx context.Context) (string, error) {
+	status, err := s.getClusterStatus(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, coordinator := range status.Coordinators {
+		if coordinator.State == "leader" {
+			return coordinator.Address, nil
+		}
+	}
+	return "", errors.New("the cluster's status names no leading coordinator")
+}

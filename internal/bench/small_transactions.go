@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+const (
+	// accountShardCount makes five of six transfers span two shards.
+	accountShardCount = 6
+	// accountsPerLoad is the size of the transactions that create the accounts.
+	accountsPerLoad = 10_000
+)
+
+// accountTable moves amounts between pairs of rows, and tracks the balances that
+// the acknowledged transfers leave.
+type accountTable struct {
+	storage          *client.Client
+	keys             []client.Key
+	expectedBalances []atomic.Int64
+	// generators has one element per client.
+	generators   []*rand.Rand
+	attemptCount atomic.Int64
+}
+
+func runSmallTransactions(ctx context.Context, s *session) error {
+	if s.PreloadPages < accountShardCount {
+		return fmt.Errorf("%w: preload %d is less than the %d shards of the accounts", ErrInvalidOptions, s.PreloadPages, accountShardCount)
+	}
+	clients, closeClients, err := s.openClients(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer closeClients()
+	accounts := &accountTable{storage: clients[0], expectedBalances: make([]atomic.Int64, s.PreloadPages)}
+	for clientIndex := range s.ClientCount {
+		accounts.generators = append(accounts.generators, rand.New(rand.NewPCG(s.Seed, uint64(clientIndex))))
+	}
+	if err := accounts.createRows(ctx); err != nil {
+		return fmt.Errorf("create the accounts: %w", err)
+	}
+	s.Logf("Transferring between %s accounts from %d clients for %s", formatNumber(float64(s.PreloadPages)), s.ClientCount, s.Duration)
+	load := operationLoad{clientCount: s.ClientCount, rate: s.Rate, duration: s.Duration, runOperation: accounts.transferAmount}
+	result, err := measureOperations(ctx, load, s.newUsageMeter())
+	if err != nil {
+		return err
+	}
+	result.addMetrics(s.report, "transactions", "Transactions")
+	s.report.addMetric("conflict_aborts", "Conflict aborts, retried", float64(accounts.attemptCount.Load()-result.totalCount), "")
+	check, err := accounts.compareBalances(ctx)
+	if err != nil {
+		return err
+	}
+	check.addToReport(s.report, "balances")
+	s.checkNoRestart()
+	headline := formatNumber(result.perSecond) + " transactions/s"
+	if efficiency, isMeasured := s.report.Metrics["transactions_per_cpu_s"]; isMeasured {
+		headline += fmt.Sprintf(": %.0f per CPU-second of the cluster, %.0f with the client's CPU", efficiency, s.report.Metrics["transactions_per_cpu_s_with_client"])
+	}
+	s.report.setHeadline(headline)
+	return nil
+}
+
+func (a *accountTable) createRows(ctx context.Context) error {
+	table := newTableName()
+	for index := range a.expectedBalances {
+		a.keys = append(a.keys, client.Key{Table: table, Row: fmt.Sprintf("%010d", index), Column: "balance"})
+	}
+	for shardIndex := 1; shardIndex < accountShardCount; shardIndex++ {
+		if err := a.storage.Split(ctx, table, a.keys[shardIndex*len(a.keys)/accountShardCount].Row); err != nil {
+			return err
+		}
+	}
+	for keys := range slices.Chunk(a.keys, accountsPerLoad) {
+		_, err := a.storage.Update(ctx, func(transaction client.ReadWriter) error {
+			for _, key := range keys {
+				transaction.Set(key, encodeInteger(0))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// transferAmount reads and writes two distinct rows in one transaction.
+func (a *accountTable) transferAmount(ctx context.Context, clientIndex int) error {
+	generator := a.generators[clientIndex]
+	source, amount := generator.IntN(len(a.keys)), 1+generator.Int64N(1000)
+	destination := (source + 1 + generator.IntN(len(a.keys)-1)) % len(a.keys)
+	_, err := a.storage.Update(ctx, func(transaction client.ReadWriter) error {
+		a.attemptCount.Add(1)
+		cells, err := transaction.BatchGet(ctx, []client.Key{a.keys[source], a.keys[destination]})
+		if err == nil {
+			transaction.Set(a.keys[source], encodeInteger(decodeInteger(cells[0].Value)-amount))
+			transaction.Set(a.keys[destination], encodeInteger(decodeInteger(cells[1].Value)+amount))
+		}
+		return err
+	})
+	a.expectedBalances[source].Add(-amount)
+	a.expectedBalances[destination].Add(amount)
+	return err
+}
+
+func (a *accountTable) compareBalances(ctx context.Context) (*answerCheck, error) {
+	snapshot, err := a.storage.NewSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cells, err := snapshot.BatchGet(ctx, a.keys)
+	check := &answerCheck{}
+	for index, cell := range cells {
+		actual, expected := decodeInteger(cell.Value), a.expectedBalances[index].Load()
+		check.recordAnswer(cell.Exists && actual == expected, "account %d has balance %d (exists: %t), expected %d", index, actual, cell.Exists, expected)
+	}
+	return check, err
+}
+
+func encodeInteger(value int64) []byte { return binary.AppendVarint(nil, value) }
+
+// decodeInteger returns 0 for the value of a missing cell.
+func decodeInteger(encoded []byte) int64 {
+	value, _ := binary.Varint(encoded)
+	return value
+}
