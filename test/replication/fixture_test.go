@@ -234,14 +234,19 @@ func (f *fixture) withholdEntries(groupID uint64, follower *clustertest.Node) (r
 	})
 }
 
-// writeUntilSnapshotOffer overwrites row until the log of its group is truncated past
-// a follower whose entries are withheld. It needs smallLogRetentionBytes.
-func (f *fixture) writeUntilSnapshotOffer(groupID uint64, row string, follower *clustertest.Node) {
+// resumeBySnapshot ends withholdEntries of the first shard. It lets snapshots pass
+// first, and overwrites row until log truncation has caused one, so that the follower
+// cannot catch up from the log. It needs smallLogRetentionBytes.
+func (f *fixture) resumeBySnapshot(resumeEntries func(), row string, follower *clustertest.Node) {
 	f.t.Helper()
-	offerCount := f.countMessages(func(m message) bool { return m.to == follower.Name && m.offersSnapshot(groupID) })
-	f.waitUntil("the leader offers a snapshot", func() bool {
+	defer f.addFilter(func(m message) bool {
+		return m.to == follower.Name && m.isInGroup(firstShardID) && len(m.raft.Entries) > 0
+	})()
+	transferCount := f.countMessages(func(m message) bool { return m.to == follower.Name && m.chunk.GetIsLast() })
+	resumeEntries()
+	f.waitUntil("a snapshot is transferred", func() bool {
 		f.setCell(row, string(make([]byte, 2<<10)))
-		return offerCount.Load() > 0
+		return transferCount.Load() > 0
 	})
 }
 

@@ -142,9 +142,8 @@ func TestLaggingReplicaCatchesUpBySnapshotAfterTruncation(t *testing.T) {
 	for index := range 8 {
 		f.setCell(fmt.Sprint("1", index), string(make([]byte, 256<<10)))
 	}
-	f.writeUntilSnapshotOffer(firstShardID, leftRow, lagging)
 	oversizedCount := f.countMessages(func(m message) bool { return len(m.chunk.GetData()) > multiraft.SnapshotChunkBytes*3/2 })
-	resumeEntries()
+	f.resumeBySnapshot(resumeEntries, leftRow, lagging)
 
 	f.transferLeader(leftRow, lagging)
 	f.transferLeader(rightRow, lagging)
@@ -162,8 +161,7 @@ func TestSnapshotCarriesPendingStateAcrossMissedMerge(t *testing.T) {
 	resumeEntries := f.withholdEntries(firstShardID, lagging)
 	verifyPendingState := f.createPendingState()
 	f.mergeShards(leftRow, rightRow)
-	f.writeUntilSnapshotOffer(firstShardID, "1", lagging)
-	resumeEntries()
+	f.resumeBySnapshot(resumeEntries, "1", lagging)
 	f.waitUntil("the snapshot is reported", func() bool { return f.countEvents("snapshots_installed") > 0 })
 	f.transferLeader(rightRow, lagging)
 	verifyPendingState()

@@ -178,10 +178,9 @@ func TestPowerLossAtEachFsyncOfSnapshot(t *testing.T) {
 	resumeEntries := f.withholdEntries(firstShardID, lagging)
 	f.mergeShards(leftRow, rightRow)
 	f.workload.commitTransactions(5)
-	f.writeUntilSnapshotOffer(firstShardID, leftRow, lagging)
 
 	stopRecording := disk.recordCrashDisks(lagging)
-	resumeEntries()
+	f.resumeBySnapshot(resumeEntries, leftRow, lagging)
 	f.transferLeader(leftRow, lagging)
 	disks := stopRecording()
 	f.waitUntil("the snapshot is reported", func() bool { return f.countEvents("snapshots_installed") > 0 })

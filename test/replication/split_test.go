@@ -145,7 +145,6 @@ func TestRightShardRecoversWhenMajoritySkipsSplit(t *testing.T) {
 		return bytes.Equal(f.getLocalShard(node, leftRow).GetEnd(), encodeRow(boundaryRow))
 	}
 	resumeFirst := f.withholdEntries(firstShardID, first)
-	f.writeUntilSnapshotOffer(firstShardID, leftRow, first)
 
 	// Until both followers have skipped the split, the right shard makes no progress.
 	resumeRight := f.addFilter(func(m message) bool { return m.raft.GetGroupId() > firstShardID })
@@ -164,11 +163,9 @@ func TestRightShardRecoversWhenMajoritySkipsSplit(t *testing.T) {
 	})
 	_, err := f.callStore(f.getStoreID(leader), newSplit(boundaryRow))
 	require.NoError(t, err)
-	resumeFirst()
+	f.resumeBySnapshot(resumeFirst, leftRow, first)
 	f.waitUntil("the first follower has a snapshot", func() bool { return hasSplit(first) })
-	resumeSecond := f.withholdEntries(firstShardID, second)
-	f.writeUntilSnapshotOffer(firstShardID, leftRow, second)
-	resumeSecond()
+	f.resumeBySnapshot(f.withholdEntries(firstShardID, second), leftRow, second)
 	f.waitUntil("the second follower has a snapshot", func() bool { return hasSplit(second) })
 	require.Nil(t, f.getLocalShard(second, rightRow))
 	showCommits()
