@@ -77,7 +77,8 @@ that has no state. A snapshot is committed state and can come from any replica.
 ## What did not work in the tests
 
 - A fixed amount of writes does not force a snapshot: a checkpoint is skipped
-  while a flush is running. The tests write until the leader offers one.
+  while a flush is running. Nor does an offer: in 1 of 89 runs the follower still
+  caught up from the log. The tests withhold entries until a snapshot is transferred.
 - A plain partition does not test a deposed leader, which steps down within two
   election timeouts. Duplicates of one old heartbeat response keep it in its role.
 - With 32 clusters at once under the race detector, on a machine with a load
