@@ -86,6 +86,7 @@ func runManyInlinks(ctx context.Context, s *session) error {
 			_, err = meter.waitUntilSettled(ctx)
 		}
 		if err == nil {
+			s.report.addMetric("collected_keys", "Keys that garbage collection has deleted", float64(s.readEvents(ctx)["collected_keys"]), "")
 			err = measureStage("settled_", "Settled: ", stream.deletedCount)
 		}
 		if err != nil {
