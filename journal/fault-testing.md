@@ -1,0 +1,62 @@
+# Fault testing
+
+## The problem
+
+The deterministic tests force interleavings that someone thought of. The promises also have to hold for those that nobody did, on real processes and under load. The harness in `test/faults` was written from the promises and the doc comments, by an author other than that of the storage layers. [docs/fault-testing.md](../docs/fault-testing.md) describes it.
+
+All runs below were on a 32-core VM that other work kept at a load average of 50 to 200, so they say nothing about speed.
+
+## Decisions
+
+| Question | Choice | Why |
+|---|---|---|
+| How to check isolation | Rebuild the multi-version map from the committed writes, and compare every read with it. | Timestamps give each read one correct result. A search for a serial order, as in Porcupine, costs more and checks less. |
+| Transactions whose client died | Each writes a receipt cell, and the final scan settles it. | Treating them as "either" would excuse a partial commit. The same mechanism gives the outcomes of observer runs, which the API does not report. |
+| Exactly-once observers | The observers write only counters and receipts. | An observer that writes a derived cell conflicts with its duplicate on that cell, and would hide a missing ack. |
+| Where to inject network faults | At the server: a listener wrapper for bytes, interceptors for messages. | A TCP proxy cannot duplicate or reorder a request, and blocking one direction of a connection stops both. The gateway takes no dial options. |
+| Ports | The harness binds each port without listening, and the node listens with `SO_REUSEADDR`. | A released port could go to a parallel run. A listener kept open would make a dead node look like a paused one. |
+| Event totals | Each store saves the counts of its heartbeats. | The coordinator forgets them at each restart of a store. |
+
+## Defects found
+
+No run of the unmodified system returned a wrong answer or lost an acknowledged write. All five defects cost availability; the first could also have served another cluster's timestamps. Defects 2 to 5 have tests in `test/replication/restart_during_move_test.go`, each of which hung before its fix.
+
+**1. A coordinator served from another cluster's disk** (seeds 5 and 12 of the first schedule). The disk came from a cluster with one coordinator, so it was a quorum by itself and elected itself. A store that restarted reached it first, was told that its own directory was foreign, and exited. Fix: a coordinator starts its replica only once a majority of the configured addresses report its cluster ID, and exits if a majority report another. A deterministic test found this at the same time.
+
+**2. A restarted replica waited for ever for a removed peer** (seed 54). It restarted in the middle of a move, with four voters. Two peers answered its recovery query; the third was partitioned from it, and was then removed. Peers that had answered as recovered were never asked again, so it never learned the new membership. The shard kept serving with two working replicas, and the status showed three. Fix: every peer is asked until the round completes.
+
+**3. A shard never elected a leader again** (seed 42). All nodes were killed just after a move, and the new member's disk was rolled back to before it had the replica. One survivor lagged. The other began its recovery round with the membership in its engine, then replayed the move from its log, but the round took newer memberships only from replies. It waited for the removed replica. Fix: the round also adopts the replica's own membership.
+
+**4. A power loss after a move left the shard without a leader** (found by reading the code for 3; SIGKILL cannot show it). The commit index is not synced. So the removed replica, which destroys itself durably, can be the only one to know that its removal was committed, and it stayed silent while the three others waited for it. It cannot simply answer "absent": two stale replicas could then form a quorum of a membership that it has forgotten acknowledging entries in. Fix: its tombstone keeps the membership that removed it, and it answers with that.
+
+**5. A removed replica was never destroyed** (seed 1 of the second schedule; a regression from fixes 2 and 4). A replica was removed before it had caught up, and went on sending recovery queries. The replies of its former leader counted as contact with a leader, so its store never reported it as leaderless. Its range, from before a split, then blocked every snapshot of the new right shard. Fix: recovery messages do not make their sender active.
+
+## Can the checks fail?
+
+`history/check_test.go` modifies a valid history in 36 ways, and requires exactly the expected anomalies for each. For the whole harness, one guard at a time was removed with `go build -overlay`, in runs of 60 s.
+
+| Guard removed | Failing runs | Caught by |
+|---|---|---|
+| A new leader's conflict history starts at the shard's greatest timestamp | 2 of 2 | `snapshot_read`, `counter_sum`, `bank_total`; in the other run the final export never succeeded, which was not diagnosed |
+| Locks hold back the stable timestamp | 2 of 2 | `snapshot_read`, `counter_sum`, `bank_total`, `exactly_once`, `watermark`, `verify`, `export`, `final_views`, `unexpected_error` |
+| Clearing a notification keeps newer ones | 2 of 2 | `watermark`, `verify`, `final_views` |
+| A strong observer writes its ack | 2 of 2 | `exactly_once` |
+| A read below the safe point is refused | 1 of 2 | `counter_sum` |
+| The oracle confirms its leadership | 0 of 2, then 1 of 2 | `timestamp_order`, `watermark` |
+| A read confirms its leadership | 0 of 2, then 3 of 8 | `snapshot_read`, `counter_sum`, `bank_total` |
+| A restarted replica recovers before it votes | 0 of 2, then 1 of 2 | No progress: two replicas of a shard had one ID |
+
+The first schedule drew its faults independently, and missed the last three. The wrong guess was that partitions and pauses would produce a deposed leader with clients by themselves. They hardly do: a partitioned leader steps down about as fast as its successor is elected, and clients leave a paused one after 1.5 s. The second schedule adds the two combinations that the documentation lists, and gave the figures after "then".
+
+## Campaigns
+
+| Schedule | Seeds of 60 s | Failed |
+|---|---|---|
+| First | 1 to 32 | 5 and 12 (defect 1) |
+| First, after fix 1 | 33 to 64 | 42 and 54 (defects 3 and 2) |
+| First, after fixes 2 to 4 | 5, 12, 42, 54 | None |
+| Second | 1 to 15 | None |
+| Second, again | 1 to 27, then stopped | 1 (defect 5) |
+| Second, after fix 5 (commit 8ff9b36) | 1 to 48 | None |
+
+The last campaign injected 1,568 faults, 28 to 42 a run. The stores counted 178,311 commits, 1,253 rollbacks and 5,025 roll-forwards by resolvers, 1,824 splits, 949 merges, 4,871 moves, 5,312 snapshots and 2,243 collections. The checker evaluated 170,882 cell reads, 43,111 counter reads, 499,644 timestamps and 45,761 watermarks, and held 1,692 undetermined transactions and 1,047 of killed clients to their settled outcomes. With 8 runs at once it took 7 min 50 s, and each run used about 1.7 cores.
