@@ -18,6 +18,9 @@ import (
 // page of a few kilobytes expand to megabytes of rows.
 const maxBatchWriteBytes = 32 << 20
 
+// maxBatchPages makes a full batch of average pages write about a quarter of that.
+const maxBatchPages = 1536
+
 // Observer returns the observer that maintains the views. Pass it to
 // observer.Run in each worker, and to observer.Wait.
 //
@@ -25,7 +28,7 @@ const maxBatchWriteBytes = 32 << 20
 // effect on a page writes that cell, so of two concurrent runs one aborts, and a
 // later run finds nothing to do. A source version never returns once replaced.
 func (x *Index) Observer() observer.Observer {
-	return observer.Observer{Name: "links", Table: pageTable, Column: sourceColumn, Weak: true, Observe: x.indexPages}
+	return observer.Observer{Name: "links", Table: pageTable, Column: sourceColumn, Weak: true, MaxBatchRows: maxBatchPages, Observe: x.indexPages}
 }
 
 // indexPages brings the views from the indexed version of each page in rows to

@@ -63,10 +63,10 @@ var defaultIngestLimits = ingestLimits{
 	maxRequestBytes: 8 << 20,
 	maxBlockedBytes: 64 << 20,
 
-	maxBatchPages:   512,
+	maxBatchPages:   1024,
 	maxBatchBytes:   4 << 20,
 	maxTransactions: 8,
-	maxBatchDelay:   25 * time.Millisecond,
+	maxBatchDelay:   60 * time.Millisecond,
 
 	minTransactionTimeout: time.Second,
 	maxTransactionTimeout: 10 * time.Second,

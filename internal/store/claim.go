@@ -11,9 +11,10 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// claimLinger is how long a notified row waits for its batch to fill. It sets the
-// size of observer transactions at moderate load, and adds to their latency.
-const claimLinger = 50 * time.Millisecond
+// claimInterval is the least time between two batches that are not full. A lone
+// change is not delayed. Under load it sets the size of observer transactions, each
+// of which costs messages and fsyncs in every shard that it touches.
+const claimInterval = 150 * time.Millisecond
 
 // claim is a worker's lease on some rows. It is soft state that avoids redundant
 // runs; the ack cell is what makes a run count once.
@@ -32,6 +33,8 @@ type dispatcher struct {
 	// wait, the number of busy workers follows the load and batches stay large.
 	turn   chan struct{}
 	signal chan struct{}
+	// lastBatchTime belongs to the holder of turn.
+	lastBatchTime time.Time
 }
 
 func (s *store) getDispatcher(observer string) *dispatcher {
@@ -52,8 +55,9 @@ func (s *store) claimRows(c call, request *pb.ClaimRequest) *pb.ClaimResponse {
 	}
 	defer func() { <-d.turn }()
 	for ctx.Err() == nil {
-		response, delay := s.takeBatch(request)
+		response, delay := s.takeBatch(request, d.lastBatchTime)
 		if len(response.GetRows()) > 0 {
+			d.lastBatchTime = time.Now()
 			s.events.record(eventClaimedRow, len(response.Rows))
 			return response
 		}
@@ -67,7 +71,7 @@ func (s *store) claimRows(c call, request *pb.ClaimRequest) *pb.ClaimResponse {
 }
 
 // takeBatch leases a batch if one is due, and otherwise says when to look again.
-func (s *store) takeBatch(request *pb.ClaimRequest) (response *pb.ClaimResponse, delay time.Duration) {
+func (s *store) takeBatch(request *pb.ClaimRequest, lastBatchTime time.Time) (response *pb.ClaimResponse, delay time.Duration) {
 	type source struct {
 		*leader
 		oldest time.Time
@@ -91,7 +95,7 @@ func (s *store) takeBatch(request *pb.ClaimRequest) (response *pb.ClaimResponse,
 			return nil, pb.RenewalInterval
 		}
 		slices.SortFunc(sources, func(first, second source) int { return first.oldest.Compare(second.oldest) })
-		if delay = claimLinger - time.Since(sources[0].oldest); delay > 0 && readyCount < maxCount {
+		if delay = claimInterval - time.Since(lastBatchTime); delay > 0 && readyCount < maxCount {
 			return nil, delay
 		}
 		for _, l := range sources {
