@@ -76,8 +76,14 @@ func (l *leader) registerStore(store *pb.StoreRecord) error {
 		if !isNew || other.IsLost || (other.Address != store.Address && other.Name != store.Name) {
 			continue
 		}
-		if other.Address != store.Address && l.getSilence(other.NodeId) < suspectTimeout {
-			return status.Errorf(codes.FailedPrecondition, "the store name %q is in use at %s", store.Name, other.Address)
+		if l.getSilence(other.NodeId) < suspectTimeout {
+			if other.Address != store.Address {
+				return status.Errorf(codes.FailedPrecondition, "the store name %q is in use at %s", store.Name, other.Address)
+			}
+			// This may be a delayed heartbeat of the disk that other has replaced.
+			if index >= 0 {
+				return status.Errorf(codes.Unavailable, "another store at %s is still sending heartbeats", store.Address)
+			}
 		}
 		lost := other.CloneVT()
 		lost.IsLost = true
