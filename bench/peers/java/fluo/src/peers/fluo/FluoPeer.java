@@ -10,8 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.apache.accumulo.core.client.admin.TableOperations;
 import org.apache.accumulo.minicluster.MemoryUnit;
 import org.apache.accumulo.minicluster.MiniAccumuloCluster;
@@ -25,6 +28,7 @@ import org.apache.fluo.api.config.FluoConfiguration;
 import org.apache.fluo.api.mini.MiniFluo;
 import org.apache.fluo.recipes.core.combine.CombineQueue;
 import org.apache.fluo.recipes.core.serialization.SimpleSerializer;
+import org.apache.hadoop.io.Text;
 import peers.DomainResolver;
 import peers.ExportWriter;
 import peers.Page;
@@ -39,10 +43,11 @@ public final class FluoPeer implements Peer {
   private static final int BUCKET_COUNT = Integer.getInteger("buckets", 4 * CORE_COUNT);
   private static final int PAGES_PER_TRANSACTION = Integer.getInteger("pagesPerTransaction", 200);
   private static final int MAX_QUEUED_TRANSACTIONS = 4;
+  private static final int COMPACTION_INTERVAL_SECONDS = 5;
 
   private final File dataDirectory;
   private final DomainResolver resolver;
-  private final Executor loaderThreads = Executors.newCachedThreadPool();
+  private final ExecutorService loaderThreads = Executors.newCachedThreadPool();
   private TableOperations tables;
   private MiniFluo fluo;
   private FluoClient client;
@@ -84,6 +89,8 @@ public final class FluoPeer implements Peer {
     configuration.setObserverProvider(CounterObservers.class);
     configuration.setProperty("fluo.impl.worker.finder.minSleep", 1000);
     configuration.setProperty("fluo.impl.worker.finder.maxSleep", 1000);
+    // Garbage collection stops at the oldest timestamp that a client has published.
+    configuration.setProperty("fluo.impl.timestamp.update.period", 1000);
     SimpleSerializer.setSerializer(configuration, CounterSerializer.class);
     CombineQueue.configure(Schema.QUEUE_ID).keyType(String.class).valueType(Counters.class)
         .buckets(BUCKET_COUNT).bucketsPerTablet(4).save(configuration);
@@ -99,6 +106,8 @@ public final class FluoPeer implements Peer {
   @Override
   public void loadChanges(String inputPath) throws Exception {
     CombineQueue<String, Counters> queue = CombineQueue.getInstance(Schema.QUEUE_ID, client.getAppConfiguration());
+    CountDownLatch loadFinished = new CountDownLatch(1);
+    Future<Void> compactions = loaderThreads.submit(() -> compactQueue(loadFinished));
     // Each domain has one partition, whose transactions run in sequence and so never collide on a page.
     Partition[] partitions = new Partition[CORE_COUNT];
     Arrays.setAll(partitions, index -> new Partition(queue));
@@ -116,6 +125,16 @@ public final class FluoPeer implements Peer {
       partition.transactions.getLast().get();
     }
     fluo.waitForObservers();
+    loadFinished.countDown();
+    compactions.get();
+  }
+
+  /** Removes processed deltas, which the observers would otherwise scan again on every run. */
+  private Void compactQueue(CountDownLatch loadFinished) throws Exception {
+    while (!loadFinished.await(COMPACTION_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
+      tables.compact(TABLE, new Text(Schema.DELTAS), new Text(Schema.DELTAS + '~'), true, true);
+    }
+    return null;
   }
 
   private final class Partition {

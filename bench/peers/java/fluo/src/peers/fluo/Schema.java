@@ -14,12 +14,13 @@ import org.apache.hadoop.io.Text;
  * i:HASH:TARGET SOURCE              flags and anchor
  * m:HASH:CONTENT_HASH LENGTH URL    empty; the first row of a cluster is its canonical URL
  * q:d:BUCKET:KEY                    the combined counters, written by the CombineQueue
+ * q:u:BUCKET:KEY                    the deltas that wait in the CombineQueue
  * </pre>
  */
 final class Schema {
   static final String PAGES = "p:", INLINKS = "i:", MEMBERS = "m:";
   static final String QUEUE_ID = "q";
-  static final String COUNTERS = QUEUE_ID + ":d:";
+  static final String COUNTERS = QUEUE_ID + ":d:", DELTAS = QUEUE_ID + ":u:";
   /** The first character of a KEY. */
   static final char TARGET = 't', CLUSTER = 'c', DOMAIN = 'd';
   static final Column VALUE = new Column("v", "");
