@@ -88,8 +88,10 @@ func tuneCollector(role string) (ballast []byte) {
 		return nil
 	case role == "store":
 		// Most of a store's heap is cache without pointers, which is cheap to mark.
+		// Until the cache has filled, 30% of it would be a collection every few
+		// megabytes, so untouched memory adds 77 MiB to that distance.
 		debug.SetGCPercent(30)
-		return nil
+		return make([]byte, 256<<20)
 	default:
 		// Gateways and workers allocate far more than they keep. Untouched memory that
 		// counts as live spaces their collections out by at least its size.
