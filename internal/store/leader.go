@@ -46,8 +46,11 @@ type leader struct {
 
 	mutex           sync.Mutex
 	stableTimestamp uint64
-	locks           lockIndex
-	history         commitHistory
+	// stableSums has long sums at stableTimestamp, where they cannot change. A hot
+	// counter has thousands of deltas above its last rollup.
+	stableSums map[counterAddress]*pb.Cell
+	locks      lockIndex
+	history    commitHistory
 	// latches has a channel for each transaction whose primary row has a command
 	// in flight. It is closed once that command is applied.
 	latches       map[uint64]chan struct{}
@@ -63,6 +66,7 @@ func newLeader(r *replica, term uint64) (*leader, error) {
 		store: r.store, replica: r, term: term, shard: state.Shard, isFrozen: state.Freeze != nil,
 		hasStable:     make(chan struct{}),
 		reshapeSlot:   make(chan struct{}, 1),
+		stableSums:    map[counterAddress]*pb.Cell{},
 		locks:         newLockIndex(),
 		history:       newCommitHistory(state.MaxTimestamp),
 		latches:       map[uint64]chan struct{}{},

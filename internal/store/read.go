@@ -8,8 +8,12 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxResponseBytes is the size at which a read stops and lets the client continue.
-const maxResponseBytes = 2 << 20
+const (
+	// maxResponseBytes is the size at which a read stops and lets the client continue.
+	maxResponseBytes = 2 << 20
+	// maxStableSums bounds the cached sums of one shard.
+	maxStableSums = 256
+)
 
 // read serves a get or a scan.
 func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
@@ -48,11 +52,45 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 			}
 		}
 	}
+	isStableSum := request.IsCounter && len(request.Keys) == 1 && response.Timestamp == stable
+	if isStableSum {
+		if cell := l.findStableSum(request.Keys[0], stable); cell != nil {
+			response.Cells = []*pb.Cell{cell}
+			return response, nil
+		}
+	}
+	isLongSum := false
 	err := l.readEngine(c.Start, c.End, listCellRows(request.Keys), response.Timestamp, func(reader *mvcc.Reader) {
-		reader.OnLongSum = l.requestRollup
+		reader.OnLongSum = func(row, column []byte) {
+			isLongSum = true
+			l.requestRollup(row, column)
+		}
 		fillResponse(reader, request, response)
 	})
+	if err == nil && isStableSum && isLongSum {
+		l.storeStableSum(request.Keys[0], stable, response.Cells[0])
+	}
 	return response, err
+}
+
+// findStableSum returns the cached sum of a counter at timestamp, or nil.
+func (l *leader) findStableSum(counter *pb.Cell, timestamp uint64) *pb.Cell {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if timestamp != l.stableTimestamp {
+		return nil
+	}
+	return l.stableSums[counterAddress{string(counter.Row), string(counter.Column)}]
+}
+
+// storeStableSum caches sum, which must not be modified afterwards, while timestamp
+// is the stable timestamp.
+func (l *leader) storeStableSum(counter *pb.Cell, timestamp uint64, sum *pb.Cell) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if timestamp == l.stableTimestamp && len(l.stableSums) < maxStableSums {
+		l.stableSums[counterAddress{string(counter.Row), string(counter.Column)}] = sum
+	}
 }
 
 // validateRead keeps seeks within the iterator's bounds: the engine reports any

@@ -62,7 +62,10 @@ func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
 	if l.stableTimestamp == 0 {
 		close(l.hasStable)
 	}
-	l.stableTimestamp = max(l.stableTimestamp, timestamp, 1)
+	if timestamp = max(timestamp, 1); timestamp > l.stableTimestamp {
+		l.stableTimestamp = timestamp
+		clear(l.stableSums)
+	}
 }
 
 // getProgress returns values that stay true for ever, even if this leader has
