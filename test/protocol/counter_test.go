@@ -119,3 +119,32 @@ func TestOverlappingAddsNeverConflict(t *testing.T) {
 	require.EqualValues(t, 4, f.getSumAt("t:m", transactions[2].commitTimestamp))
 	require.EqualValues(t, 5, f.getSumAt("t:m", transactions[0].commitTimestamp))
 }
+
+// A leader caches long sums at its stable timestamp, which a lock holds still here.
+func TestCachedSumServesOnlyItsCounterAndTimestamp(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	f.splitAt("u:")
+	const deltaCount = mvcc.LongSumLength
+	var lastCommit uint64
+	for range deltaCount {
+		f.addToCounter("t:a", 2)
+		lastCommit = f.addToCounter("t:m", 1)
+	}
+	holdStable := func() (*rawTransaction, uint64) {
+		x := f.beginRaw("t:m")
+		x.prewriteEach(newAdd("t:m", 1000))
+		f.waitForStable("u:")
+		f.waitForStable("u:")
+		return x, f.getProgress("t:m").StableTimestamp
+	}
+	x, stable := holdStable()
+	for range 2 {
+		require.EqualValues(t, deltaCount, f.getSumAt("t:m", stable))
+		require.EqualValues(t, 2*deltaCount, f.getSumAt("t:a", stable))
+		require.EqualValues(t, deltaCount-1, f.getSumAt("t:m", lastCommit-1))
+	}
+	x.commitPrimary()
+	_, stable = holdStable()
+	require.EqualValues(t, 1000+deltaCount, f.getSumAt("t:m", stable))
+}
