@@ -93,7 +93,9 @@ func (c *commit) decide(ctx context.Context) (Timestamp, error) {
 	}
 	switch response.GetOutcome() {
 	case pb.DecideResponse_COMMITTED:
-		c.startCleanup(func(ctx context.Context) { c.resolveSecondaries(ctx, c.commitTimestamp) })
+		if len(c.rows) > 1 {
+			c.startCleanup(func(ctx context.Context) { c.resolveSecondaries(ctx, c.commitTimestamp) })
+		}
 		return Timestamp(c.commitTimestamp), nil
 	case pb.DecideResponse_ROLLED_BACK:
 		c.startCleanup(func(ctx context.Context) { c.resolveSecondaries(ctx, 0) })
