@@ -43,17 +43,18 @@ type leader struct {
 	reshapeSlot chan struct{}
 	// Each of these is set while its background job is running.
 	isAdvancingStable, isRollingUp, isScanning atomic.Bool
+	// latches has, by start timestamp, a channel for each transaction whose primary
+	// row has a command in flight. It is closed once that command is applied. The map
+	// is apart from mutex, for which all the transactions of a hot row contend.
+	latches sync.Map
 
 	mutex           sync.Mutex
 	stableTimestamp uint64
 	// stableSums has long sums at stableTimestamp, where they cannot change. A hot
 	// counter has thousands of deltas above its last rollup.
-	stableSums map[counterAddress]*pb.Cell
-	locks      lockIndex
-	history    commitHistory
-	// latches has a channel for each transaction whose primary row has a command
-	// in flight. It is closed once that command is applied.
-	latches       map[uint64]chan struct{}
+	stableSums    map[counterAddress]*pb.Cell
+	locks         lockIndex
+	history       commitHistory
 	notifications map[string]*notificationQueue
 	rollups       map[counterAddress]struct{}
 	load          loadMeter
@@ -69,7 +70,6 @@ func newLeader(r *replica, term uint64) (*leader, error) {
 		stableSums:    map[counterAddress]*pb.Cell{},
 		locks:         newLockIndex(),
 		history:       newCommitHistory(state.MaxTimestamp),
-		latches:       map[uint64]chan struct{}{},
 		notifications: map[string]*notificationQueue{},
 		rollups:       map[counterAddress]struct{}{},
 		load:          newLoadMeter(),
@@ -149,18 +149,15 @@ func (l *leader) await(c call, done <-chan struct{}) error {
 // transactions on that row are not delayed.
 func (l *leader) acquireLatch(startTimestamp uint64) (release func()) {
 	done := make(chan struct{})
-	l.mutex.Lock()
-	for held := l.latches[startTimestamp]; held != nil; held = l.latches[startTimestamp] {
-		l.mutex.Unlock()
-		<-held
-		l.mutex.Lock()
+	for {
+		held, isHeld := l.latches.LoadOrStore(startTimestamp, done)
+		if !isHeld {
+			break
+		}
+		<-held.(chan struct{})
 	}
-	l.latches[startTimestamp] = done
-	l.mutex.Unlock()
 	return func() {
-		l.mutex.Lock()
-		delete(l.latches, startTimestamp)
-		l.mutex.Unlock()
+		l.latches.Delete(startTimestamp)
 		close(done)
 	}
 }

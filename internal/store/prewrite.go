@@ -78,9 +78,12 @@ func (l *leader) tryPrewrite(lock *mvcc.Lock) (retry func(call) error, err error
 	if err == nil {
 		err = l.propose(&pb.Command{Effect: &pb.Command_Lock{Lock: held.GetRecord()}}, held)
 	}
+	if err == nil {
+		return nil, nil
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err != nil && !held.isApplied {
+	if !held.isApplied {
 		l.locks.remove(held)
 	}
 	return nil, err
