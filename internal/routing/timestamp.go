@@ -22,13 +22,19 @@ type timestampWaiter struct {
 func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 	waiter := timestampWaiter{ctx: ctx, result: make(chan uint64, 1)}
 	r.timestampWaiters.Push(waiter)
+	// The batcher closes the result of every waiter that was pushed before the router
+	// closed. Selecting on r.ctx would make all callers contend for one channel.
+	if r.ctx.Err() != nil {
+		return 0, ErrClosed
+	}
 	select {
-	case timestamp := <-waiter.result:
+	case timestamp, isAllocated := <-waiter.result:
+		if !isAllocated {
+			return 0, ErrClosed
+		}
 		return timestamp, nil
 	case <-ctx.Done():
 		return 0, fmt.Errorf("allocate a timestamp from the coordinators: %w", context.Cause(ctx))
-	case <-r.ctx.Done():
-		return 0, ErrClosed
 	}
 }
 
@@ -38,6 +44,11 @@ func (r *Router) GetLastTimestamp() uint64 { return r.lastTimestamp.Load() }
 func (r *Router) runTimestampBatcher() {
 	var stream timestampStream
 	var waiters []timestampWaiter
+	defer func() {
+		for _, waiter := range append(waiters, r.timestampWaiters.Take()...) {
+			close(waiter.result)
+		}
+	}()
 	backoff := newBackoff()
 	for {
 		if len(waiters) == 0 {
