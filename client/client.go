@@ -22,6 +22,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -31,8 +32,14 @@ import (
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
-// closeTimeout is how long Close waits for finished transactions to unlock.
-const closeTimeout = time.Second
+const (
+	// closeTimeout is how long Close waits for finished transactions to unlock.
+	closeTimeout = time.Second
+	// These set the delay of Update after each conflict.
+	minRetryDelay    = 2 * time.Millisecond
+	maxRetryDelay    = 2 * time.Second
+	retryDelayFactor = 4
+)
 
 // Config configures a Client.
 type Config struct {
@@ -81,8 +88,8 @@ func (c *Client) AllocateTimestamp(ctx context.Context) (Timestamp, error) {
 // must have no other effects. It never repeats a transaction that may have
 // committed: that is an *UndeterminedError.
 func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Timestamp, error) {
-	backoff := rpc.Backoff{Initial: 2 * time.Millisecond, Max: 2 * time.Second}
-	for {
+	for delay := time.Duration(0); ; {
+		startTime := time.Now()
 		transaction, err := c.Begin(ctx)
 		if err != nil {
 			return 0, err
@@ -94,7 +101,13 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 		if !errors.Is(err, ErrConflict) {
 			return timestamp, err
 		}
-		if cause := backoff.Wait(ctx); cause != nil {
+		// Attempts slow down as contenders load the cluster, so a repeated loser waits
+		// in proportion to its last one.
+		if delay > 0 {
+			delay = max(delay, time.Since(startTime))
+		}
+		delay = min(max(retryDelayFactor*delay, minRetryDelay), maxRetryDelay)
+		if cause := rpc.Sleep(ctx, delay/2+rand.N(delay/2)); cause != nil {
 			return 0, errors.Join(cause, err)
 		}
 	}
