@@ -1,0 +1,95 @@
+# Small transactions, hot rows and the oracle
+
+The crawl sends few large transactions. These paths send many small ones, and were first profiled with the scenarios of `cutwater bench`.
+
+All runs used three stores on one 32-core VM that other jobs kept busy: between 2 and 200 runnable threads, changing within a run. Rates varied twofold between runs of one binary, and CPU time per operation is inflated by cache contention. Compare only within a pair, and measure again on an idle machine. Runs alternated, with a new seed for each round, and every run passed its checks.
+
+## What worked
+
+### Collections of a store with an empty cache
+
+A store runs the Go collector at 30%, which suits a heap that is mostly block cache. With a nearly empty cache that is a collection every few megabytes: mark workers and assists took 22% of the stores' CPU. A 256 MiB ballast, never touched, adds 77 MiB to the distance between collections, and so up to 77 MiB to a store's resident memory. Mark workers fell from 18% to 8%.
+
+| `small-transactions --clients 500 --duration 6s`, per cluster CPU-second | 1 | 2 | 3 |
+|---|---|---|---|
+| Before | 1,002 | 1,054 | 1,066 |
+| Ballast | 1,344 | 1,362 | 1,491 |
+
+### One sum per stable timestamp
+
+Rollups run every 100 ms, so each read of a hot counter added up thousands of deltas, and drained the write buffer first: 19% of the stores' CPU at 1,000 reads/s. All default reads of one 50 ms round have the same timestamp, at which the sum cannot change. The leader now keeps long sums until its stable timestamp moves.
+
+The same binary also stopped starting a goroutine and a timer to clean up after a single-row commit. The two were not measured apart, but the latter is client code and cannot change the cluster's CPU.
+
+| `hot-counter --duration 6s` | 1 | 2 | 3 |
+|---|---|---|---|
+| Before: per cluster CPU-second | 3,561 | 3,589 | 2,589 |
+| After | 4,252 | 4,279 | 3,699 |
+| Before: read p99, ms | 66 | 55 | 12 |
+| After | 53 | 35 | 55 |
+
+Read latency followed the machine's load, and shows no gain.
+
+### The leader's mutex
+
+A prewrite and a commit took the shard leader's mutex ten times. On a hot counter, locking and unlocking mutexes were 17% of the leader's CPU. The latches moved to a `sync.Map`, and a successful prewrite no longer locks to find that it has nothing to undo. That leaves five.
+
+| `hot-counter --duration 6s` | 1 | 2 | 3 |
+|---|---|---|---|
+| Before: transactions/s | 19,532 | 19,665 | 27,349 |
+| After | 18,633 | 32,649 | 37,089 |
+| Before: per cluster CPU-second | 3,913 | 3,757 | 3,139 |
+| After | 4,275 | 4,144 | 3,806 |
+
+### Waiting for a timestamp
+
+Every caller selected on the router's context, and so locked one shared channel. Now the batcher fails its waiters when the router closes.
+
+| `oracle --duration 4.5s`, 1,000 callers of one client, timestamps/s | 1 | 2 | 3 |
+|---|---|---|---|
+| Before | 290,815 | 149,653 | 172,043 |
+| After | 321,211 | 375,427 | 215,480 |
+
+### The backoff of Update
+
+Doubling from 2 ms needs ten attempts to reach the 2 s limit, and the attempts of 1,000 losers slow the one transaction that can commit. The delay now grows fourfold, and from the second conflict on it starts from the duration of the failed attempt if that is longer.
+
+| `contended-cell --duration 16s`, 1,000 clients | 1 | 2 | 3 |
+|---|---|---|---|
+| Before: commits/s (share of the peak) | 192 (100%) | 62 (46%) | 94 (85%) |
+| After | 139 (100%) | 160 (100%) | 99 (100%) |
+| Before: attempts per commit | 11.2 | 13.1 | 12.7 |
+| After | 7.1 | 6.7 | 6.8 |
+
+Two earlier single runs with the new backoff gave 60% and 81%, beside 57% and 53% with the old one. So the fall in attempts is firm, and the 80% target is likely but not shown. A cell commits about 100 times a second, so with 1,000 clients p99 latency is 14 to 17 s under either backoff.
+
+## What did not work
+
+Both were measured on top of the ballast, as in its table, and were not kept.
+
+| Per cluster CPU-second | 1 | 2 | 3 |
+|---|---|---|---|
+| Ballast | 1,344 | 1,362 | 1,491 |
+| Message buffers in power-of-two classes | 1,217 | 1,324 | 1,459 |
+| That, and reused request goroutines | 1,224 | 1,196 | 1,108 |
+
+- gRPC's pool clears 1 MiB for any message above 32 KiB, and pool misses were 22% of allocated bytes. Finer classes gained nothing here. The crawl, whose messages are larger, was not tried.
+- Stack growth of new goroutines is 5% of the stores' CPU. A pool behind one unbuffered channel cost more than that in channel locks and futex calls.
+- Neither `GOMAXPROCS=4` (1,528) nor 4,000 clients (1,409) changed the cost per transaction, in one run each.
+
+## What remains
+
+| Target | Best run | Usual under load | Cause |
+|---|---|---|---|
+| 40,000/s on one counter | 37,089 | 15,000 to 25,000 | Two Raft entries, two request goroutines and five mutex acquisitions per transaction on one leader |
+| Its reads at p99 10 ms | 12 ms | 20 to 55 ms | Not isolated. They share the leader's run queue and mutex with the writers. |
+| 3,000 small transactions per CPU-second | 1,608; 1,142 with the client | 1,350; 1,000 with the client | See below |
+| 10 million timestamps/s batched | 14.7 million | 7 to 12 million | Round trips: 16 streams, one request in flight on each |
+| 400,000/s from 1,000 clients, leader under 2 cores | 170,000 on 11 cores | 50,000 to 80,000 on 4 to 6 | About 70 µs of the leader's CPU per lone gRPC message. Only relays can remove that. |
+| Queries | 14,700 counts/s at p99 14 ms | | HTTP and scheduling in the gateway, and memtable seeks in the store (32% of its CPU) |
+
+The profile of small transactions is flat. Of the stores' CPU, reads are 16%, apply 12%, the Raft event loop 12%, system calls 9%, the collector 8% and stack growth 5%. A transfer is about six requests and four Raft entries, each entry applied three times. Reaching the target needs fewer of those: several commands per entry, and requests evaluated a batch at a time without a goroutine each.
+
+Two suspects were left alone. All of a batch's commit, which includes marshalling the deferred lock indexes, is 5%. All of Raft's `sendAppend`, which includes the empty appends that carry a commit index, is 1%, without their transport.
+
+`many-inlinks` found a gap outside these paths. After a target with 500,000 inlinks lost the first 99%, its first page took 545 ms at p99, and 823 ms after garbage collection had deleted 1.9 million keys. The likely cause is that the scan then steps over the engine's tombstones, whose density triggers no compaction.
