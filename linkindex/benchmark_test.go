@@ -69,6 +69,7 @@ func BenchmarkDiff(b *testing.B) {
 					b.Fatal(err)
 				}
 			}
+			differ.inlinks.flushChanges()
 			differ.flushDomainDeltas()
 		}
 	}
