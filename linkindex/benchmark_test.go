@@ -69,7 +69,6 @@ func BenchmarkDiff(b *testing.B) {
 					b.Fatal(err)
 				}
 			}
-			differ.inlinks.flushChanges()
 			differ.flushDomainDeltas()
 		}
 	}

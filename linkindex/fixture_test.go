@@ -37,9 +37,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) startWorker() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	go func() {
-		result <- observer.Run(ctx, f.cluster, observer.Options{}, f.index.Observer(), f.index.FoldObserver())
-	}()
+	go func() { result <- observer.Run(ctx, f.cluster, observer.Options{}, f.index.Observer()) }()
 	stop = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(f.t, <-result)

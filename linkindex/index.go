@@ -68,7 +68,7 @@ func initializeMetadata(ctx context.Context, cluster *client.Client) ([]byte, er
 			if err := splitTables(ctx, cluster); err != nil {
 				return err
 			}
-			if err := observer.Register(ctx, cluster, new(Index).Observer(), new(Index).FoldObserver()); err != nil {
+			if err := observer.Register(ctx, cluster, new(Index).Observer()); err != nil {
 				return err
 			}
 			suffixList = domain.GetDefaultSuffixList()

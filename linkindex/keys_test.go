@@ -68,6 +68,7 @@ func TestURLKeysOfHostAndSubdomainsFormOneRange(t *testing.T) {
 
 func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
+		var writer inlinkWriter
 		targets, sources := rapid.SliceOfN(anyURL, 2, 2).Draw(t, "targets"), rapid.SliceOfN(anyURL, 2, 2).Draw(t, "sources")
 		if rapid.Bool().Draw(t, "hasSameTarget") {
 			targets[1] = targets[0]
@@ -77,8 +78,8 @@ func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 			targets[0] += padding
 			sources[0] = targets[0] + rapid.StringMatching(`[a-c]{0,2}`).Draw(t, "suffix")
 		}
-		linkA, countA := buildInlinkKeys(sources[0], targets[0])
-		linkB, countB := buildInlinkKeys(sources[1], targets[1])
+		linkA, countA := writer.buildKeys(encodeURLKey(sources[0]), targets[0])
+		linkB, countB := writer.buildKeys(encodeURLKey(sources[1]), targets[1])
 		require.Equal(t, encodeURLKey(targets[0])+inlinkSeparator, countA.Row)
 		if targets[0] == targets[1] {
 			require.Equal(t, sources[0] == sources[1], linkA.Row == linkB.Row)

@@ -46,8 +46,6 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 		return err
 	}
 	differ := newPageDiffer(transaction, x.domains)
-	const expectedChangesPerPage = 24
-	differ.inlinks.reserveChanges(expectedChangesPerPage * len(rows))
 	for index, row := range rows {
 		if differ.writtenBytes > maxBatchWriteBytes {
 			return fmt.Errorf("%w: the first %d of %d pages write more than %d bytes",
@@ -57,7 +55,6 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 			return fmt.Errorf("index page %s: %w", GetRowURL(row), err)
 		}
 	}
-	differ.inlinks.flushChanges()
 	differ.flushDomainDeltas()
 	return nil
 }

@@ -29,12 +29,10 @@ type writeCounter struct {
 	writeCount int
 }
 
-func (w *writeCounter) StartTimestamp() client.Timestamp { return 1 }
-func (w *writeCounter) Notify(client.Key)                {}
-func (w *writeCounter) Set(client.Key, []byte)           { w.writeCount++ }
-func (w *writeCounter) Copy(client.Cell, string)         { w.writeCount++ }
-func (w *writeCounter) Delete(client.Key)                { w.writeCount++ }
-func (w *writeCounter) Add(client.Key, ...int64)         { w.writeCount++ }
+func (w *writeCounter) Set(client.Key, []byte)   { w.writeCount++ }
+func (w *writeCounter) Copy(client.Cell, string) { w.writeCount++ }
+func (w *writeCounter) Delete(client.Key)        { w.writeCount++ }
+func (w *writeCounter) Add(client.Key, ...int64) { w.writeCount++ }
 
 func TestDiffDoesNotAllocatePerLink(t *testing.T) {
 	const linkCount = 2000
@@ -51,12 +49,9 @@ func TestDiffDoesNotAllocatePerLink(t *testing.T) {
 	var counter writeCounter
 	allocationCount := testing.AllocsPerRun(3, func() {
 		counter.writeCount = 0
-		differ := newPageDiffer(&counter, domains)
-		differ.inlinks.reserveChanges(2 * linkCount)
-		err = differ.indexPage(encodeURLKey(pageURL), cells[1], cells[0])
-		differ.inlinks.flushChanges()
+		err = newPageDiffer(&counter, domains).indexPage(encodeURLKey(pageURL), cells[1], cells[0])
 	})
 	require.NoError(t, err)
-	require.Equal(t, 2*linkCount+1, counter.writeCount)
-	require.Less(t, allocationCount, 0.05*2*linkCount)
+	require.Equal(t, 2*2*linkCount+1, counter.writeCount)
+	require.Less(t, allocationCount, 0.02*2*linkCount)
 }

@@ -1,7 +1,6 @@
 package linkindex
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/big"
@@ -26,8 +25,7 @@ func newIndexedFixture(t *testing.T) *fixture {
 }
 
 func buildInlinkKeys(source, target string) (linkKey, countKey client.Key) {
-	return client.Key{Table: inlinkTable, Row: buildLinkRow(encodeURLKey(source), target), Column: valueColumn},
-		client.Key{Table: inlinkTable, Row: encodeURLKey(target) + inlinkSeparator, Column: unpackedCountColumn}
+	return new(inlinkWriter).buildKeys(encodeURLKey(source), target)
 }
 
 // corruption changes one cell or counter. Applying it a second time with isUndo
@@ -69,19 +67,6 @@ func TestVerifyNamesEachKindOfCorruptedRow(t *testing.T) {
 
 	linkKey, countKey := buildInlinkKeys(sourceA, targetURL)
 	extraLinkKey, extraCountKey := buildInlinkKeys(sourceA, "http://x.com/")
-	// The cases below corrupt the unpacked form of the target.
-	heads, err := readHeadRows(t.Context(), f.takeSnapshot(), []string{targetURL}, 0)
-	require.NoError(t, err)
-	encodeCount := func(count int64) []byte { return binary.AppendVarint(nil, count) }
-	f.writeCells(func(transaction client.ReadWriter) {
-		for _, cell := range heads[0] {
-			transaction.Delete(cell.Key)
-		}
-		otherLinkKey, _ := buildInlinkKeys(sourceB, targetURL)
-		transaction.Set(linkKey, []byte("\x00T"))
-		transaction.Set(otherLinkKey, []byte("\x00T"))
-		transaction.Set(countKey, encodeCount(2))
-	})
 	const linkRow, link = targetURL + " from " + sourceA, `anchor="T" rel=[]`
 	formatDomain := func(pages, outlinks, inlinks, externalInlinks int) string {
 		return fmt.Sprintf("pages=%d outlinks=%d inlinks=%d external_inlinks=%d", pages, outlinks, inlinks, externalInlinks)
@@ -100,9 +85,9 @@ func TestVerifyNamesEachKindOfCorruptedRow(t *testing.T) {
 			{ViewInlinks, `"no separator"`, "", (&MalformedRowError{Key: malformedKey}).Error()},
 		}},
 
-		"missing count": {replaceCell(countKey, encodeCount(2), nil), []Difference{{ViewInlinkCounts, targetURL, "2", ""}}},
-		"extra count":   {replaceCell(extraCountKey, nil, encodeCount(-1)), []Difference{{ViewInlinkCounts, "http://x.com/", "", "-1"}}},
-		"altered count": {replaceCell(countKey, encodeCount(2), encodeCount(3)), []Difference{{ViewInlinkCounts, targetURL, "2", "3"}}},
+		"missing count": {addToCounter(countKey, -2), []Difference{{ViewInlinkCounts, targetURL, "2", ""}}},
+		"extra count":   {addToCounter(extraCountKey, -1), []Difference{{ViewInlinkCounts, "http://x.com/", "", "-1"}}},
+		"altered count": {addToCounter(countKey, 1), []Difference{{ViewInlinkCounts, targetURL, "2", "3"}}},
 
 		"missing member": {replaceCell(buildMemberKey("h", sourceA), []byte{}, nil), []Difference{{ViewClusterMembers, `"h" member ` + sourceA, "present", ""}}},
 		"extra member":   {replaceCell(buildMemberKey("x", sourceA), nil, []byte{}), []Difference{{ViewClusterMembers, `"x" member ` + sourceA, "", "present"}}},

@@ -43,7 +43,7 @@ func startIndex(t *testing.T, intercept interceptor) Options {
 	var nodes sync.WaitGroup
 	t.Cleanup(nodes.Wait)
 	nodes.Go(func() {
-		assert.NoError(t, observer.Run(t.Context(), storage, observer.Options{Logger: logger}, index.Observer(), index.FoldObserver()))
+		assert.NoError(t, observer.Run(t.Context(), storage, observer.Options{Logger: logger}, index.Observer()))
 	})
 	nodes.Go(func() {
 		assert.NoError(t, gateway.Run(t.Context(), gateway.Config{Listener: listener, Coordinators: cluster.Coordinators(), Logger: logger}))

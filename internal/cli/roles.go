@@ -96,7 +96,7 @@ func newWorkerCommand() *cobra.Command {
 		}
 		options.logger.Info("worker is ready")
 		observerOptions.Logger = options.logger
-		return observer.Run(ctx, storage, observerOptions, index.Observer(), index.FoldObserver())
+		return observer.Run(ctx, storage, observerOptions, index.Observer())
 	})
 	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)
 	return command

@@ -83,7 +83,7 @@ func startWorker(t *testing.T, cluster *clustertest.Cluster) (stop func()) {
 	t.Helper()
 	clusterClient, index := openTestIndex(t, cluster)
 	return startInBackground(t, func(ctx context.Context) error {
-		return observer.Run(ctx, clusterClient, observer.Options{Logger: slog.New(slog.DiscardHandler)}, index.Observer(), index.FoldObserver())
+		return observer.Run(ctx, clusterClient, observer.Options{Logger: slog.New(slog.DiscardHandler)}, index.Observer())
 	})
 }
 

@@ -152,7 +152,7 @@ func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *l
 		}
 		if l.views[api.ViewInlinks] {
 			group.Go(func() (err error) {
-				result.Inlinks, err = readInlinkList(ctx, reader, query)
+				result.Inlinks, err = readInlinkList(ctx, reader, query, counts[urlIndex])
 				return err
 			})
 		}

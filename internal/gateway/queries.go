@@ -36,8 +36,11 @@ func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, er
 		return nil, err
 	}
 	var list *api.InlinkList
-	snapshot, err := s.readViews(ctx, query.options, func(reader client.Reader) (err error) {
-		list, err = readInlinkList(ctx, reader, query)
+	snapshot, err := s.readViews(ctx, query.options, func(reader client.Reader) error {
+		counts, err := linkindex.CountInlinks(ctx, reader, []string{query.url})
+		if err == nil {
+			list, err = readInlinkList(ctx, reader, query, counts[0])
+		}
 		return err
 	})
 	if err != nil {
@@ -48,8 +51,8 @@ func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, er
 }
 
 // readInlinkList reads one item more than query.limit, for paginateInlinks.
-func readInlinkList(ctx context.Context, reader client.Reader, query listQuery) (*api.InlinkList, error) {
-	links, count, err := linkindex.ListAndCountInlinks(ctx, reader, query.url, query.after, query.limit+1)
+func readInlinkList(ctx context.Context, reader client.Reader, query listQuery, count int64) (*api.InlinkList, error) {
+	links, err := linkindex.ListInlinks(ctx, reader, query.url, query.after, query.limit+1)
 	list := &api.InlinkList{Count: count, Inlinks: make([]api.Inlink, len(links))}
 	for index, link := range links {
 		list.Inlinks[index] = api.Inlink{Source: link.Source, Anchor: link.Anchor, Rel: link.Rel.ListNames()}

@@ -189,7 +189,7 @@ func (c *child) runWorkload(ctx context.Context) error {
 	for {
 		index, err := linkindex.Open(ctx, cluster)
 		if err == nil {
-			return observer.Run(ctx, cluster, observer.Options{Logger: c.logger}, append(storage.ListObservers(), index.Observer(), index.FoldObserver())...)
+			return observer.Run(ctx, cluster, observer.Options{Logger: c.logger}, append(storage.ListObservers(), index.Observer())...)
 		}
 		if errors.Is(err, linkindex.ErrIncompatibleSchema) {
 			return fmt.Errorf("open the link index: %w", err)
