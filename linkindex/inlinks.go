@@ -1,7 +1,11 @@
 package linkindex
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
 	"iter"
 	"math"
 	"strings"
@@ -13,15 +17,43 @@ import (
 // This file holds all that depends on how reverse links and inbound counts are
 // stored:
 //
-//	target key, inlinkSeparator                      counter of links
-//	target key, inlinkSeparator, relative source key  crawl.Rel, anchor
+//	target ID, inlinkSeparator, countMarker, target key  counter of links
+//	target ID, inlinkSeparator, relative source key      crawl.Rel, anchor
 //
-// A count lies next to its links, so a new link touches one place in the store,
-// and the store's prefix compression holds the target once.
+// Only the counter's row holds the target's URL. Two URLs never share a counter,
+// and a scan reports an ID that has two counters.
 
 // inlinkSeparator sorts before every byte of a URL key, so the rows of one target
 // are contiguous.
 const inlinkSeparator = "\x00"
+
+// countMarker sorts before every relative source key.
+const countMarker = "\x00"
+
+// A target ID is a checksum of the host, which keeps a site's targets adjacent,
+// and 16 bytes of the SHA-256 of the target key.
+const (
+	hostChecksumBytes = 4
+	targetIDBytes     = hostChecksumBytes + 16
+)
+
+// computeTargetID returns an ID without the bytes 0 and 1, which end the store's
+// Bloom filter prefix.
+func computeTargetID(targetKey []byte) (id [targetIDBytes]byte) {
+	host, _, _ := bytes.Cut(targetKey, []byte("/"))
+	binary.BigEndian.PutUint32(id[:], crc32.ChecksumIEEE(host))
+	digest := sha256.Sum256(targetKey)
+	copy(id[hostChecksumBytes:], digest[:])
+	for index, value := range id {
+		id[index] = max(value, 2)
+	}
+	return id
+}
+
+func buildLinkPrefix(targetKey string) string {
+	id := computeTargetID([]byte(targetKey))
+	return string(id[:]) + inlinkSeparator
+}
 
 // Most links stay within a host, so a source key is stored relative to its target:
 // one byte, and then what the two keys do not share. The byte is otherHostMarker,
@@ -70,9 +102,9 @@ type InlinkCount struct {
 
 // inlinkWriter applies link changes to one transaction. It reads nothing.
 type inlinkWriter struct {
-	transaction client.ReadWriter
-	rows        stringArena
-	value       []byte
+	transaction      client.ReadWriter
+	rows             stringArena
+	value, targetKey []byte
 }
 
 // The deltas are shared because a variadic call through an interface allocates.
@@ -99,12 +131,19 @@ func (w *inlinkWriter) removeLink(sourceKey, target string) {
 }
 
 func (w *inlinkWriter) buildKeys(sourceKey, target string) (linkKey, countKey client.Key) {
-	builder := w.rows.beginString(len(target) + len(inlinkSeparator) + len(sourceKey) + 1)
-	writeURLKey(builder, target)
+	writeURLKey(w.rows.beginString(len(target)), target)
 	targetKey := w.rows.endString()
-	builder.WriteString(inlinkSeparator)
+	w.targetKey = append(w.targetKey[:0], targetKey...)
+	id := computeTargetID(w.targetKey)
+	builder := w.rows.beginString(len(id) + len(inlinkSeparator+countMarker) + len(targetKey))
+	builder.Write(id[:])
+	builder.WriteString(inlinkSeparator + countMarker)
+	builder.WriteString(targetKey)
 	countRow := w.rows.endString()
 	marker, rest := cutRelativeSourceKey(targetKey, sourceKey)
+	builder = w.rows.beginString(len(id) + len(inlinkSeparator) + 1 + len(rest))
+	builder.Write(id[:])
+	builder.WriteString(inlinkSeparator)
 	builder.WriteByte(marker)
 	builder.WriteString(rest)
 	return client.Key{Table: inlinkTable, Row: w.rows.endString(), Column: valueColumn},
@@ -123,7 +162,7 @@ func CountInlinks(ctx context.Context, reader client.Reader, targets []string) (
 		return nil, err
 	}
 	for index := range keys {
-		keys[index].Row += inlinkSeparator
+		keys[index].Row = buildLinkPrefix(keys[index].Row) + countMarker + keys[index].Row
 	}
 	return sumFirstValues(ctx, reader, keys)
 }
@@ -135,8 +174,9 @@ func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource 
 	if err := validateURL(target); err != nil {
 		return nil, err
 	}
-	rows := client.NewPrefixRange(inlinkTable, encodeURLKey(target)+inlinkSeparator)
-	rows.Start, rows.Limit = rows.Start+"\x00", limit
+	targetKey := encodeURLKey(target)
+	rows := client.NewPrefixRange(inlinkTable, buildLinkPrefix(targetKey))
+	rows.Start, rows.Limit = rows.Start+string(rune(otherHostMarker)), limit
 	if afterSource != "" {
 		if err := validateURL(afterSource); err != nil {
 			return nil, err
@@ -144,7 +184,9 @@ func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource 
 		after, _ := new(inlinkWriter).buildKeys(encodeURLKey(afterSource), target)
 		rows.Start = after.Row + "\x00"
 	}
-	return collectRows(scanInlinks(ctx, reader, rows))
+	return collectRows(decodeRows(reader.Scan(ctx, rows), func(cell client.Cell) (Inlink, error) {
+		return decodeInlink(targetKey, target, cell)
+	}))
 }
 
 // ScanInlinks yields every link. A *MalformedRowError does not end the sequence.
@@ -158,28 +200,57 @@ func ScanInlinkCounts(ctx context.Context, reader client.Reader) iter.Seq2[Inlin
 	return scanInlinkCounts(ctx, reader, client.Range{Table: inlinkTable})
 }
 
+// scanInlinks joins the link rows with the counters, which hold the targets' URLs.
 func scanInlinks(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[Inlink, error] {
-	var targetKey, target string
-	var isTargetValid bool
-	return decodeRows(reader.Scan(ctx, rows), func(cell client.Cell) (Inlink, error) {
-		rowTargetKey, relativeSourceKey, _ := strings.Cut(cell.Row, inlinkSeparator)
-		if rowTargetKey != targetKey {
-			targetKey = rowTargetKey
-			target, isTargetValid = decodeURLKey(targetKey)
+	return func(yield func(Inlink, error) bool) {
+		counterRows := rows
+		counterRows.Start = rows.Start[:min(len(rows.Start), targetIDBytes)]
+		nextCounter, stop := iter.Pull2(reader.ScanCounters(ctx, counterRows))
+		defer stop()
+		var counterID, targetKey, target string
+		for cell, err := range reader.Scan(ctx, rows) {
+			id, _, _ := strings.Cut(cell.Row, inlinkSeparator)
+			for err == nil && counterID < id {
+				counter, counterErr, found := nextCounter()
+				if err = counterErr; !found {
+					break
+				}
+				counterID, targetKey, _ = strings.Cut(counter.Row, inlinkSeparator+countMarker)
+				target, _ = decodeURLKey(targetKey)
+			}
+			var link Inlink
+			switch {
+			case err != nil:
+				yield(link, err)
+				return
+			case counterID != id:
+				err = &MalformedRowError{Key: cell.Key}
+			default:
+				link, err = decodeInlink(targetKey, target, cell)
+			}
+			if !yield(link, err) {
+				return
+			}
 		}
-		source, isSourceValid := decodeURLKey(decodeRelativeSourceKey(targetKey, relativeSourceKey))
-		if !isTargetValid || !isSourceValid || cell.Column != valueColumn || len(cell.Value) == 0 {
-			return Inlink{}, &MalformedRowError{Key: cell.Key}
-		}
-		return Inlink{Target: target, Source: source, Rel: crawl.Rel(cell.Value[0]), Anchor: string(cell.Value[1:])}, nil
-	})
+	}
+}
+
+func decodeInlink(targetKey, target string, cell client.Cell) (Inlink, error) {
+	_, relativeSourceKey, _ := strings.Cut(cell.Row, inlinkSeparator)
+	source, isSourceValid := decodeURLKey(decodeRelativeSourceKey(targetKey, relativeSourceKey))
+	if target == "" || !isSourceValid || cell.Column != valueColumn || len(cell.Value) == 0 {
+		return Inlink{}, &MalformedRowError{Key: cell.Key}
+	}
+	return Inlink{Target: target, Source: source, Rel: crawl.Rel(cell.Value[0]), Anchor: string(cell.Value[1:])}, nil
 }
 
 func scanInlinkCounts(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[InlinkCount, error] {
+	previousID := ""
 	return decodeRows(reader.ScanCounters(ctx, rows), func(counter client.Counter) (InlinkCount, error) {
-		targetKey, hasSeparator := strings.CutSuffix(counter.Row, inlinkSeparator)
+		id, targetKey, _ := strings.Cut(counter.Row, inlinkSeparator+countMarker)
 		target, ok := decodeURLKey(targetKey)
-		if !ok || !hasSeparator || counter.Column != valueColumn || len(counter.Values) > 1 {
+		isCollision := id == previousID
+		if previousID = id; !ok || isCollision || counter.Column != valueColumn || len(counter.Values) > 1 {
 			return InlinkCount{}, &MalformedRowError{Key: counter.Key}
 		}
 		return InlinkCount{Target: target, Count: counter.GetValue(0)}, nil
