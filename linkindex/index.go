@@ -96,7 +96,7 @@ func splitTables(ctx context.Context, cluster *client.Client) error {
 		boundaries []string
 	}{
 		{pageTable, urlKeyBoundaries},
-		{inlinkTable, []string{"", "\x55", "\xaa"}},
+		{inlinkTable, urlKeyBoundaries},
 		{clusterMemberTable, []string{""}},
 		{clusterSizeTable, []string{""}},
 		{domainTable, []string{""}},

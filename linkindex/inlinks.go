@@ -1,11 +1,7 @@
 package linkindex
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"hash/crc32"
 	"iter"
 	"math"
 	"strings"
@@ -17,43 +13,15 @@ import (
 // This file holds all that depends on how reverse links and inbound counts are
 // stored:
 //
-//	target ID, inlinkSeparator, countMarker, target key  counter of links
-//	target ID, inlinkSeparator, relative source key      crawl.Rel, anchor
+//	target key, inlinkSeparator                      counter of links
+//	target key, inlinkSeparator, relative source key  crawl.Rel, anchor
 //
-// Only the counter's row holds the target's URL. Two URLs never share a counter,
-// and a scan reports an ID that has two counters.
+// A count lies next to its links, so a new link touches one place in the store,
+// and the store's prefix compression holds the target once.
 
 // inlinkSeparator sorts before every byte of a URL key, so the rows of one target
 // are contiguous.
 const inlinkSeparator = "\x00"
-
-// countMarker sorts before every relative source key.
-const countMarker = "\x00"
-
-// A target ID is a checksum of the host, which keeps a site's targets adjacent,
-// and 16 bytes of the SHA-256 of the target key.
-const (
-	hostChecksumBytes = 4
-	targetIDBytes     = hostChecksumBytes + 16
-)
-
-// computeTargetID returns an ID without the bytes 0 and 1, which end the store's
-// Bloom filter prefix.
-func computeTargetID(targetKey []byte) (id [targetIDBytes]byte) {
-	host, _, _ := bytes.Cut(targetKey, []byte("/"))
-	binary.BigEndian.PutUint32(id[:], crc32.ChecksumIEEE(host))
-	digest := sha256.Sum256(targetKey)
-	copy(id[hostChecksumBytes:], digest[:])
-	for index, value := range id {
-		id[index] = max(value, 2)
-	}
-	return id
-}
-
-func buildLinkPrefix(targetKey string) string {
-	id := computeTargetID([]byte(targetKey))
-	return string(id[:]) + inlinkSeparator
-}
 
 // Most links stay within a host, so a source key is stored relative to its target:
 // one byte, and then what the two keys do not share. The byte is otherHostMarker,
@@ -102,9 +70,9 @@ type InlinkCount struct {
 
 // inlinkWriter applies link changes to one transaction. It reads nothing.
 type inlinkWriter struct {
-	transaction      client.ReadWriter
-	rows             stringArena
-	value, targetKey []byte
+	transaction client.ReadWriter
+	rows        stringArena
+	value       []byte
 }
 
 // The deltas are shared because a variadic call through an interface allocates.
@@ -131,19 +99,12 @@ func (w *inlinkWriter) removeLink(sourceKey, target string) {
 }
 
 func (w *inlinkWriter) buildKeys(sourceKey, target string) (linkKey, countKey client.Key) {
-	writeURLKey(w.rows.beginString(len(target)), target)
+	builder := w.rows.beginString(len(target) + len(inlinkSeparator) + len(sourceKey) + 1)
+	writeURLKey(builder, target)
 	targetKey := w.rows.endString()
-	w.targetKey = append(w.targetKey[:0], targetKey...)
-	id := computeTargetID(w.targetKey)
-	builder := w.rows.beginString(len(id) + len(inlinkSeparator+countMarker) + len(targetKey))
-	builder.Write(id[:])
-	builder.WriteString(inlinkSeparator + countMarker)
-	builder.WriteString(targetKey)
+	builder.WriteString(inlinkSeparator)
 	countRow := w.rows.endString()
 	marker, rest := cutRelativeSourceKey(targetKey, sourceKey)
-	builder = w.rows.beginString(len(id) + len(inlinkSeparator) + 1 + len(rest))
-	builder.Write(id[:])
-	builder.WriteString(inlinkSeparator)
 	builder.WriteByte(marker)
 	builder.WriteString(rest)
 	return client.Key{Table: inlinkTable, Row: w.rows.endString(), Column: valueColumn},
@@ -162,7 +123,7 @@ func CountInlinks(ctx context.Context, reader client.Reader, targets []string) (
 		return nil, err
 	}
 	for index := range keys {
-		keys[index].Row = buildLinkPrefix(keys[index].Row) + countMarker + keys[index].Row
+		keys[index].Row += inlinkSeparator
 	}
 	return sumFirstValues(ctx, reader, keys)
 }
@@ -174,9 +135,8 @@ func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource 
 	if err := validateURL(target); err != nil {
 		return nil, err
 	}
-	targetKey := encodeURLKey(target)
-	rows := client.NewPrefixRange(inlinkTable, buildLinkPrefix(targetKey))
-	rows.Start, rows.Limit = rows.Start+string(rune(otherHostMarker)), limit
+	rows := client.NewPrefixRange(inlinkTable, encodeURLKey(target)+inlinkSeparator)
+	rows.Start, rows.Limit = rows.Start+"\x00", limit
 	if afterSource != "" {
 		if err := validateURL(afterSource); err != nil {
 			return nil, err
@@ -184,9 +144,7 @@ func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource 
 		after, _ := new(inlinkWriter).buildKeys(encodeURLKey(afterSource), target)
 		rows.Start = after.Row + "\x00"
 	}
-	return collectRows(decodeRows(reader.Scan(ctx, rows), func(cell client.Cell) (Inlink, error) {
-		return decodeInlink(targetKey, target, cell)
-	}))
+	return collectRows(scanInlinks(ctx, reader, rows))
 }
 
 // ScanInlinks yields every link. A *MalformedRowError does not end the sequence.
@@ -200,57 +158,28 @@ func ScanInlinkCounts(ctx context.Context, reader client.Reader) iter.Seq2[Inlin
 	return scanInlinkCounts(ctx, reader, client.Range{Table: inlinkTable})
 }
 
-// scanInlinks joins the link rows with the counters, which hold the targets' URLs.
 func scanInlinks(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[Inlink, error] {
-	return func(yield func(Inlink, error) bool) {
-		counterRows := rows
-		counterRows.Start = rows.Start[:min(len(rows.Start), targetIDBytes)]
-		nextCounter, stop := iter.Pull2(reader.ScanCounters(ctx, counterRows))
-		defer stop()
-		var counterID, targetKey, target string
-		for cell, err := range reader.Scan(ctx, rows) {
-			id, _, _ := strings.Cut(cell.Row, inlinkSeparator)
-			for err == nil && counterID < id {
-				counter, counterErr, found := nextCounter()
-				if err = counterErr; !found {
-					break
-				}
-				counterID, targetKey, _ = strings.Cut(counter.Row, inlinkSeparator+countMarker)
-				target, _ = decodeURLKey(targetKey)
-			}
-			var link Inlink
-			switch {
-			case err != nil:
-				yield(link, err)
-				return
-			case counterID != id:
-				err = &MalformedRowError{Key: cell.Key}
-			default:
-				link, err = decodeInlink(targetKey, target, cell)
-			}
-			if !yield(link, err) {
-				return
-			}
+	var targetKey, target string
+	var isTargetValid bool
+	return decodeRows(reader.Scan(ctx, rows), func(cell client.Cell) (Inlink, error) {
+		rowTargetKey, relativeSourceKey, _ := strings.Cut(cell.Row, inlinkSeparator)
+		if rowTargetKey != targetKey {
+			targetKey = rowTargetKey
+			target, isTargetValid = decodeURLKey(targetKey)
 		}
-	}
-}
-
-func decodeInlink(targetKey, target string, cell client.Cell) (Inlink, error) {
-	_, relativeSourceKey, _ := strings.Cut(cell.Row, inlinkSeparator)
-	source, isSourceValid := decodeURLKey(decodeRelativeSourceKey(targetKey, relativeSourceKey))
-	if target == "" || !isSourceValid || cell.Column != valueColumn || len(cell.Value) == 0 {
-		return Inlink{}, &MalformedRowError{Key: cell.Key}
-	}
-	return Inlink{Target: target, Source: source, Rel: crawl.Rel(cell.Value[0]), Anchor: string(cell.Value[1:])}, nil
+		source, isSourceValid := decodeURLKey(decodeRelativeSourceKey(targetKey, relativeSourceKey))
+		if !isTargetValid || !isSourceValid || cell.Column != valueColumn || len(cell.Value) == 0 {
+			return Inlink{}, &MalformedRowError{Key: cell.Key}
+		}
+		return Inlink{Target: target, Source: source, Rel: crawl.Rel(cell.Value[0]), Anchor: string(cell.Value[1:])}, nil
+	})
 }
 
 func scanInlinkCounts(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[InlinkCount, error] {
-	previousID := ""
 	return decodeRows(reader.ScanCounters(ctx, rows), func(counter client.Counter) (InlinkCount, error) {
-		id, targetKey, _ := strings.Cut(counter.Row, inlinkSeparator+countMarker)
+		targetKey, hasSeparator := strings.CutSuffix(counter.Row, inlinkSeparator)
 		target, ok := decodeURLKey(targetKey)
-		isCollision := id == previousID
-		if previousID = id; !ok || isCollision || counter.Column != valueColumn || len(counter.Values) > 1 {
+		if !ok || !hasSeparator || counter.Column != valueColumn || len(counter.Values) > 1 {
 			return InlinkCount{}, &MalformedRowError{Key: counter.Key}
 		}
 		return InlinkCount{Target: target, Count: counter.GetValue(0)}, nil

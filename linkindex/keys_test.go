@@ -80,15 +80,14 @@ func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 		}
 		linkA, countA := writer.buildKeys(encodeURLKey(sources[0]), targets[0])
 		linkB, countB := writer.buildKeys(encodeURLKey(sources[1]), targets[1])
-		prefix := buildLinkPrefix(encodeURLKey(targets[0]))
-		require.Equal(t, prefix+countMarker+encodeURLKey(targets[0]), countA.Row)
+		require.Equal(t, encodeURLKey(targets[0])+inlinkSeparator, countA.Row)
 		if targets[0] == targets[1] {
 			require.Equal(t, sources[0] == sources[1], linkA.Row == linkB.Row)
 		} else {
 			require.Equal(t, cmp.Compare(countA.Row, countB.Row), cmp.Compare(linkA.Row, linkB.Row))
 		}
-		require.Equal(t, targets[0] == targets[1], strings.HasPrefix(linkB.Row, prefix))
-		require.Equal(t, encodeURLKey(sources[0]), decodeRelativeSourceKey(encodeURLKey(targets[0]), linkA.Row[len(prefix):]))
+		require.Equal(t, targets[0] == targets[1], strings.HasPrefix(linkB.Row, countA.Row))
+		require.Equal(t, encodeURLKey(sources[0]), decodeRelativeSourceKey(encodeURLKey(targets[0]), linkA.Row[len(countA.Row):]))
 	})
 }
 

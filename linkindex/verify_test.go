@@ -66,8 +66,7 @@ func TestVerifyNamesEachKindOfCorruptedRow(t *testing.T) {
 	require.Equal(t, RowCounts{Pages: 3, Inlinks: 2, InlinkCounts: 1, Clusters: 1, Domains: 3}, report.RowCounts)
 
 	linkKey, countKey := buildInlinkKeys(sourceA, targetURL)
-	extraLinkKey, _ := buildInlinkKeys("http://x.com/", targetURL)
-	_, extraCountKey := buildInlinkKeys(sourceA, "http://x.com/")
+	extraLinkKey, extraCountKey := buildInlinkKeys(sourceA, "http://x.com/")
 	const linkRow, link = targetURL + " from " + sourceA, `anchor="T" rel=[]`
 	formatDomain := func(pages, outlinks, inlinks, externalInlinks int) string {
 		return fmt.Sprintf("pages=%d outlinks=%d inlinks=%d external_inlinks=%d", pages, outlinks, inlinks, externalInlinks)
@@ -79,13 +78,14 @@ func TestVerifyNamesEachKindOfCorruptedRow(t *testing.T) {
 		expected []Difference
 	}{
 		"missing link":   {replaceCell(linkKey, []byte("\x00T"), nil), []Difference{{ViewInlinks, linkRow, link, ""}}},
-		"extra link":     {replaceCell(extraLinkKey, nil, []byte("\x00T")), []Difference{{ViewInlinks, targetURL + " from http://x.com/", "", link}}},
+		"extra link":     {replaceCell(extraLinkKey, nil, []byte("\x00T")), []Difference{{ViewInlinks, "http://x.com/ from " + sourceA, "", link}}},
 		"altered anchor": {replaceCell(linkKey, []byte("\x00T"), []byte("\x00U")), []Difference{{ViewInlinks, linkRow, link, `anchor="U" rel=[]`}}},
 		"altered flags":  {replaceCell(linkKey, []byte("\x00T"), []byte("\x02T")), []Difference{{ViewInlinks, linkRow, link, `anchor="T" rel=[ugc]`}}},
 		"malformed link": {replaceCell(malformedKey, nil, []byte("\x00")), []Difference{
 			{ViewInlinks, `"no separator"`, "", (&MalformedRowError{Key: malformedKey}).Error()},
 		}},
 
+		"missing count": {addToCounter(countKey, -2), []Difference{{ViewInlinkCounts, targetURL, "2", ""}}},
 		"extra count":   {addToCounter(extraCountKey, -1), []Difference{{ViewInlinkCounts, "http://x.com/", "", "-1"}}},
 		"altered count": {addToCounter(countKey, 1), []Difference{{ViewInlinkCounts, targetURL, "2", "3"}}},
 
