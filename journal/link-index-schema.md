@@ -4,11 +4,19 @@ All figures are from a 32-core AMD EPYC VM that other jobs were using (load aver
 
 ## Schema
 
-The problem: four views that are never torn, within 660 µs of CPU per change for the whole system. The baseline takes the simple schema of [docs/views.md](../docs/views.md#storage): a row per reverse link, a blind count delta, and two copies of each page. Denser layouts are to be compared with it. `linkindex/inlinks.go` alone knows how links and counts are encoded; pre-splitting and verification also name their two tables.
+The problem: four views that are never torn, within 660 µs of CPU per change for the whole system. The baseline took the simple schema: a row per reverse link, a blind count delta in a table of its own, and two copies of each page with an ack cell. The present one is in [docs/views.md](../docs/views.md#storage), and differs in three ways:
 
-| Choice | Alternative (not built) | Why |
+| Commit | Change |
+|---|---|
+| `b673c9f` | The indexed version is a reference to the source version, so a page is stored once. |
+| `f121eea` | The indexed version is the observer's ack, which saves a read and a write per page. |
+| `eec79c9` | A count lies in the row before its target's links, and a source on the same host is stored relative to its target. |
+
+[reverse-link-layout.md](reverse-link-layout.md) compares it with packed cells and with target IDs, and [page-storage.md](page-storage.md) with blind revisions. `linkindex/inlinks.go` alone knows how links and counts are encoded; pre-splitting and verification also name their table. The measurements in this entry are of the baseline.
+
+| Choice | Alternative (not built unless linked) | Why |
 |---|---|---|
-| URL keys with a reversed host | Fixed-width IDs | No collisions and no lookup to list a source. The cost is two URLs in every link key. |
+| URL keys with a reversed host | [Fixed-width IDs](reverse-link-layout.md) | No collisions and no lookup to list a source. The cost is the target URL in every link key. |
 | The scheme as one byte after the host | The scheme first | A site's http and https pages share a range. |
 | `0x00` between target and source | Escaping, or a length prefix | A normalized URL has no zero byte, and `NewVersion` checks that. A length prefix would scatter a domain. |
 | Escaped content hashes | The same separator | A hash is opaque and may hold zero bytes. Escaping keeps the order, so export joins sizes and members in one pass. |
@@ -32,11 +40,11 @@ One run of 200,000 changes through `cutwater ingest` on three stores took 40 s i
 
 Prefix coding has a cost: a page of 12 KB can expand to 16 MB of rows, so 512 such pages would not fit a transaction. The observer gives up on a batch past 32 MiB of writes, and the worker bisects it. One page always fits: `limits_test.go` replaces every link of pages at each limit. Such a commit took 0.8 s, and 21 s under the race detector, where those tests are left out.
 
-**Open:** a batch read is bounded in rows and not in bytes. 512 pages that are each 16 MiB when encoded would be read at once by a worker, or by ingest. A byte limit in `BatchGet` that returns `ErrTooLarge` would fix both, since both bisect on it.
+A batch read was at first bounded in rows and not in bytes, so a worker or ingest could read 512 pages of 16 MiB at once. Since `99e15ef`, `BatchGet` returns `ErrTooLarge` past 128 MiB, and both bisect on it.
 
 ## Ingest batching
 
-Pages of all requests share transactions. A row is in one transaction at a time; a later version waits on the batch that has it. When no transaction is running, the next starts after 1 ms per page of the previous one, less one, and after 25 ms at most. A lone page thus has no delay, and above 1,000 pages/s batches grow. A fixed delay would slow a sequential client, and no delay would make a transaction per commit latency at any load (neither was built).
+Pages of all requests share transactions. A row is in one transaction at a time; a later version waits on the batch that has it. When no transaction is running, the next starts after 1 ms per page of the previous one, less one, and after 60 ms at most (25 ms in the baseline). A lone page thus has no delay, and above 1,000 pages/s batches grow. A fixed delay would slow a sequential client, and no delay would make a transaction per commit latency at any load (neither was built).
 
 ### Overload
 
