@@ -23,8 +23,6 @@ type Reader interface {
 	Get(ctx context.Context, key Key) (Cell, error)
 	// BatchGet returns a cell for each key, in the same order.
 	BatchGet(ctx context.Context, keys []Key) ([]Cell, error)
-	// BatchGetRows returns the existing cells of each row, by column.
-	BatchGetRows(ctx context.Context, table string, rows []string) ([][]Cell, error)
 	// Scan yields the existing cells of a range, by row and then by column. It
 	// ends after yielding an error.
 	Scan(ctx context.Context, rows Range) iter.Seq2[Cell, error]

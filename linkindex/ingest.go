@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -114,32 +113,43 @@ type WriteResult struct {
 	// Timestamp is one at which every given version, or a version that wins over
 	// it, is committed. It is set also if nothing was written.
 	Timestamp client.Timestamp
-	// IsWritten[i] reports whether versions[i] was stored as a revision.
+	// IsWritten[i] reports whether versions[i] became the page's source version.
 	IsWritten []bool
 }
 
-// WritePages stores, in one transaction, a revision for each of versions that wins
-// over the other given ones. It reads nothing and never conflicts. The observer
-// deletes a revision that loses, so the call is safe to repeat after any error.
+// WritePages stores, in one transaction, each of versions that wins over the
+// stored version of its page and over the other given ones. A replay writes
+// nothing, so the call is safe to repeat after any error.
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		return WriteResult{}, err
 	}
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
-	result.Timestamp, err = x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		column := revisionColumnPrefix + string(binary.BigEndian.AppendUint64(nil, uint64(transaction.StartTimestamp())))
-		for keyIndex, key := range keys {
-			transaction.Notify(key)
-			key.Column = column
-			transaction.Set(key, versions[winners[keyIndex]].value)
-			result.IsWritten[winners[keyIndex]] = true
+	commitTimestamp, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		cells, err := transaction.BatchGet(ctx, keys)
+		if err != nil {
+			return err
+		}
+		for keyIndex, cell := range cells {
+			version, order := versions[winners[keyIndex]], 1
+			if cell.Exists {
+				if order, err = compareEncodedPages(version.url, version.value, cell.Value); err != nil {
+					return fmt.Errorf("source version of page %s: %w", version.url, err)
+				}
+				result.Timestamp = max(result.Timestamp, cell.Timestamp)
+			}
+			result.IsWritten[winners[keyIndex]] = order > 0
+			if order > 0 {
+				transaction.Set(keys[keyIndex], version.value)
+			}
 		}
 		return nil
 	})
 	if err != nil {
 		return WriteResult{}, err
 	}
+	result.Timestamp = max(result.Timestamp, commitTimestamp)
 	return result, nil
 }
 

@@ -14,12 +14,8 @@ const (
 	clusterSizeTable   = "cs"
 	domainTable        = "dm"
 
-	// A page row has a revision cell for each write, named by revisionColumnPrefix
-	// and the start timestamp, and indexedColumn, which holds the column of the
-	// indexed revision. sourceColumn is only notified.
-	revisionColumnPrefix = "r"
-	sourceColumn         = "s"
-	indexedColumn        = "i"
+	sourceColumn  = "s"
+	indexedColumn = "i"
 	// valueColumn is the only column of every table but pageTable.
 	valueColumn = "v"
 )

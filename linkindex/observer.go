@@ -35,7 +35,13 @@ func (x *Index) Observer() observer.Observer {
 // its source version. It reads only those rows, and writes only rows that belong
 // to one of the pages and counter deltas, so runs on different pages never conflict.
 func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, rows []string) error {
-	pages, err := transaction.BatchGetRows(ctx, pageTable, rows)
+	keys := make([]client.Key, 0, 2*len(rows))
+	for _, row := range rows {
+		keys = append(keys,
+			client.Key{Table: pageTable, Row: row, Column: sourceColumn},
+			client.Key{Table: pageTable, Row: row, Column: indexedColumn})
+	}
+	cells, err := transaction.BatchGet(ctx, keys)
 	if err != nil {
 		return err
 	}
@@ -45,17 +51,8 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 			return fmt.Errorf("%w: the first %d of %d pages write more than %d bytes",
 				client.ErrTooLarge, index, len(rows), maxBatchWriteBytes)
 		}
-		source, indexed, err := resolveRevisions(pages[index])
-		if err == nil {
-			err = differ.indexPage(row, source, indexed)
-		}
-		if err != nil {
+		if err := differ.indexPage(row, cells[2*index], cells[2*index+1]); err != nil {
 			return fmt.Errorf("index page %s: %w", GetRowURL(row), err)
-		}
-		for _, cell := range pages[index] {
-			if isRevision(cell) && cell.Column != source.Column {
-				transaction.Delete(cell.Key)
-			}
 		}
 	}
 	differ.flushDomainDeltas()
@@ -116,7 +113,7 @@ func (d *pageDiffer) indexPage(row string, source, indexed client.Cell) error {
 		d.sourceDelta[pagesField]++
 	}
 	moveClusterMember(d.transaction, url, getClusterHash(&d.indexed), getClusterHash(&d.source))
-	d.transaction.Set(indexedKey, []byte(source.Column))
+	d.transaction.Copy(source, indexedColumn)
 	return nil
 }
 

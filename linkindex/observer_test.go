@@ -15,6 +15,14 @@ func buildPageKey(url, column string) client.Key {
 	return client.Key{Table: pageTable, Row: encodeURLKey(url), Column: column}
 }
 
+func TestDeletingSourceCellRemovesPageFromViews(t *testing.T) {
+	f := newFixture(t)
+	f.startWorker()
+	f.indexChanges(parseChange(t, pageURL, 1, `"content_hash":"h","links":["/a"]`))
+	timestamp := f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(buildPageKey(pageURL, sourceColumn)) })
+	require.Equal(t, views{}, f.readViews(f.waitUntilIndexed(timestamp)))
+}
+
 // writeCounter counts writes and drops them, which isolates the cost of the diff.
 type writeCounter struct {
 	client.ReadWriter

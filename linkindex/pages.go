@@ -36,36 +36,29 @@ func GetPageSummaries(ctx context.Context, reader client.Reader, urls []string) 
 // readPages decodes each indexed version with decode, or only its header if
 // decode is nil.
 func readPages(ctx context.Context, reader client.Reader, urls []string, decode func(string, []byte) (*crawl.Change, error)) ([]Page, error) {
-	rows := make([]string, len(urls))
-	for index, url := range urls {
-		if err := validateURL(url); err != nil {
-			return nil, err
-		}
-		rows[index] = encodeURLKey(url)
+	keys, err := buildURLKeys(pageTable, urls, sourceColumn, indexedColumn)
+	if err != nil {
+		return nil, err
 	}
-	cells, err := reader.BatchGetRows(ctx, pageTable, rows)
+	cells, err := reader.BatchGet(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
 	pages := make([]Page, len(urls))
 	var decoder pageDecoder
 	for index, url := range urls {
-		source, indexed, err := resolveRevisions(cells[index])
-		if err != nil {
-			return nil, err
-		}
-		page := &pages[index]
+		page, source, indexed := &pages[index], cells[2*index], cells[2*index+1]
 		page.IsPending = !bytes.Equal(source.Value, indexed.Value)
 		if !indexed.Exists {
 			continue
 		}
-		err = decoder.readHeader(url, indexed.Value)
+		err := decoder.readHeader(url, indexed.Value)
 		page.Indexed, page.LinkCount = decoder.getChange(url), decoder.linkCount
 		if err == nil && decode != nil {
 			page.Indexed, err = decode(url, indexed.Value)
 		}
 		if err != nil {
-			return nil, &MalformedRowError{Key: indexed.Key, Cause: err}
+			return nil, &MalformedRowError{Key: keys[2*index+1], Cause: err}
 		}
 	}
 	return pages, nil
@@ -74,21 +67,7 @@ func readPages(ctx context.Context, reader client.Reader, urls []string, decode 
 // ScanPages yields the indexed version of every page, tombstones included. A
 // *MalformedRowError does not end the sequence.
 func ScanPages(ctx context.Context, reader client.Reader) iter.Seq2[*crawl.Change, error] {
-	return func(yield func(*crawl.Change, error) bool) {
-		for cells, err := range groupByRow(reader.Scan(ctx, client.Range{Table: pageTable})) {
-			var change *crawl.Change
-			var indexed client.Cell
-			if err == nil {
-				_, indexed, err = resolveRevisions(cells)
-			}
-			if err == nil && indexed.Exists {
-				change, err = decodePageCell(indexed)
-			}
-			if (change != nil || err != nil) && !yield(change, err) {
-				return
-			}
-		}
-	}
+	return decodeRows(reader.Scan(ctx, client.Range{Table: pageTable, Column: indexedColumn}), decodePageCell)
 }
 
 func decodePageCell(cell client.Cell) (*crawl.Change, error) {

@@ -82,29 +82,6 @@ func buildURLKeys(table string, urls []string, columns ...string) ([]client.Key,
 	return keys, nil
 }
 
-// groupByRow yields the cells of each row of scan in a slice that it reuses.
-func groupByRow(scan iter.Seq2[client.Cell, error]) iter.Seq2[[]client.Cell, error] {
-	return func(yield func([]client.Cell, error) bool) {
-		var cells []client.Cell
-		for cell, err := range scan {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if len(cells) > 0 && cell.Row != cells[0].Row {
-				if !yield(cells, nil) {
-					return
-				}
-				cells = cells[:0]
-			}
-			cells = append(cells, cell)
-		}
-		if len(cells) > 0 {
-			yield(cells, nil)
-		}
-	}
-}
-
 func sumFirstValues(ctx context.Context, reader client.Reader, keys []client.Key) ([]int64, error) {
 	counters, err := reader.BatchSum(ctx, keys)
 	if err != nil {

@@ -1,6 +1,7 @@
 package linkindex
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +15,12 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 )
 
-// verifyParallelism bounds the shards that Verify scans at once.
-const verifyParallelism = 8
+const (
+	// verifyParallelism bounds the shards that Verify scans at once.
+	verifyParallelism = 8
+	// maxPendingCheckCount bounds the pending pages checked by one read.
+	maxPendingCheckCount = 64
+)
 
 // viewScanner feeds the recomputed and the stored rows of a snapshot to a sink.
 type viewScanner struct {
@@ -69,6 +74,8 @@ type rangeScan struct {
 
 	report    Report
 	linkCount int64
+	// pendingCells holds the indexed cells of pending pages not yet checked.
+	pendingCells []client.Cell
 }
 
 func newRowValue(numbers ...int64) (value rowValue) {
@@ -134,26 +141,41 @@ func (s *rangeScan) reportIfMalformed(view string, err error) bool {
 }
 
 func (s *rangeScan) scanPages(ctx context.Context) error {
-	for cells, err := range groupByRow(s.scanner.snapshot.Scan(ctx, s.rows)) {
+	var row string
+	var source, indexed client.Cell
+	finishRow := func() error {
+		defer func() { source, indexed = client.Cell{}, client.Cell{} }()
+		if !s.checkSources || (source.Exists == indexed.Exists && bytes.Equal(source.Value, indexed.Value)) {
+			return nil
+		}
+		indexed.Row = row
+		return s.checkUnindexedSource(ctx, source, indexed)
+	}
+	for cell, err := range s.scanner.snapshot.Scan(ctx, s.rows) {
 		if err != nil {
 			return err
 		}
-		source, indexed, err := resolveRevisions(cells)
-		if s.reportIfMalformed(ViewPages, err) {
-			continue
+		if cell.Row != row {
+			if err := finishRow(); err != nil {
+				return err
+			}
+			row = cell.Row
 		}
-		if indexed.Exists {
-			if change, err := decodePageCell(indexed); !s.reportIfMalformed(ViewPages, err) {
+		switch cell.Column {
+		case sourceColumn:
+			source = cell
+		case indexedColumn:
+			indexed = cell
+			if change, err := decodePageCell(cell); !s.reportIfMalformed(ViewPages, err) {
 				s.report.RowCounts.Pages++
 				s.recomputePage(change)
 			}
 		}
-		if s.checkSources && source.Column != indexed.Column {
-			indexed.Row = source.Row
-			s.checkUnindexedRevisions(cells, indexed)
-		}
 	}
-	return nil
+	if err := finishRow(); err != nil {
+		return err
+	}
+	return s.checkPendingPages(ctx)
 }
 
 // recomputePage adds what page contributes to each view. It follows the view
@@ -185,16 +207,47 @@ func (s *rangeScan) recomputePage(page *crawl.Change) {
 	s.linkCount += int64(len(page.Links))
 }
 
-// checkUnindexedRevisions checks a page whose winning revision is not the indexed
-// one. Every revision that wins over indexed must be above the watermark.
-func (s *rangeScan) checkUnindexedRevisions(cells []client.Cell, indexed client.Cell) {
-	for _, cell := range cells {
-		if isRevision(cell) && cell.Timestamp <= s.scanner.processed && winsOver(cell, indexed) {
-			s.reportUnindexedSource(cell, indexed)
-			return
-		}
+// checkUnindexedSource checks a page whose source version is not the indexed one.
+// That is correct only for a source version above the watermark that wins.
+func (s *rangeScan) checkUnindexedSource(ctx context.Context, source, indexed client.Cell) error {
+	if !source.Exists || source.Timestamp <= s.scanner.processed || !winsOver(source, indexed) {
+		s.reportUnindexedSource(source, indexed)
+		return nil
 	}
 	s.report.PendingPages++
+	if s.pendingCells = append(s.pendingCells, indexed); len(s.pendingCells) < maxPendingCheckCount {
+		return nil
+	}
+	return s.checkPendingPages(ctx)
+}
+
+// checkPendingPages reads the pending pages at the watermark, because a source
+// version above it may hide an earlier one that was never indexed.
+func (s *rangeScan) checkPendingPages(ctx context.Context) error {
+	pendingCells := s.pendingCells
+	s.pendingCells = nil
+	if len(pendingCells) == 0 || s.scanner.processed == 0 {
+		return nil
+	}
+	keys := make([]client.Key, len(pendingCells))
+	for index, indexed := range pendingCells {
+		keys[index] = client.Key{Table: pageTable, Row: indexed.Row, Column: sourceColumn}
+	}
+	var sources []client.Cell
+	snapshot, err := s.scanner.index.cluster.NewSnapshotAt(ctx, s.scanner.processed)
+	if err == nil {
+		sources, err = snapshot.BatchGet(ctx, keys)
+	}
+	if errors.Is(err, client.ErrSnapshotTooOld) {
+		// The hidden versions are garbage-collected, so no query can observe them.
+		return nil
+	}
+	for index, source := range sources {
+		if source.Exists && winsOver(source, pendingCells[index]) {
+			s.reportUnindexedSource(source, pendingCells[index])
+		}
+	}
+	return err
 }
 
 // winsOver reports whether source is a valid version that wins over indexed.

@@ -121,20 +121,20 @@ func TestVerifyNamesCorruptedPages(t *testing.T) {
 	const url = "http://a.com/gone"
 	encodeTombstone := func(fetchSecond int64) []byte { return encodePage(parseChange(t, url, fetchSecond, `"deleted":true`)) }
 	for name, testCase := range map[string]struct {
-		url, column string
-		corrupt     []byte
+		url     string
+		corrupt []byte
 	}{
-		"missing":   {url, indexedColumn, nil},
-		"dangling":  {url, indexedColumn, []byte("x")},
-		"newer":     {url, revisionColumnPrefix, encodeTombstone(6)},
-		"malformed": {url, revisionColumnPrefix, []byte("x")},
-		"extra":     {"http://a.com/extra", revisionColumnPrefix, encodeTombstone(5)},
+		"missing":   {url, nil},
+		"older":     {url, encodeTombstone(4)},
+		"newer":     {url, encodeTombstone(6)},
+		"malformed": {url, []byte("x")},
+		"extra":     {"http://a.com/extra", encodeTombstone(5)},
 	} {
-		key := buildPageKey(testCase.url, testCase.column)
+		key := buildPageKey(testCase.url, indexedColumn)
 		original, err := f.takeSnapshot().Get(t.Context(), key)
 		require.NoError(t, err)
 		corrupt := replaceCell(key, original.Value, testCase.corrupt)
-		f.waitUntilIndexed(f.writeCells(func(transaction client.ReadWriter) { corrupt(transaction, false) }))
+		f.writeCells(func(transaction client.ReadWriter) { corrupt(transaction, false) })
 		differences := f.verifyIndex().Differences
 		require.NotEmpty(t, differences, name)
 		for _, difference := range differences {
@@ -193,6 +193,17 @@ func TestScanClustersFailsOnClusterWithoutMembers(t *testing.T) {
 	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(buildSizeKey("a"), 1) })
 	_, err := collectRows(ScanClusters(t.Context(), f.takeSnapshot()))
 	require.ErrorContains(t, err, `cluster "a" has size 1 but no member row`)
+}
+
+func TestWritePagesKeepsSourceVersionOfUnknownFormat(t *testing.T) {
+	f := newFixture(t)
+	change := parseChange(t, pageURL, 1, `"deleted":true`)
+	f.writeCells(func(transaction client.ReadWriter) {
+		transaction.Set(buildPageKey(pageURL, sourceColumn), append([]byte{pageFormat + 1}, encodePage(change)[1:]...))
+	})
+	_, err := f.index.WritePages(t.Context(), encodeVersions(t, change))
+	require.ErrorIs(t, err, errInvalidPageEncoding)
+	require.ErrorContains(t, err, pageURL)
 }
 
 func TestBucketSumIsExactModulo128Bits(t *testing.T) {

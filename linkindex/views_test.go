@@ -50,15 +50,18 @@ func TestWinningVersionIsIndependentOfArrivalOrder(t *testing.T) {
 	require.Empty(t, f.verifyIndex().Differences)
 }
 
-func TestReplayLeavesOneRevision(t *testing.T) {
+func TestReplayWritesNothingAndReturnsTimestampOfWinner(t *testing.T) {
 	f := newFixture(t)
 	change := parseChange(t, pageURL, 2, `"links":["/a"]`)
 	first := f.writeChanges(change, change)
 	require.Equal(t, []bool{true, false}, first.IsWritten)
 
 	replay := f.writeChanges(change, parseChange(t, pageURL, 1, `"deleted":true`))
-	require.Equal(t, []bool{true, false}, replay.IsWritten)
+	require.Equal(t, []bool{false, false}, replay.IsWritten)
 	require.GreaterOrEqual(t, replay.Timestamp, first.Timestamp)
+	cell, err := f.takeSnapshot().Get(t.Context(), buildPageKey(pageURL, sourceColumn))
+	require.NoError(t, err)
+	require.Equal(t, first.Timestamp, cell.Timestamp)
 
 	page, err := GetPage(t.Context(), f.takeSnapshot(), pageURL)
 	require.NoError(t, err)
@@ -67,10 +70,6 @@ func TestReplayLeavesOneRevision(t *testing.T) {
 	page, err = GetPage(t.Context(), f.waitUntilIndexed(replay.Timestamp), pageURL)
 	require.NoError(t, err)
 	require.Equal(t, Page{Indexed: change, LinkCount: 1}, page)
-	rows, err := f.takeSnapshot().BatchGetRows(t.Context(), pageTable, []string{encodeURLKey(pageURL)})
-	require.NoError(t, err)
-	require.Len(t, rows[0], 2)
-	require.Equal(t, first.Timestamp, rows[0][1].Timestamp)
 }
 
 func TestLinkRules(t *testing.T) {

@@ -89,28 +89,6 @@ func (r *Reader) Get(family Family, row, column []byte, timestamp uint64) *pb.Ce
 	return &pb.Cell{}
 }
 
-// AppendRow appends the existing cells of row at timestamp, without their Row. It
-// omits reserved columns.
-func (r *Reader) AppendRow(cells []*pb.Cell, row []byte, timestamp uint64) []*pb.Cell {
-	familyPrefix := append(KeyspaceData.GetBound(row), byte(FamilyCell))
-	r.isInGroup = true
-	r.seek(familyPrefix)
-	for r.iterator.Valid() && bytes.HasPrefix(r.iterator.Key(), familyPrefix) {
-		r.columnPrefix = append(r.columnPrefix[:0], r.getKey().getColumnPrefix()...)
-		column := r.columnPrefix[len(familyPrefix):]
-		if column[0] != ReservedColumnPrefix && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)) {
-			if cell := r.readColumn(FamilyCell); cell != nil {
-				cell.Column, _ = cutEscaped(column)
-				cells = append(cells, cell)
-			}
-		}
-		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
-	}
-	r.recordError(r.iterator.Error())
-	r.seekKey = r.seekKey[:0]
-	return cells
-}
-
 // GetLatestCommit returns the commit timestamp of the newest version of a cell,
 // a deletion included, or zero.
 func (r *Reader) GetLatestCommit(row, column []byte) uint64 {

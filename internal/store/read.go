@@ -109,11 +109,6 @@ func validateRead(c call, request *pb.ReadRequest) error {
 	}
 }
 
-// isRowGet reports whether the keys of request have no column, and so name whole rows.
-func isRowGet(request *pb.ReadRequest) bool {
-	return len(request.Keys) > 0 && len(request.Keys[0].Column) == 0
-}
-
 func fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse) {
 	family := mvcc.FamilyCell
 	if request.IsCounter {
@@ -123,16 +118,6 @@ func fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.Rea
 		response.Cells, response.ResumeRow = reader.Scan(mvcc.ScanOptions{
 			Family: family, Column: request.Column, Timestamp: response.Timestamp, MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
 		})
-		return
-	}
-	if isRowGet(request) {
-		for index, byteCount := 0, 0; index < len(request.Keys) && byteCount < maxResponseBytes; index++ {
-			start := len(response.Cells)
-			response.Cells = append(reader.AppendRow(response.Cells, request.Keys[index].Row, response.Timestamp), &pb.Cell{})
-			for _, cell := range response.Cells[start:] {
-				byteCount += len(cell.Column) + len(cell.Value)
-			}
-		}
 		return
 	}
 	response.Cells = make([]*pb.Cell, 0, len(request.Keys))
@@ -153,7 +138,7 @@ func (l *leader) listBlockingLocks(c call, request *pb.ReadRequest, timestamp ui
 			candidates = append(candidates, held)
 		}
 	}
-	isCellGet := len(request.Keys) > 0 && !request.IsCounter && !isRowGet(request)
+	isCellGet := len(request.Keys) > 0 && !request.IsCounter
 	l.mutex.Lock()
 	if isCellGet {
 		for _, key := range request.Keys {
@@ -196,9 +181,6 @@ func blocksRead(lock *mvcc.Lock, c call, request *pb.ReadRequest) bool {
 func readsColumn(request *pb.ReadRequest, row, column []byte) bool {
 	if len(request.Keys) == 0 {
 		return len(request.Column) == 0 || bytes.Equal(column, request.Column)
-	}
-	if isRowGet(request) {
-		column = nil
 	}
 	_, isRead := slices.BinarySearchFunc(request.Keys, &pb.Cell{Row: row, Column: column}, (*pb.Cell).CompareAddress)
 	return isRead
