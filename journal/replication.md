@@ -4,7 +4,7 @@
 
 One event loop owns all groups and does no I/O; the log writer and the appliers are separate (`AsyncStorageWrites`). A pool of loops was not needed: payloads pass through the loop as pointers.
 
-Idle groups are not quiescent. The stable timestamp needs a quorum round for every shard twenty times a second anyway, and those rounds share one message per peer. Whether that holds 20,000 shards on 400 stores within budget has not been measured.
+Idle groups are not quiescent. The stable timestamp needs a quorum round for every shard ten times a second anyway, and those rounds share one message per peer. Whether that holds 20,000 shards on 400 stores within budget has not been measured.
 
 ## Snapshots outside Raft
 

@@ -17,7 +17,7 @@ const (
 	uncollectedDivisor = 2
 	// spareDeltaCount is how many deltas a counter keeps unfolded. Deleting a delta
 	// on three replicas costs more than adding it up in the occasional read.
-	spareDeltaCount = 15
+	spareDeltaCount = 63
 )
 
 // maintainShards does the periodic work of the shards that the store leads.

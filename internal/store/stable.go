@@ -9,7 +9,7 @@ import (
 
 // stableInterval is how often stable timestamps advance. Default queries lag
 // commits by up to this much.
-const stableInterval = 50 * time.Millisecond
+const stableInterval = 100 * time.Millisecond
 
 // runStableRounds advances the stable timestamp of every shard that the store
 // leads, with one timestamp for the store and one message to each peer.
