@@ -196,6 +196,9 @@ func (a *applier) applyMaintenance(command *pb.MaintenanceCommand) error {
 		a.writer.Delete(key)
 	}
 	a.state.Usage, a.state.Uncollected = a.state.Usage.Add(command.UsageChange), a.state.Uncollected.Add(command.UncollectedChange)
+	if command.Compacts {
+		a.store.startCompaction(a.state.Shard)
+	}
 	return nil
 }
 

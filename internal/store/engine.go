@@ -112,6 +112,18 @@ func (s *store) flushEngine() error {
 	}
 }
 
+// startCompaction rewrites the data of a shard in the background.
+func (s *store) startCompaction(shard *pb.ShardDescriptor) {
+	s.tasks.Go(func() {
+		if !acquireSlot(s.scanSlots, s.ctx.Done()) {
+			return
+		}
+		defer func() { <-s.scanSlots }()
+		// The engine reports a failed compaction through its event listener.
+		_ = s.engine.Compact(s.ctx, mvcc.KeyspaceData.GetBound(shard.Start), mvcc.KeyspaceData.GetBound(shard.End), false)
+	})
+}
+
 // readShardState returns nil if the shard has no state in reader. With
 // isDurableOnly it ignores what has not been flushed.
 func readShardState(reader pebble.Reader, shardID uint64, isDurableOnly bool) (state *pb.ShardState, err error) {

@@ -15,6 +15,10 @@ const (
 	// A shard is collected once this fraction of its keys or bytes has not been
 	// examined. That bounds its garbage, and makes scanning cost a constant per write.
 	uncollectedDivisor = 2
+	// A collection that deletes two thirds of a shard, and at least this many keys, is
+	// followed by a compaction. Scans would otherwise step over the engine's tombstones,
+	// and the disk stay full, until enough new writes arrive.
+	minCompactedKeyCount = 100_000
 	// spareDeltaCount is how many deltas a counter keeps unfolded. Deleting a delta
 	// on three replicas costs more than adding it up in the occasional read.
 	spareDeltaCount = 63
@@ -139,16 +143,22 @@ func (l *leader) collectGarbage(planned *plannedCollection) {
 		return
 	}
 	var proposalError error
+	var deletedCount int64
 	usage, err := mvcc.CollectGarbage(l.store.engine, l.shard.Start, l.shard.End, state.SafePoint, spareDeltaCount, func(command *pb.MaintenanceCommand) error {
 		if proposalError = l.proposeMaintenance(command); proposalError == nil {
 			l.store.events.record(eventCollectedKey, len(command.Deletes))
+			deletedCount += int64(len(command.Deletes))
 		}
 		return proposalError
 	})
 	if proposalError != nil || l.store.checkEngineError(err) != nil {
 		return
 	}
-	if l.proposeMaintenance(&pb.MaintenanceCommand{UsageChange: usage.Subtract(state.Usage), UncollectedChange: new(pb.Usage).Subtract(planned.examined)}) == nil {
+	last := &pb.MaintenanceCommand{
+		UsageChange: usage.Subtract(state.Usage), UncollectedChange: new(pb.Usage).Subtract(planned.examined),
+		Compacts: deletedCount >= minCompactedKeyCount && 3*deletedCount >= 2*usage.KeyCount,
+	}
+	if l.proposeMaintenance(last) == nil {
 		l.store.events.record(eventCollection, 1)
 	}
 	l.mutex.Lock()

@@ -837,8 +837,10 @@ type MaintenanceCommand struct {
 	ReadTimestamp     uint64 `protobuf:"varint,3,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	UsageChange       *Usage `protobuf:"bytes,4,opt,name=usage_change,json=usageChange,proto3" json:"usage_change,omitempty"`
 	UncollectedChange *Usage `protobuf:"bytes,5,opt,name=uncollected_change,json=uncollectedChange,proto3" json:"uncollected_change,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Most of the shard's keys have been deleted, so each replica compacts its rows.
+	Compacts      bool `protobuf:"varint,6,opt,name=compacts,proto3" json:"compacts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MaintenanceCommand) Reset() {
@@ -904,6 +906,13 @@ func (x *MaintenanceCommand) GetUncollectedChange() *Usage {
 		return x.UncollectedChange
 	}
 	return nil
+}
+
+func (x *MaintenanceCommand) GetCompacts() bool {
+	if x != nil {
+		return x.Compacts
+	}
+	return false
 }
 
 type KeyValue struct {
@@ -1244,13 +1253,14 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1f\n" +
 	"\vis_decision\x18\x05 \x01(\bR\n" +
-	"isDecision\"\xf1\x01\n" +
+	"isDecision\"\x8d\x02\n" +
 	"\x12MaintenanceCommand\x12&\n" +
 	"\x04sets\x18\x01 \x03(\v2\x12.cutwater.KeyValueR\x04sets\x12\x18\n" +
 	"\adeletes\x18\x02 \x03(\fR\adeletes\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x04R\rreadTimestamp\x122\n" +
 	"\fusage_change\x18\x04 \x01(\v2\x0f.cutwater.UsageR\vusageChange\x12>\n" +
-	"\x12uncollected_change\x18\x05 \x01(\v2\x0f.cutwater.UsageR\x11uncollectedChange\"2\n" +
+	"\x12uncollected_change\x18\x05 \x01(\v2\x0f.cutwater.UsageR\x11uncollectedChange\x12\x1a\n" +
+	"\bcompacts\x18\x06 \x01(\bR\bcompacts\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"G\n" +

@@ -310,6 +310,7 @@ func (m *MaintenanceCommand) CloneVT() *MaintenanceCommand {
 	r.ReadTimestamp = m.ReadTimestamp
 	r.UsageChange = m.UsageChange.CloneVT()
 	r.UncollectedChange = m.UncollectedChange.CloneVT()
+	r.Compacts = m.Compacts
 	if rhs := m.Sets; rhs != nil {
 		tmpContainer := make([]*KeyValue, len(rhs))
 		for k, v := range rhs {
@@ -945,6 +946,9 @@ func (this *MaintenanceCommand) EqualVT(that *MaintenanceCommand) bool {
 		return false
 	}
 	if !this.UncollectedChange.EqualVT(that.UncollectedChange) {
+		return false
+	}
+	if this.Compacts != that.Compacts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1800,6 +1804,16 @@ func (m *MaintenanceCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Compacts {
+		i--
+		if m.Compacts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.UncollectedChange != nil {
 		size, err := m.UncollectedChange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2430,6 +2444,9 @@ func (m *MaintenanceCommand) SizeVT() (n int) {
 	if m.UncollectedChange != nil {
 		l = m.UncollectedChange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Compacts {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4477,6 +4494,26 @@ func (m *MaintenanceCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compacts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compacts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6967,6 +7004,26 @@ func (m *MaintenanceCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compacts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compacts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
