@@ -36,6 +36,8 @@ type Writer struct {
 	Deferred map[*Lock]uint64
 	// Written counts the data keys added to Batch.
 	Written pb.Usage
+	// TombstoneCount counts those of them that delete a cell.
+	TombstoneCount int64
 
 	key []byte
 }
@@ -131,6 +133,7 @@ func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.Observe
 				w.setVersion(FamilyCell, mutation, timestamp, kindValue)
 			case OperationDelete:
 				w.setVersion(FamilyCell, mutation, timestamp, kindTombstone)
+				w.TombstoneCount++
 			case OperationCopy:
 				w.setVersion(FamilyCell, mutation, timestamp, kindReference)
 			case OperationAdd:

@@ -88,7 +88,10 @@ func (a *applier) commitAndContinue() error {
 
 func (a *applier) foldUsage() {
 	a.state.Usage, a.state.Uncollected = a.state.Usage.Add(&a.writer.Written), a.state.Uncollected.Add(&a.writer.Written)
+	// A tombstone also makes garbage of an older version, which may have been examined.
+	a.state.Uncollected.KeyCount += a.writer.TombstoneCount
 	a.writer.Written.Reset()
+	a.writer.TombstoneCount = 0
 }
 
 func (a *applier) updateLeader(update func(*leader)) {

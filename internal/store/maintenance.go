@@ -19,9 +19,11 @@ const (
 	// followed by a compaction. Scans would otherwise step over the engine's tombstones,
 	// and the disk stay full, until enough new writes arrive.
 	minCompactedKeyCount = 100_000
-	// spareDeltaCount is how many deltas a counter keeps unfolded. Deleting a delta
-	// on three replicas costs more than adding it up in the occasional read.
-	spareDeltaCount = 63
+	// A counter keeps one delta unfolded for so many keys of its shard, up to a limit.
+	// Deleting a delta on three replicas costs more than adding it up in the occasional
+	// read, which matters only where there are many.
+	keysPerSpareDelta  = 4096
+	maxSpareDeltaCount = 63
 )
 
 // maintainShards does the periodic work of the shards that the store leads.
@@ -144,6 +146,7 @@ func (l *leader) collectGarbage(planned *plannedCollection) {
 	}
 	var proposalError error
 	var deletedCount int64
+	spareDeltaCount := int(min(max(state.Usage.GetKeyCount(), 0)/keysPerSpareDelta, maxSpareDeltaCount))
 	usage, err := mvcc.CollectGarbage(l.store.engine, l.shard.Start, l.shard.End, state.SafePoint, spareDeltaCount, func(command *pb.MaintenanceCommand) error {
 		if proposalError = l.proposeMaintenance(command); proposalError == nil {
 			l.store.events.record(eventCollectedKey, len(command.Deletes))
