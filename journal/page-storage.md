@@ -12,7 +12,7 @@ A page version is about 2.5 KB, the largest value in the system. The baseline re
 | Needs from the store | References that garbage collection respects | A batched read of whole rows |
 | A replay or a losing version | Writes nothing, and is reported as `unchanged` | Is replicated, stored, observed and deleted |
 
-**Result: blind revisions use about 4% less CPU on the crawl. Main still reads, compares and writes, because the gain costs a documented part of the ingest API. The choice is open.**
+**Result: blind revisions use about 4% less CPU on the crawl. Main still reads, compares and writes, because the gain costs a documented part of the ingest API.** Blind revisions are commit `cb866c5`, and `c336e47` removes them.
 
 ## Measurements
 
