@@ -27,9 +27,9 @@ const (
 	// The limits on the depth of level 0: compact, refuse ingest, stall all writes.
 	// Links arrive in random order, so each compaction of level 0 rewrites all of
 	// the next level. A deep level 0 makes that rare, and Bloom filters keep it cheap.
-	l0CompactionDepth = 10
-	l0OverloadDepth   = 30
-	l0StopWritesDepth = 60
+	l0CompactionDepth = 20
+	l0OverloadDepth   = 45
+	l0StopWritesDepth = 80
 
 	// Values of minSeparatedValueBytes or more go to blob files, which compactions
 	// do not rewrite until half of their content is garbage.
@@ -82,7 +82,7 @@ func (s *store) newEngineOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = 16 << 20
 	for level := range options.Levels {
-		options.Levels[level].BlockSize = 16 << 10
+		options.Levels[level].BlockSize = 32 << 10
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
 		options.Levels[level].IndexBlockSize = 256 << 10
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
