@@ -136,7 +136,7 @@ func (c *Client) collectChecksums(ctx context.Context, row []byte) (*pb.ShardDes
 	if err = errors.Join(err, c.router.Refresh(ctx, row)); err != nil {
 		return nil, nil, err
 	}
-	checksums := map[string]string{}
+	checksums, indexes := map[string]string{}, map[uint64]bool{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, member := range started.Shard.Membership.Members {
@@ -148,11 +148,15 @@ func (c *Client) collectChecksums(ctx context.Context, row []byte) (*pb.ShardDes
 			name := c.router.GetDirectory().Stores[member.NodeId].GetName()
 			mutex.Lock()
 			defer mutex.Unlock()
+			indexes[response.GetChecksumIndex()] = true
 			if checksums[name] = fmt.Sprintf("%x", response.GetChecksum()); callError != nil {
 				err = fmt.Errorf("checksum of shard %d on store %q: %s", started.Shard.Id, name, callError.Error())
 			}
 		})
 	}
 	group.Wait()
+	if err == nil && len(indexes) > 1 {
+		err = fmt.Errorf("the replicas of shard %d computed their checksums at different log indexes", started.Shard.Id)
+	}
 	return started.Shard, checksums, err
 }

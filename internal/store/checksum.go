@@ -17,6 +17,7 @@ const (
 type checksumJob struct {
 	started, finished chan struct{}
 	checksum          []byte
+	index             uint64
 	err               error
 }
 
@@ -34,7 +35,7 @@ func (r *replica) startChecksum(checksumID uint64) error {
 	job := s.getChecksumJob(checksumID)
 	select {
 	case <-job.started:
-		// The request was repeated. Every replica keeps the first result.
+		// The request was repeated. The replica keeps its first result.
 		return nil
 	default:
 	}
@@ -42,6 +43,7 @@ func (r *replica) startChecksum(checksumID uint64) error {
 	if err != nil {
 		return err
 	}
+	job.index = view.state.AppliedIndex
 	close(job.started)
 	s.tasks.Go(func() {
 		defer close(job.finished)
@@ -58,14 +60,14 @@ func (r *replica) startChecksum(checksumID uint64) error {
 	return nil
 }
 
-func (s *store) awaitChecksum(c call, request *pb.ChecksumCommand) ([]byte, error) {
+func (s *store) awaitChecksum(c call, request *pb.ChecksumCommand) (checksum []byte, index uint64, err error) {
 	job := s.getChecksumJob(request.ChecksumId)
 	select {
 	case <-job.started:
 		<-job.finished
-		return job.checksum, job.err
+		return job.checksum, job.index, job.err
 	case <-time.After(checksumStartTimeout):
 	case <-c.ctx.Done():
 	}
-	return nil, pb.NewFailure(pb.Failure_PENDING, "replica has not applied the checksum command")
+	return nil, 0, pb.NewFailure(pb.Failure_PENDING, "replica has not applied the checksum command")
 }

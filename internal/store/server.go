@@ -89,7 +89,7 @@ func (s *store) serve(c call) *pb.Response {
 	case *pb.Request_AwaitFreeze:
 		err = s.confirmFreeze(body.AwaitFreeze)
 	case *pb.Request_AwaitChecksum:
-		response.Checksum, err = s.awaitChecksum(c, body.AwaitChecksum)
+		response.Checksum, response.ChecksumIndex, err = s.awaitChecksum(c, body.AwaitChecksum)
 	default:
 		err = errWrongStore
 		if r := s.findReplica(c.Start); r != nil {

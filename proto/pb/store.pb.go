@@ -657,8 +657,11 @@ type Response struct {
 	Progress *ProgressResponse      `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	Claim    *ClaimResponse         `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The shard whose replicas compute the checksum, for start_checksum.
-	Shard         *ShardDescriptor `protobuf:"bytes,7,opt,name=shard,proto3" json:"shard,omitempty"`
-	Checksum      []byte           `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Shard    *ShardDescriptor `protobuf:"bytes,7,opt,name=shard,proto3" json:"shard,omitempty"`
+	Checksum []byte           `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The log index at which the checksum was computed. A repeated start_checksum
+	// can make it differ between replicas.
+	ChecksumIndex uint64 `protobuf:"varint,9,opt,name=checksum_index,json=checksumIndex,proto3" json:"checksum_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +750,13 @@ func (x *Response) GetChecksum() []byte {
 		return x.Checksum
 	}
 	return nil
+}
+
+func (x *Response) GetChecksumIndex() uint64 {
+	if x != nil {
+		return x.ChecksumIndex
+	}
+	return 0
 }
 
 type Failure struct {
@@ -2051,7 +2061,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"renewClaim\x12:\n" +
 	"\fawait_freeze\x18\x14 \x01(\v2\x15.cutwater.MergeIntentH\x00R\vawaitFreeze\x12B\n" +
 	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksumB\x06\n" +
-	"\x04body\"\xd9\x02\n" +
+	"\x04body\"\x80\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -2060,7 +2070,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\v2\x1a.cutwater.ProgressResponseR\bprogress\x12-\n" +
 	"\x05claim\x18\x06 \x01(\v2\x17.cutwater.ClaimResponseR\x05claim\x12/\n" +
 	"\x05shard\x18\a \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\fR\bchecksum\"\xa0\x02\n" +
+	"\bchecksum\x18\b \x01(\fR\bchecksum\x12%\n" +
+	"\x0echecksum_index\x18\t \x01(\x04R\rchecksumIndex\"\xa0\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +

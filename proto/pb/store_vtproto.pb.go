@@ -271,6 +271,7 @@ func (m *Response) CloneVT() *Response {
 	r.Progress = m.Progress.CloneVT()
 	r.Claim = m.Claim.CloneVT()
 	r.Shard = m.Shard.CloneVT()
+	r.ChecksumIndex = m.ChecksumIndex
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1340,6 +1341,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if string(this.Checksum) != string(that.Checksum) {
+		return false
+	}
+	if this.ChecksumIndex != that.ChecksumIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2500,6 +2504,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChecksumIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChecksumIndex))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Checksum) > 0 {
 		i -= len(m.Checksum)
@@ -4003,6 +4012,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.Checksum)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChecksumIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChecksumIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5780,6 +5792,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Checksum = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksumIndex", wireType)
+			}
+			m.ChecksumIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChecksumIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9643,6 +9674,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Checksum = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksumIndex", wireType)
+			}
+			m.ChecksumIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChecksumIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,68 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// observedStream shows each request to observe before it is sent.
+type observedStream struct {
+	grpc.ClientStream
+	observe func(*pb.Request)
+}
+
+func (s observedStream) SendMsg(message any) error {
+	if batch, isBatch := message.(*pb.RequestBatch); isBatch {
+		for _, request := range batch.Requests {
+			s.observe(request)
+		}
+	}
+	return s.ClientStream.SendMsg(message)
+}
+
+// A repeated request puts a checksum command in the log twice. A replica that
+// restarts between the two hashes a later state than the others.
+func TestRepeatedChecksumCommandReportsNoMismatch(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	var once sync.Once
+	started, resumed := make(chan *pb.Request), make(chan struct{})
+	c := f.NewClient(grpc.WithStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+		method string, open grpc.Streamer, options ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		stream, err := open(ctx, description, connection, method, options...)
+		return observedStream{stream, func(request *pb.Request) {
+			if request.GetStartChecksum() != nil {
+				once.Do(func() {
+					started <- request
+					<-resumed
+				})
+			}
+		}}, err
+	}))
+	var comparison sync.WaitGroup
+	defer comparison.Wait()
+	comparison.Go(func() {
+		mismatches, err := c.CompareReplicas(f.ctx)
+		assert.NoError(t, err)
+		assert.Empty(t, mismatches)
+	})
+	defer close(resumed)
+
+	request := <-started
+	_, err := f.router.CallRow(f.ctx, request.Start, &pb.Request{Body: request.Body})
+	require.NoError(t, err)
+	store := f.StoreNodes[2]
+	f.setCell(leftRow, "first")
+	f.workload.verifyReplicas()
+	restartWithDisk(store, store.CopyDisk())
+	f.setCell(leftRow, "second")
+	f.workload.verifyReplicas()
+}
