@@ -241,6 +241,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		if message.RecoveryReply.IsAbsent {
 			g.seedAbsentVoter(message.From)
 		}
+		g.commitRemoval(message.From, message.RecoveryReply.Membership)
 	case g.admitMessage(message):
 		// The only errors are for messages that Raft ignores.
 		_ = g.node.Step(decodeMessage(message))

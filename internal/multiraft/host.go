@@ -171,8 +171,8 @@ func (h *Host) answerForAbsentReplica(message *pb.RaftMessage) *pb.RaftMessage {
 		// The commit index is not synced, so after a power loss no other node may know
 		// that the removal was committed. Under an older membership, this node's answer
 		// must not count, since it has forgotten what it acknowledged.
-		if removal := h.config.Owner.GetRemoval(id.Group); removal != nil && message.RecoveryQuery != nil {
-			return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: message.RecoveryQuery.Nonce, Membership: removal}}
+		if removal := h.config.Owner.GetRemoval(id.Group); removal != nil && (message.RecoveryQuery != nil || message.Type == int32(raftpb.MsgPreVote)) {
+			return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: message.RecoveryQuery.GetNonce(), Membership: removal}}
 		}
 		return nil
 	}

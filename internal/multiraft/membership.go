@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -97,6 +98,27 @@ func (g *Group) planMoveStep(move Move) (*raftpb.ConfChange, error) {
 		return nil, nil
 	}
 	return newChange(raftpb.ConfChangeRemoveNode, removed)
+}
+
+// commitRemoval lets one of two voters learn that the other committed its own removal
+// before destroying itself, which leaves no quorum to commit that again. It took this
+// replica's acknowledgement, so the entry is in its log.
+func (g *Group) commitRemoval(removedReplicaID uint64, committed *pb.Membership) {
+	if committed.GetVersion() != g.membership.Version+1 || committed.FindReplica(removedReplicaID) != nil || g.membership.CountVoters() != 2 ||
+		!isVoter(g.membership.FindReplica(removedReplicaID)) || !isVoter(g.membership.FindReplica(g.id.Replica)) || g.leadership != nil {
+		return
+	}
+	status := g.node.BasicStatus()
+	for index, last := status.GetCommit()+1, g.getLogState().Last.Index; index <= last; index++ {
+		entries, err := g.host.config.Log.GetEntries(g.id, index, index+1, math.MaxUint64)
+		if err != nil || entries[0].GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		if _, next, err := decodeMembershipChange(entries[0].Data); err == nil && next.EqualVT(committed) {
+			_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &removedReplicaID, Term: new(status.GetTerm()), Commit: &index})
+			return
+		}
+	}
 }
 
 // listCaughtUpReplicas returns the leader and the followers that keep up with it.
