@@ -86,6 +86,14 @@ func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campai
 	}
 	r := &replica{store: s, buffer: writebuffer.New(s.engine), id: raftlog.ID{Group: shardID, Replica: state.Shard.Membership.FindNode(s.GetID()).GetReplicaId()}}
 	r.state.Store(state)
+	// With the other replicas intact, this is one more way for a disk to be old.
+	if len(state.DeferredLockIndexes) > 0 && !s.host.HasPosition(r.id, getAppliedPosition(state)) {
+		if state.Shard.Membership.CountVoters() < 3 {
+			return fmt.Errorf("the log of shard %d ends before its applied index %d, and so lacks lock records", shardID, state.AppliedIndex)
+		}
+		s.Logger.Warn("log has lost entries that hold lock records; rebuilding from a snapshot", "shard", shardID)
+		return s.deleteReplica(r, 0, nil)
+	}
 	if err := r.loadLocks(); err != nil {
 		return err
 	}
@@ -157,21 +165,26 @@ func (s *store) destroyReplica(r *replica, tombstone uint64, removal *pb.Members
 			return nil
 		}
 		s.stopReplica(r)
-		shard := r.getShard()
-		s.Logger.Info("destroying replica", "shard", shard.Id, "replica", r.id.Replica)
-		writer := mvcc.Writer{Batch: s.engine.NewBatch()}
-		for _, keyspace := range mvcc.RowKeyspaces {
-			if err := writer.Batch.DeleteRange(keyspace.GetBound(shard.Start), keyspace.GetBound(shard.End), pebble.NoSync); err != nil {
-				return err
-			}
-		}
-		writer.Delete(encodeShardKey(keyspaceState, shard.Id))
-		writer.Set(s.recordTombstone(shard.Id, tombstone, removal))
-		if err := errors.Join(writer.Batch.Commit(pebble.NoSync), writer.Batch.Close()); err != nil {
+		return s.deleteReplica(r, tombstone, removal)
+	}))
+}
+
+// deleteReplica removes the data and the log of a replica that is not running.
+func (s *store) deleteReplica(r *replica, tombstone uint64, removal *pb.Membership) error {
+	shard := r.getShard()
+	s.Logger.Info("destroying replica", "shard", shard.Id, "replica", r.id.Replica)
+	writer := mvcc.Writer{Batch: s.engine.NewBatch()}
+	for _, keyspace := range mvcc.RowKeyspaces {
+		if err := writer.Batch.DeleteRange(keyspace.GetBound(shard.Start), keyspace.GetBound(shard.End), pebble.NoSync); err != nil {
 			return err
 		}
-		return s.removeLogs(r.id)
-	}))
+	}
+	writer.Delete(encodeShardKey(keyspaceState, shard.Id))
+	writer.Set(s.recordTombstone(shard.Id, tombstone, removal))
+	if err := errors.Join(writer.Batch.Commit(pebble.NoSync), writer.Batch.Close()); err != nil {
+		return err
+	}
+	return s.removeLogs(r.id)
 }
 
 // isMergedAway reports whether current proves that shard no longer exists. A
