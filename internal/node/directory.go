@@ -16,7 +16,7 @@ import (
 )
 
 // FormatVersion is the version of everything in a data directory.
-const FormatVersion = 1
+const FormatVersion = 2
 
 const (
 	identityFileName = "IDENTITY"
