@@ -83,6 +83,12 @@ func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 		require.Equal(t, encodeURLKey(targets[0])+inlinkSeparator, countA.Row)
 		if targets[0] == targets[1] {
 			require.Equal(t, sources[0] == sources[1], linkA.Row == linkB.Row)
+			getHost := func(url string) string { return strings.Split(encodeURLKey(url), "/")[0] }
+			if host := getHost(targets[0]); getHost(sources[0]) != host && getHost(sources[1]) != host {
+				require.Equal(t, cmp.Compare(encodeURLKey(sources[0]), encodeURLKey(sources[1])), cmp.Compare(linkA.Row, linkB.Row))
+			} else if getHost(sources[0]) != host {
+				require.Less(t, linkA.Row, linkB.Row)
+			}
 		} else {
 			require.Equal(t, cmp.Compare(countA.Row, countB.Row), cmp.Compare(linkA.Row, linkB.Row))
 		}

@@ -75,7 +75,7 @@ func TestCollectionKeepsEveryAnswerAndNoGarbage(t *testing.T) {
 // columns: between a tombstone and what it hides, or a rollup and what it covers.
 func TestCollectionKeepsEveryAnswerAfterEachCommand(t *testing.T) {
 	t.Parallel()
-	for _, padding := range []int{0, 5} {
+	for _, padding := range []int{0, 3, 7} {
 		m := newModelledEngine(t)
 		row := strings.Repeat("r", maxGarbageCommandBytes/10)
 		for range 15 + padding {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -63,6 +64,12 @@ func TestKeysRoundTrip(t *testing.T) {
 		column, _ := cutEscaped(key[getRowPrefixLength(key)+1:])
 		require.Equal(t, parts, keyParts{DecodeRow(key), column, key.getFamily(), key.getTimestamp(), key.getKind()})
 		require.Equal(t, KeyspaceData.GetBound(parts.row), []byte(key[:getRowPrefixLength(key)]))
+
+		group := parts.row
+		if index := slices.IndexFunc(group, func(character byte) bool { return character <= 1 }); index >= 0 {
+			group = group[:index]
+		}
+		require.Equal(t, 1+len(group)+1, Comparer.Split(key))
 
 		notification := Notification{Observer: string(parts.column), Row: parts.row, Timestamp: parts.timestamp}
 		require.Equal(t, notification, decodeNotificationKey(EncodeNotificationKey(notification)))

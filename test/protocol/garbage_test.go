@@ -54,10 +54,10 @@ func TestLockedSecondaryHoldsBackGarbageCollection(t *testing.T) {
 	x.resolveRows("t:m")
 	// An unhindered collector runs eight rounds in one retention period.
 	fenced := client.Timestamp(f.allocateTimestamp()).Time()
-	f.waitUntil("a retention period has passed", func() bool {
+	f.waitUntil("two retention periods have passed", func() bool {
 		require.LessOrEqual(t, uint64(f.getSafePoint()), x.startTimestamp)
 		x.requireOutcome(pb.DecideRequest_CHECK, pb.DecideResponse_COMMITTED)
-		return client.Timestamp(f.allocateTimestamp()).Time().Sub(fenced) > shortRetention
+		return client.Timestamp(f.allocateTimestamp()).Time().Sub(fenced) > 2*shortRetention
 	})
 
 	f.enableResolvers()
@@ -193,7 +193,7 @@ func (f *fixture) getTotalSize() (byteCount int64) {
 // usage returns to one bound after every burst, and no engine key outlives its data.
 func TestStorageStaysFlatUnderRewrites(t *testing.T) {
 	t.Parallel()
-	const rowCount, valueLength, burstCount, rewriteCount = 20, 400, 3, 15
+	const rowCount, valueLength, burstCount, rewriteCount = 20, 1000, 3, 50
 	f := startFixture(t, clustertest.Options{Retention: shortRetention})
 	f.enableResolvers()
 	f.splitAt("z:")
