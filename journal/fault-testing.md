@@ -60,3 +60,20 @@ The first schedule drew its faults independently, and missed the last three. The
 | Second, after fix 5 (commit 8ff9b36) | 1 to 48 | None |
 
 The last campaign injected 1,568 faults, 28 to 42 a run. The stores counted 178,311 commits, 1,253 rollbacks and 5,025 roll-forwards by resolvers, 1,824 splits, 949 merges, 4,871 moves, 5,312 snapshots and 2,243 collections. The checker evaluated 170,882 cell reads, 43,111 counter reads, 499,644 timestamps and 45,761 watermarks, and held 1,692 undetermined transactions and 1,047 of killed clients to their settled outcomes. With 8 runs at once it took 7 min 50 s, and each run used about 1.7 cores.
+
+## The campaigns on the tuned code
+
+Seeds 1001 to 1200 ran for 60 s each, three at a time on each of 25 8-core VMs.
+
+**The first campaign passed 197.** Seeds 1032, 1082 and 1084 each reported one shard whose replicas differed, and equal replicas at every later comparison. The data was right, and `verify --replicas` was wrong. A repeated request had put the checksum command in the log twice, and a replica that missed the first hashed a later state. `TestRepeatedChecksumCommandReportsNoMismatch` reproduces that with a restart. A checksum now carries its log index, and the comparison is repeated if those differ.
+
+A review of the changes since the baseline reproduced two more defects, which the harness cannot reach:
+
+- A store whose log had lost its end did not start if its engine named a lock record in that part. That replica is now rebuilt from a snapshot.
+- With one replica, the voter being removed could win an election, commit its own removal and destroy itself, leaving no quorum. Its node now tells the other voter.
+
+It also found five tests that had become less strict, two of them shortened after timeouts on an overloaded machine. All five were restored.
+
+**The second campaign, with the same seeds and limits, passed all 200.** Its totals are in [docs/fault-testing.md](../docs/fault-testing.md#results).
+
+The run on separate machines was made twice, before the last engine settings and after the last fix. Both passed; the first had 17 faults and 170,000 changes.

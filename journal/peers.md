@@ -100,3 +100,7 @@ compaction removes them. Compacting the queue's range every 5 s, and publishing 
 oldest active timestamp every second, together gave 74 changes/CPU-s and 360 changes/s
 on the same input, with the check passed. Fluo's figure thus depends on the length of
 the prefix. The bucket count and the compaction interval were not varied.
+
+## On an idle machine
+
+The first run on 32 idle cores, after the engine was tuned, is in [docs/performance.md](../docs/performance.md#peers). Cutwater with three replicas rose from 534 to 810 changes per CPU-second and still loses to PostgreSQL by 2 times. Work after `wait` was 27% of its CPU; a profile of that phase showed compactions and flushes at about half, and the collector's scans and deletions at about a fifth. [crawl-efficiency.md](crawl-efficiency.md) has the cause of the rest.
