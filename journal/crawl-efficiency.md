@@ -20,7 +20,7 @@ Alternating on an idle 32-core VM with `bench --rate 10000`, `3724e59` made 211,
 
 ## The baseline's profile
 
-Stores were 87% of all CPU, and flushes and compactions 55% of that. They kept compacting for 43 s after the load ended. Each change wrote 320 KB to disk, and a store's memtable took 27 KB a change, half of it lock records.
+Stores were 87% of all CPU. They kept compacting for 43 s after the load ended, and in a profile of such a period flushes and compactions were 55% of their time. Each change wrote 320 KB to disk, and a store's memtable took 27 KB a change, since every value passed through it twice, first in a lock record.
 
 ## Each change against its parent
 
