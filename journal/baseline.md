@@ -25,4 +25,4 @@ Each key decision has its own entry:
 
 ## One million changes
 
-`go test ./test/endtoend -run EqualsReference -timeout 2h -changes 1000000` passed on the commits just before the tag, both in order and shuffled and sent twice by four clients. The export equalled the reference: 350,000 pages, 13,519,038 links, 1,786,592 counts, 272,495 clusters and 35,190 domains.
+`go test ./test/endtoend -run EqualsReference -timeout 2h -changes 1000000` passed on commits shortly before the tag, and again after tuning at `4fe498d`, both in order and shuffled and sent twice by four clients. The export equalled the reference: 350,000 pages, 13,519,038 links, 1,786,592 counts, 272,495 clusters and 35,190 domains.
