@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 const (
@@ -34,11 +35,7 @@ func retryRequest[Response any](ctx context.Context, attempt func(context.Contex
 
 // sleepUntil returns nil at wakeTime, or the cause of ctx if that ends first.
 func sleepUntil(ctx context.Context, wakeTime time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(wakeTime)):
-	}
-	return context.Cause(ctx)
+	return rpc.Sleep(ctx, time.Until(wakeTime))
 }
 
 // getScheduledTime returns when event number number of a schedule is due.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -47,8 +46,8 @@ is the headline figure. A run that fails a check exits with 1.
 			if isSustained {
 				options.PreloadPages, options.Duration = bench.SustainedPreloadPages, bench.SustainedDuration
 			}
-			if options.Endpoint != "" && !strings.Contains(options.Endpoint, "://") {
-				options.Endpoint = "http://" + options.Endpoint
+			if options.Endpoint != "" {
+				options.Endpoint = addDefaultScheme(options.Endpoint)
 			}
 			return runBenchmark(command, options, outputFile, isJSON)
 		},

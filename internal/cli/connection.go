@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 const (
@@ -86,10 +87,7 @@ func newClientCommand(command *cobra.Command, action clientAction) (*cobra.Comma
 
 // openConnection returns once the gateway has responded, ready or not.
 func openConnection(ctx context.Context, options connectionOptions, stdout io.Writer, stderr *console) (*connection, error) {
-	options.endpoint = cmp.Or(options.endpoint, os.Getenv(endpointVariable), defaultEndpoint)
-	if !strings.Contains(options.endpoint, "://") {
-		options.endpoint = "http://" + options.endpoint
-	}
+	options.endpoint = addDefaultScheme(cmp.Or(options.endpoint, os.Getenv(endpointVariable), defaultEndpoint))
 	gateway, err := api.NewClient(options.endpoint)
 	if err != nil {
 		return nil, usageError{err}
@@ -117,7 +115,7 @@ func (c *connection) probeGateway(ctx context.Context) error {
 		} else if hasResponded || err == nil {
 			return nil
 		}
-		if time.Now().Before(deadline) && sleepContext(probeContext, minRetryDelay) == nil {
+		if time.Now().Before(deadline) && rpc.Sleep(probeContext, minRetryDelay) == nil {
 			continue
 		}
 		if ctx.Err() != nil {
@@ -174,7 +172,7 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 			c.reportRetry(now, err)
 		}
 		// The next attempt reports the end of callContext.
-		_ = sleepContext(callContext, max(delay/2, api.GetRetryAfter(err))+rand.N(delay))
+		_ = rpc.Sleep(callContext, max(delay/2, api.GetRetryAfter(err))+rand.N(delay))
 	}
 }
 
@@ -200,11 +198,10 @@ func (c *connection) printResult(result any, addRows func(table)) error {
 	return rows.flush()
 }
 
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
+// addDefaultScheme prefixes endpoint with "http://" unless it has a scheme.
+func addDefaultScheme(endpoint string) string {
+	if strings.Contains(endpoint, "://") {
+		return endpoint
 	}
+	return "http://" + endpoint
 }

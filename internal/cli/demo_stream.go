@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 const (
@@ -76,7 +77,7 @@ func (s *demoStream) sendBatches(ctx context.Context) error {
 	var sentCount int64
 	for offset := time.Duration(0); offset < s.duration && (sentCount == 0 || time.Since(s.startTime) < s.duration); offset += demoBatchInterval {
 		scheduledTime := s.startTime.Add(offset)
-		if err := sleepContext(ctx, time.Until(scheduledTime)); err != nil {
+		if err := rpc.Sleep(ctx, time.Until(scheduledTime)); err != nil {
 			group.Go(func() error { return err })
 			break
 		}
@@ -132,7 +133,7 @@ func (s *demoStream) probeChange(ctx context.Context, change *crawl.Change, sche
 		if age > demoCallTimeout {
 			return fmt.Errorf("page %s is committed but not indexed after %s", change.URL, demoCallTimeout)
 		}
-		if err := sleepContext(ctx, max(minProbeInterval, age/10)); err != nil {
+		if err := rpc.Sleep(ctx, max(minProbeInterval, age/10)); err != nil {
 			return err
 		}
 	}

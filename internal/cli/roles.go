@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/gateway"
 	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
@@ -113,7 +114,7 @@ func openLinkIndex(ctx context.Context, storage *client.Client, logger *slog.Log
 		if err == nil || errors.Is(err, linkindex.ErrIncompatibleSchema) {
 			return index, err
 		}
-		if err := sleepContext(ctx, retryDelay); err != nil {
+		if err := rpc.Sleep(ctx, retryDelay); err != nil {
 			return nil, err
 		}
 		logger.Info("worker is waiting for the cluster", "error", err)

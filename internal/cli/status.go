@@ -86,8 +86,7 @@ func addNodeRows(rows table, cluster *client.Status) {
 	}
 	rows.addRow()
 	rows.addRow("STORE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "FAILURE DOMAIN")
-	byName := func(left, right client.StoreStatus) int { return cmp.Compare(left.Name, right.Name) }
-	for _, store := range slices.SortedStableFunc(slices.Values(cluster.Stores), byName) {
+	for _, store := range cluster.Stores {
 		rows.addRow(store.Name, store.Address, store.State, store.ReplicaCount, store.LeaderCount, cmp.Or(store.FailureDomain, "-"))
 	}
 	eventNames := slices.DeleteFunc(slices.Sorted(maps.Keys(cluster.Events)), func(name string) bool { return cluster.Events[name] == 0 })

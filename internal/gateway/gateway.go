@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -132,10 +133,8 @@ func openIndex(ctx context.Context, cluster *client.Client, logger *slog.Logger)
 			return index, floor, err
 		}
 		logger.Info("gateway is waiting for the cluster", "error", err)
-		select {
-		case <-ctx.Done():
-			return nil, 0, ctx.Err()
-		case <-time.After(openRetryDelay):
+		if err := rpc.Sleep(ctx, openRetryDelay); err != nil {
+			return nil, 0, err
 		}
 	}
 }

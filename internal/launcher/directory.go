@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 // Entries of the data directory, beside one directory per coordinator and store.
@@ -114,10 +116,8 @@ func retryUntilTimeout(ctx context.Context, timeout time.Duration, attempt func(
 		if err == nil || time.Now().After(deadline) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(interval):
+		if err := rpc.Sleep(ctx, interval); err != nil {
+			return err
 		}
 	}
 }

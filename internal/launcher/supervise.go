@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 const (
@@ -61,10 +63,8 @@ func (c *Cluster) superviseNode(ctx context.Context, supervised *node) {
 			supervised.process.Running = false
 			supervised.lastExit = fmt.Errorf("%s: %w", name, err)
 		})
-		select {
-		case <-ctx.Done():
+		if rpc.Sleep(ctx, delay) != nil {
 			return
-		case <-time.After(delay):
 		}
 		delay = min(2*delay, maxRestartDelay)
 	}
