@@ -134,12 +134,16 @@ func appendEscaped(key, text []byte) []byte {
 // of key, and the rest of key.
 func cutEscaped(key []byte) (text, rest []byte) {
 	escaped, rest, _ := bytes.Cut(key, []byte{0})
-	text = make([]byte, 0, len(escaped))
+	return appendUnescaped(make([]byte, 0, len(escaped)), escaped), rest
+}
+
+// appendUnescaped inverts appendEscaped. escaped has no terminator.
+func appendUnescaped(text, escaped []byte) []byte {
 	for {
 		before, after, found := bytes.Cut(escaped, []byte{1})
 		text = append(text, before...)
 		if !found {
-			return text, rest
+			return text
 		}
 		text, escaped = append(text, after[0]-1), after[1:]
 	}

@@ -80,6 +80,15 @@ func (r *Router) findRoute(ctx context.Context, row []byte) (*route, error) {
 	}
 }
 
+// FindShardEnd returns where the shard of row ends by the cache, which may be stale.
+func (r *Router) FindShardEnd(ctx context.Context, row []byte) ([]byte, error) {
+	route, err := r.findRoute(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	return route.shard.End, nil
+}
+
 // Refresh asks the coordinator, once, for the stores and the shards from row on.
 func (r *Router) Refresh(ctx context.Context, row []byte) error {
 	select {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -11,6 +12,8 @@ import (
 const (
 	// maxResponseBytes is the size at which a read stops and lets the client continue.
 	maxResponseBytes = 2 << 20
+	// maxChangeBytes is that size for a scan of changes, of which a client holds several.
+	maxChangeBytes = 256 << 10
 	// maxStableSums bounds the cached sums of one shard.
 	maxStableSums = 256
 )
@@ -60,7 +63,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		}
 	}
 	isLongSum := false
-	err := l.readEngine(c.Start, c.End, listCellRows(request.Keys), response.Timestamp, func(reader *mvcc.Reader) {
+	err := l.readEngine(c.Start, c.End, listCellRows(request.Keys), cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
 		reader.OnLongSum = func(row, column []byte) {
 			isLongSum = true
 			l.requestRollup(row, column)
@@ -104,12 +107,20 @@ func validateRead(c call, request *pb.ReadRequest) error {
 		return pb.NewFailure(pb.Failure_INVALID, "read: keys are not sorted")
 	case len(keys) > 0 && (bytes.Compare(keys[0].Row, c.Start) < 0 || bytes.Compare(keys[len(keys)-1].Row, c.End) >= 0):
 		return pb.NewFailure(pb.Failure_INVALID, "read: a key is outside the range [%q, %q)", c.Start, c.End)
+	case request.SinceTimestamp != 0 && (len(keys) > 0 || request.SinceTimestamp > request.Timestamp):
+		return pb.NewFailure(pb.Failure_INVALID, "read: since_timestamp %d needs a scan at a timestamp that is not below it", request.SinceTimestamp)
 	default:
 		return nil
 	}
 }
 
 func fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse) {
+	if request.SinceTimestamp != 0 {
+		response.Changes, response.ResumeRow = reader.ScanChanges(mvcc.ChangeOptions{
+			Column: request.Column, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
+		})
+		return
+	}
 	family := mvcc.FamilyCell
 	if request.IsCounter {
 		family = mvcc.FamilyCounter
@@ -167,7 +178,9 @@ func blocksRead(lock *mvcc.Lock, c call, request *pb.ReadRequest) bool {
 		}
 		for mutation := range mutations.All() {
 			isInFamily := mutation.WritesCell()
-			if request.IsCounter {
+			if request.SinceTimestamp != 0 {
+				isInFamily = mutation.Operation != mvcc.OperationNotify
+			} else if request.IsCounter {
 				isInFamily = mutation.Operation == mvcc.OperationAdd
 			}
 			if isInFamily && readsColumn(request, row, mutation.Column) {

@@ -974,9 +974,12 @@ type ReadRequest struct {
 	// For a scan: the only column to return, if any.
 	Column []byte `protobuf:"bytes,5,opt,name=column,proto3" json:"column,omitempty"`
 	// For a scan: the number of cells after which it stops at the next row.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If not zero, a scan returns the changes to both cells and counters that
+	// committed in (since_timestamp, timestamp], and ignores limit.
+	SinceTimestamp uint64 `protobuf:"varint,15,opt,name=since_timestamp,json=sinceTimestamp,proto3" json:"since_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1051,6 +1054,13 @@ func (x *ReadRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetSinceTimestamp() uint64 {
+	if x != nil {
+		return x.SinceTimestamp
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1059,7 +1069,9 @@ type ReadResponse struct {
 	// For a get: one cell, without its address, for each of the first keys.
 	Cells []*Cell `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
 	// For a scan that stopped early: the row key at which to continue.
-	ResumeRow     []byte `protobuf:"bytes,4,opt,name=resume_row,json=resumeRow,proto3" json:"resume_row,omitempty"`
+	ResumeRow []byte `protobuf:"bytes,4,opt,name=resume_row,json=resumeRow,proto3" json:"resume_row,omitempty"`
+	// For a scan of changes: an encoded mvcc.Batch.
+	Changes       []byte `protobuf:"bytes,15,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1130,13 @@ func (x *ReadResponse) GetCells() []*Cell {
 func (x *ReadResponse) GetResumeRow() []byte {
 	if x != nil {
 		return x.ResumeRow
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -2094,7 +2113,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12\x17\n" +
-	"\ais_copy\x18\x05 \x01(\bR\x06isCopy\"\xc1\x01\n" +
+	"\ais_copy\x18\x05 \x01(\bR\x06isCopy\"\xea\x01\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1d\n" +
@@ -2102,14 +2121,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"is_counter\x18\x03 \x01(\bR\tisCounter\x12\"\n" +
 	"\x04keys\x18\x04 \x03(\v2\x0e.cutwater.CellR\x04keys\x12\x16\n" +
 	"\x06column\x18\x05 \x01(\fR\x06column\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x90\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12'\n" +
+	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\"\xaa\x01\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
 	"is_restart\x18\x02 \x01(\bR\tisRestart\x12$\n" +
 	"\x05cells\x18\x03 \x03(\v2\x0e.cutwater.CellR\x05cells\x12\x1d\n" +
 	"\n" +
-	"resume_row\x18\x04 \x01(\fR\tresumeRow\"o\n" +
+	"resume_row\x18\x04 \x01(\fR\tresumeRow\x12\x18\n" +
+	"\achanges\x18\x0f \x01(\fR\achanges\"o\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +

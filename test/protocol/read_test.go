@@ -28,6 +28,9 @@ func countResults[T any](results iter.Seq2[T, error]) (resultCount int, _ error)
 func TestReaderSeesCommitThatIsAppliedWhileItWaits(t *testing.T) {
 	t.Parallel()
 	rows := client.Range{Table: "t", Start: "m"}
+	countChanges := func(f *fixture, reader client.Reader) (int, error) {
+		return countResults(reader.(*client.Snapshot).ScanChanges(f.ctx, rows, 1))
+	}
 	for name, test := range map[string]struct {
 		write rowWrite
 		read  func(*fixture, client.Reader) (resultCount int, err error)
@@ -44,6 +47,8 @@ func TestReaderSeesCommitThatIsAppliedWhileItWaits(t *testing.T) {
 		"counter scan": {newAdd("t:n", 1), func(f *fixture, reader client.Reader) (int, error) {
 			return countResults(reader.ScanCounters(f.ctx, rows))
 		}},
+		"cell changes":    {newSet("t:n", "x"), countChanges},
+		"counter changes": {newAdd("t:n", 1), countChanges},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

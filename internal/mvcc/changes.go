@@ -1,0 +1,131 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+)
+
+// ChangeOptions selects the versions that ScanChanges reads.
+type ChangeOptions struct {
+	// Column is empty for all columns that are not reserved.
+	Column []byte
+	// Commit timestamps are in (Since, Until]. Garbage collection must not have
+	// passed Since.
+	Since, Until uint64
+	// The scan stops at the first row boundary after it has MaxBytes of changes.
+	MaxBytes int
+}
+
+// ScanChanges returns the writes to the reader's rows in an interval of commit
+// timestamps. If it stops early, resumeRow is the first row that it has not read.
+//
+// A cell has a set or a delete for its last version in the interval, preceded by one
+// for its first if those are two versions. A reference is a set of the value that it
+// refers to. A counter has one add with the sum of its deltas, unless that is zero.
+//
+// Except to follow a reference, it needs no key at or below options.Since.
+func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []byte) {
+	var column, rowPrefix, row []byte
+	if len(options.Column) > 0 {
+		column = appendEscaped(nil, options.Column)
+	}
+	var scan changeScan
+	finishRow := func() {
+		if len(scan.mutations) > 0 {
+			row = appendUnescaped(row[:0], rowPrefix[1:len(rowPrefix)-1])
+			changes, scan.mutations = changes.Append(row, scan.mutations), scan.mutations[:0]
+		}
+	}
+	r.isInGroup = r.isOneGroup
+	r.seek(r.lowerBound)
+	for columnCount := 0; r.iterator.Valid(); columnCount++ {
+		key := r.getKey()
+		rowPrefixLength := getRowPrefixLength(key)
+		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
+			if finishRow(); len(changes) >= options.MaxBytes || columnCount >= maxScannedColumns {
+				return changes, DecodeRow(key)
+			}
+			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
+		}
+		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
+		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
+		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != ReservedColumnPrefix)
+		if isSelected && family != familyOutcome && key.getTimestamp() > options.Since && r.advanceToTimestamp(options.Until) {
+			scan.column = appendUnescaped(scan.column[:0], escapedColumn[:len(escapedColumn)-1])
+			if family == FamilyCell {
+				scan.addCell(r, options.Since)
+			} else {
+				scan.addCounter(r, options.Since)
+			}
+		}
+		if r.isInColumn() {
+			r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
+		}
+	}
+	finishRow()
+	return changes, nil
+}
+
+// advanceToTimestamp moves to the newest version of the current column at or below
+// timestamp, and reports whether there is one.
+func (r *Reader) advanceToTimestamp(timestamp uint64) bool {
+	return r.getKey().getTimestamp() <= timestamp || r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup))
+}
+
+// isAboveTimestamp reports whether the iterator is on a version of the current column
+// above timestamp.
+func (r *Reader) isAboveTimestamp(timestamp uint64) bool {
+	return r.isInColumn() && r.getKey().getTimestamp() > timestamp
+}
+
+// changeScan collects the mutations of one row.
+type changeScan struct {
+	mutations Mutations
+	column    []byte
+	// These are reused buffers.
+	first, last []byte
+}
+
+func (s *changeScan) addCell(r *Reader, since uint64) {
+	var first, last Mutation
+	for ; r.isAboveTimestamp(since); r.iterator.Next() {
+		if last.Operation == 0 {
+			last = s.readVersion(r, s.last[:0])
+			s.last = last.Value
+		} else {
+			first = s.readVersion(r, s.first[:0])
+			s.first = first.Value
+		}
+	}
+	if first.Operation != 0 {
+		s.mutations = s.mutations.Append(first)
+	}
+	if last.Operation != 0 {
+		s.mutations = s.mutations.Append(last)
+	}
+}
+
+// readVersion returns the current version of a cell, with its value appended to buffer.
+func (s *changeScan) readVersion(r *Reader, buffer []byte) Mutation {
+	switch r.getKey().getKind() {
+	case kindTombstone:
+		return Mutation{Operation: OperationDelete, Column: s.column, Value: buffer}
+	case kindReference:
+		return Mutation{Operation: OperationSet, Column: s.column, Value: r.followReference()}
+	default:
+		return Mutation{Operation: OperationSet, Column: s.column, Value: append(buffer, r.getValue()...)}
+	}
+}
+
+// addCounter ignores rollups: the deltas that one includes stay until the safe point
+// has passed them.
+func (s *changeScan) addCounter(r *Reader, since uint64) {
+	for r.sum = r.sum[:0]; r.isAboveTimestamp(since); r.iterator.Next() {
+		if r.getKey().getKind() == kindDelta {
+			r.sum = r.sum.AddEncoded(r.getValue())
+		}
+	}
+	if s.last = r.sum.AppendEncoded(s.last[:0]); len(s.last) > 0 {
+		s.mutations = s.mutations.Append(Mutation{Operation: OperationAdd, Column: s.column, Value: s.last})
+	}
+}

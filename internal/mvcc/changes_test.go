@@ -1,0 +1,85 @@
+package mvcc
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func formatChange(row string, mutation Mutation) string {
+	return fmt.Sprintf("%q/%q %d %q", row, mutation.Column, mutation.Operation, mutation.Value)
+}
+
+func (m *modelledEngine) scanChangesInPages(options ChangeOptions) (changes []string) {
+	for start := []byte{}; start != nil; {
+		m.read(start, func(reader *Reader) {
+			var batch Batch
+			batch, start = reader.ScanChanges(options)
+			for row, mutations := range batch.All() {
+				for mutation := range mutations.All() {
+					changes = append(changes, formatChange(string(row), mutation))
+				}
+			}
+		})
+	}
+	return changes
+}
+
+func (m *modelledEngine) listExpectedChanges(options ChangeOptions) (changes []string) {
+	for _, target := range slices.SortedFunc(maps.Keys(m.versions), func(a, b address) int {
+		return cmp.Or(cmp.Compare(a.row, b.row), cmp.Compare(a.family, b.family), cmp.Compare(a.column, b.column))
+	}) {
+		if target.column != string(options.Column) && (options.Column != nil || target.column[0] == ReservedColumnPrefix) {
+			continue
+		}
+		versions := slices.DeleteFunc(slices.Clone(m.versions[target]), func(v version) bool { return v.timestamp <= options.Since || v.timestamp > options.Until })
+		var sum Vector
+		for index, v := range versions {
+			if target.family == FamilyCounter {
+				sum = sum.AddEncoded(v.Value)
+			} else if index == 0 || index == len(versions)-1 {
+				changes = append(changes, formatChange(target.row, v.Mutation))
+			}
+		}
+		if encoded := sum.AppendEncoded(nil); len(encoded) > 0 {
+			changes = append(changes, formatChange(target.row, Mutation{Operation: OperationAdd, Column: []byte(target.column), Value: encoded}))
+		}
+	}
+	return changes
+}
+
+// The history has rollups on both sides of each end of the interval.
+func TestChangesMatchModelBeforeAndAfterCollection(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		m := newModelledEngine(t)
+		m.commitRandomHistory(t)
+		since := rapid.Uint64Range(0, m.lastTimestamp).Draw(t, "since")
+		until := m.lastTimestamp - rapid.Uint64Range(0, m.lastTimestamp-since).Draw(t, "until lag")
+		for range 2 {
+			for _, options := range []ChangeOptions{{MaxBytes: 1}, {MaxBytes: math.MaxInt}, {Column: []byte("c"), MaxBytes: 30}, {Column: []byte("\xffreserved"), MaxBytes: 30}} {
+				options.Since, options.Until = since, until
+				require.Equal(t, m.listExpectedChanges(options), m.scanChangesInPages(options), "options %+v", options)
+			}
+			m.collectGarbage(since)
+		}
+	})
+}
+
+func TestReferenceIsChangeWithValueFromBeforeInterval(t *testing.T) {
+	t.Parallel()
+	m := newModelledEngine(t)
+	m.commitMutation("row", Mutation{Operation: OperationSet, Column: []byte("source"), Value: []byte("old")})
+	reference := NewReference("source", m.lastTimestamp)
+	m.collectGarbage(m.lastTimestamp)
+	since := m.lastTimestamp
+	m.commitMutation("row", Mutation{Operation: OperationCopy, Column: []byte("copy"), Value: reference})
+	expected := []string{formatChange("row", Mutation{Operation: OperationSet, Column: []byte("copy"), Value: []byte("old")})}
+	require.Equal(t, expected, m.scanChangesInPages(ChangeOptions{Since: since, Until: m.lastTimestamp, MaxBytes: math.MaxInt}))
+}
