@@ -50,7 +50,7 @@ type StoreStatus struct {
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
 	// Events counts conflicts, resolved locks, splits and so on since the store started.
-	Events map[string]uint64 `json:"events"`
+	Events map[string]uint64 `json:"events,omitempty"`
 }
 
 // ShardStatus describes one shard.
@@ -106,7 +106,10 @@ func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
 }
 
 func newStatus(cluster *pb.ClusterStatus) *Status {
-	status := &Status{SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Stores: make([]StoreStatus, len(cluster.Stores))}
+	status := &Status{
+		SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{},
+		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)),
+	}
 	for _, coordinator := range cluster.Coordinators {
 		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State})
 	}

@@ -136,7 +136,8 @@ func (g *testGateway) getStatus() *api.StatusResponse {
 	return response
 }
 
-// sendRaw sends a request without package api. headers alternates names and values.
+// sendRaw sends a request without package api, and checks the exchange against the
+// OpenAPI document. headers alternates names and values.
 func (g *testGateway) sendRaw(method, target, body string, headers ...string) (statusCode int, responseBody string) {
 	g.t.Helper()
 	request, err := http.NewRequestWithContext(g.t.Context(), method, g.endpoint+target, strings.NewReader(body))
@@ -153,6 +154,7 @@ func (g *testGateway) sendRaw(method, target, body string, headers ...string) (s
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	require.NoError(g.t, err)
+	require.NoError(g.t, validateExchange(g.t, request, response, content), "%s %.200s", method, target)
 	return response.StatusCode, string(content)
 }
 

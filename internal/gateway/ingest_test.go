@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -124,6 +125,8 @@ func TestIngestPastRequestLimitIsRefusedBeforeParsing(t *testing.T) {
 	require.Equal(t, time.Second, api.GetRetryAfter(err))
 	counters := gateway.getStatus().Ingest
 	require.Equal(t, []int64{1, 0}, []int64{counters.RefusedRequests, counters.Rejected})
+
+	gateway.requireRefusal(api.CodeOverloaded, http.MethodPost, "/v1/ingest", "")
 
 	// A broken upload fails, and frees its slot.
 	_, err = finish(errors.New("crawler crashed"))

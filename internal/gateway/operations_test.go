@@ -134,6 +134,7 @@ func TestQuarantinedPageIsNamedAndDelaysNoOtherPage(t *testing.T) {
 	gateway.ingestLines(sampleLines...)
 	_, err := gateway.Wait(t.Context(), 0)
 	failure := requireErrorCode(t, api.CodeBlocked, err)
+	gateway.requireRefusal(api.CodeBlocked, http.MethodPost, "/v1/wait", "")
 	require.Contains(t, failure.Message, "http://b.org/corrupt")
 	require.Len(t, failure.BlockedRows, 1)
 	require.Contains(t, failure.BlockedRows[0].Cause, "invalid page encoding")
@@ -148,6 +149,7 @@ func TestGatewayAnswers503UntilTheIndexIsOpen(t *testing.T) {
 	_, err := gateway.Ingest(t.Context(), strings.NewReader(sampleLines[0]))
 	requireErrorCode(t, api.CodeUnavailable, err)
 	require.True(t, api.IsRetryable(err))
+	gateway.requireRefusal(api.CodeUnavailable, http.MethodGet, "/v1/status", "")
 }
 
 func TestRunFailsOnIncompatibleSchemaAndOnAddressInUse(t *testing.T) {

@@ -239,6 +239,7 @@ func TestCollectedSnapshotGives410(t *testing.T) {
 		return err != nil
 	})
 	requireErrorCode(t, api.CodeSnapshotTooOld, err)
+	gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodGet, "/v1/inlinks?snapshot=1&url="+targetURL, "")
 	_, err = gateway.OpenExport(t.Context(), api.FilePages, api.ReadOptions{Exact: 1})
 	requireErrorCode(t, api.CodeSnapshotTooOld, err)
 }

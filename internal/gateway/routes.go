@@ -116,7 +116,7 @@ func listRoutes() []route {
 func newHandler(current *atomic.Pointer[service], isLoopback bool, logger *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
-		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q", incoming.URL.Path))
+		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q; /openapi.yaml lists them", incoming.URL.Path))
 	})
 	for _, route := range listRoutes() {
 		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
@@ -133,11 +133,15 @@ func newHandler(current *atomic.Pointer[service], isLoopback bool, logger *slog.
 		})
 	}
 	crossOrigin := http.NewCrossOriginProtection()
+	assets := newAssetHandlers()
 	return http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		if isLoopback && !isLoopbackHost(incoming.Host) {
 			writeError(writer, newError(api.CodeForbidden,
 				"Host %.200q is refused: a gateway on a loopback address accepts only localhost and loopback addresses", incoming.Host))
+		} else if asset := assets[incoming.URL.Path]; asset != nil {
+			// Assets hold no data, and a link on another site must be able to open them.
+			asset.ServeHTTP(writer, incoming)
 		} else if err := checkOrigin(crossOrigin, incoming); err != nil {
 			writeError(writer, newError(api.CodeForbidden, "%v", err))
 		} else {

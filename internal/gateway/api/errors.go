@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -30,9 +32,13 @@ var statusByCode = map[string]int{
 	CodeBlocked:          http.StatusConflict,
 	CodeSnapshotTooOld:   http.StatusGone,
 	CodeOverloaded:       http.StatusTooManyRequests,
+	CodeInternal:         http.StatusInternalServerError,
 	CodeUnavailable:      http.StatusServiceUnavailable,
 	CodeTimeout:          http.StatusGatewayTimeout,
 }
+
+// ListErrorCodes returns every value of Error.Code, sorted.
+func ListErrorCodes() []string { return slices.Sorted(maps.Keys(statusByCode)) }
 
 // GetStatusCode returns the HTTP status that accompanies the error code.
 func GetStatusCode(code string) int {

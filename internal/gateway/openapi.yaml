@@ -1,0 +1,742 @@
+openapi: 3.1.0
+info:
+  title: Cutwater
+  version: "1"
+  summary: Ingest page changes, and query the link views that follow from them.
+  description: |
+    Every request is safe to repeat. An unknown or repeated query parameter is an
+    error. Responses may gain fields. Timestamps are decimal strings, since they
+    exceed the integers that JavaScript can hold. The schema of a JSON Lines body is
+    an array with one item for each line.
+
+    Each query reads one snapshot. By default that is a recent one at which the read
+    waits for no writer. To read your own ingest, pass its `commit_timestamp` as
+    `indexed_through`.
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+servers:
+  - url: /
+security: []
+tags:
+  - {name: ingest, description: Submit page changes and wait until they are indexed.}
+  - {name: queries, description: Read the views.}
+  - {name: operations, description: Inspect and operate the cluster.}
+
+paths:
+  /v1/ingest:
+    post:
+      operationId: ingest
+      tags: [ingest]
+      summary: Commit page changes
+      description: |
+        The body may have any length and is committed while it streams. Its format and
+        compression are detected from its bytes, whatever its Content-Type.
+
+        Status 200 means that every valid record is committed, not that every record was
+        valid: check `rejected`. After any other outcome, any subset of the records may be
+        committed: send the body again.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        content:
+          application/jsonl:
+            schema: {type: array, items: {$ref: "#/components/schemas/PageChange"}}
+          application/octet-stream:
+            schema: {description: "JSON Lines, WARC or WAT; plain, gzip or zstd."}
+      responses:
+        "200":
+          description: Every valid record is committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/wait:
+    post:
+      operationId: waitUntilIndexed
+      tags: [ingest]
+      summary: Wait until committed changes are indexed
+      description: |
+        Returns once default queries on this gateway show the changes. For the same
+        guarantee on another gateway, pass the returned `snapshot` as `min_snapshot`.
+      parameters:
+        - name: through
+          in: query
+          description: Wait for the changes at or below this timestamp. The default, also for 0, is all that were committed before the call.
+          schema: {$ref: "#/components/schemas/Timestamp"}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The changes are indexed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WaitResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/count:
+    get:
+      operationId: getCount
+      tags: [queries]
+      summary: Count the links to a URL
+      parameters:
+        - $ref: "#/components/parameters/url"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The count, which is 0 for an unknown URL.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CountResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/inlinks:
+    get:
+      operationId: listInlinks
+      tags: [queries]
+      summary: List the links to a URL
+      parameters:
+        - $ref: "#/components/parameters/url"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page of the links.
+          content: {application/json: {schema: {$ref: "#/components/schemas/InlinksResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/duplicates:
+    get:
+      operationId: listDuplicates
+      tags: [queries]
+      summary: List the pages that have the content hash of a URL
+      parameters:
+        - $ref: "#/components/parameters/url"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The cluster, with one page of its members.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DuplicatesResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/domain:
+    get:
+      operationId: getDomain
+      tags: [queries]
+      summary: Summarize a registrable domain
+      parameters:
+        - name: name
+          in: query
+          required: true
+          description: A host or a URL, which is reduced to its registrable domain.
+          schema: {type: string, minLength: 1}
+          example: example.com
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The summary, which is all zeros for an unknown domain.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DomainResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/page:
+    get:
+      operationId: getPage
+      tags: [queries]
+      summary: Get the indexed version of a page
+      parameters:
+        - $ref: "#/components/parameters/url"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The page, whose `state` is `absent` for an unknown URL.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PageResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/lookup:
+    post:
+      operationId: lookUpURLs
+      tags: [queries]
+      summary: Query several URLs and views at one snapshot
+      parameters:
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        description: At most 8 MiB.
+        content: {application/json: {schema: {$ref: "#/components/schemas/LookupRequest"}}}
+      responses:
+        "200":
+          description: One result for each URL, in request order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LookupResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/export/{file}:
+    get:
+      operationId: exportFile
+      tags: [queries]
+      summary: Stream one export file
+      description: |
+        The default snapshot is a fresh one, and is pinned while the response streams. For a
+        consistent set, request the other files at that `snapshot` before the first one ends.
+
+        A complete stream ends with the trailer `Cutwater-Row-Count`. After a failure the last
+        line is an ErrorResponse, and the connection closes without the final chunk.
+      parameters:
+        - name: file
+          in: path
+          required: true
+          schema:
+            type: string
+            enum: [inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl, pages.jsonl]
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One row on each line, in no promised order.
+          headers:
+            Cutwater-Snapshot: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
+            Cutwater-Snapshot-Age-Ms: {required: true, schema: {type: integer, minimum: 0}}
+          content:
+            application/jsonl:
+              schema:
+                type: array
+                items:
+                  anyOf:
+                    - $ref: "#/components/schemas/InlinkCountRow"
+                    - $ref: "#/components/schemas/InlinkRow"
+                    - $ref: "#/components/schemas/ClusterRow"
+                    - $ref: "#/components/schemas/DomainSummary"
+                    - $ref: "#/components/schemas/PageChange"
+                    - $ref: "#/components/schemas/ErrorResponse"
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/verify:
+    post:
+      operationId: verifyViews
+      tags: [operations]
+      summary: Recompute the views and compare
+      parameters:
+        - name: replicas
+          in: query
+          description: Also compare the replicas of every shard.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The verification ran to its end. Check `ok`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VerifyResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [operations]
+      summary: Describe every node and shard, the index and this gateway
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The status, healthy or not.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StatusResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/ready:
+    get:
+      operationId: checkReady
+      tags: [operations]
+      summary: Check that the index is open
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The index is open. Before that, every operation answers 503.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/drain:
+    post:
+      operationId: drainStore
+      tags: [operations]
+      summary: Move every replica off a store
+      parameters:
+        - $ref: "#/components/parameters/store"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The store holds no replica.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/declare-lost:
+    post:
+      operationId: declareStoreLost
+      tags: [operations]
+      summary: Declare that the disk of a store will not come back
+      parameters:
+        - $ref: "#/components/parameters/store"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The store's replicas will be rebuilt.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  parameters:
+    timeout:
+      name: timeout
+      in: query
+      description: A positive duration, after which the request fails with 504. The default is 30s, or none for ingest, wait, streams, verify and drain.
+      schema: {type: string, pattern: '^([0-9.]+(ns|us|µs|ms|s|m|h))+$'}
+      example: 30s
+    url:
+      name: url
+      in: query
+      required: true
+      description: An absolute http or https URL. It is normalized first, and may then have 4,096 bytes.
+      schema: {type: string, minLength: 1}
+      example: https://example.com/
+    limit:
+      name: limit
+      in: query
+      description: The most items to return.
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
+    cursor:
+      name: cursor
+      in: query
+      description: The `next_cursor` of the previous page. It fixes the snapshot and overrides the snapshot parameters, on any gateway, until garbage collection passes that snapshot.
+      schema: {type: string}
+    fresh:
+      name: fresh
+      in: query
+      description: Read at a snapshot taken after the request arrived. That may wait for transactions that are committing, but not for indexing.
+      schema: {type: boolean}
+    min_snapshot:
+      name: min_snapshot
+      in: query
+      description: Read at this timestamp or a later one.
+      schema: {$ref: "#/components/schemas/Timestamp"}
+    indexed_through:
+      name: indexed_through
+      in: query
+      description: First wait until the views reflect every change committed at or below this timestamp.
+      schema: {$ref: "#/components/schemas/Timestamp"}
+    snapshot:
+      name: snapshot
+      in: query
+      description: Read at exactly the `snapshot` of an earlier answer. Excludes `fresh`, `min_snapshot` and `indexed_through`.
+      schema: {$ref: "#/components/schemas/Timestamp"}
+    store:
+      name: store
+      in: query
+      required: true
+      description: The name of a store.
+      schema: {type: string, minLength: 1}
+
+  responses:
+    Error:
+      description: The request failed. `error.code` classifies the cause, and `error.message` names it.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+    RetryableError:
+      description: The gateway or the cluster is overloaded (429) or unavailable (503). Repeat the request.
+      headers:
+        Retry-After: {required: true, description: Seconds to wait., schema: {type: integer, minimum: 1}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+
+  schemas:
+    Timestamp:
+      type: string
+      pattern: ^[0-9]{1,20}$
+      description: Unix milliseconds shifted left by 18 bits, plus a counter.
+      examples: ["471658920384921601"]
+    Count: {type: integer, format: int64, minimum: 0}
+    CountByName:
+      type: object
+      additionalProperties: {$ref: "#/components/schemas/Count"}
+    Rel:
+      type: array
+      items: {type: string, enum: [nofollow, ugc, sponsored]}
+    Empty: {type: object}
+    Snapshot:
+      type: object
+      required: [snapshot, snapshot_age_ms]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Timestamp"}
+        snapshot_age_ms: {$ref: "#/components/schemas/Count", description: By the gateway's clock.}
+
+    ErrorResponse:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              enum: [invalid_request, forbidden, not_found, method_not_allowed, blocked, snapshot_too_old, overloaded, internal, unavailable, timeout]
+              description: |
+                - `invalid_request` (400): a bad parameter or body, or an operator command that the cluster refuses
+                - `forbidden` (403): a browser's cross-origin request, or a foreign Host on a loopback address
+                - `not_found` (404), `method_not_allowed` (405): no such endpoint, export file or method
+                - `blocked` (409): the pages in `blocked_rows` hold the watermark back
+                - `snapshot_too_old` (410): garbage collection has passed the snapshot or cursor
+                - `overloaded` (429): a queue or concurrency limit is full
+                - `internal` (500): stored data is malformed, or a bug
+                - `unavailable` (503): the gateway is starting or stopping, or a shard has no leader
+                - `timeout` (504): the request's `timeout` expired
+            message: {type: string, minLength: 1}
+            blocked_rows: {type: array, items: {$ref: "#/components/schemas/BlockedRow"}}
+    BlockedRow:
+      type: object
+      description: A page that holds the watermark back. It is retried with backoff.
+      required: [url, cause, quarantined]
+      properties:
+        url: {type: string}
+        cause: {type: string}
+        quarantined: {type: boolean, description: "True if the observer has failed on the page three times, and false if it has failed less often or the page waits for an unavailable shard."}
+
+    PageChange:
+      type: object
+      description: One line of JSON Lines. It has exactly one of `links`, `html`, `redirect_to` and `deleted`. Unknown fields are ignored.
+      required: [url, fetched_at]
+      properties:
+        url: {type: string}
+        fetched_at: {type: string, format: date-time, description: "For one URL the latest wins, in any arrival order. At most 24 hours in the future."}
+        content_hash: {type: string, description: Opaque. The default is a hash of the visible text of `html`.}
+        links:
+          type: array
+          items:
+            oneOf:
+              - {type: string, description: A URL.}
+              - type: object
+                required: [url]
+                properties:
+                  url: {type: string, description: Resolved against the page's URL.}
+                  anchor: {type: string}
+                  rel: {type: array, items: {type: string}}
+        html: {type: string}
+        redirect_to: {type: string}
+        deleted: {type: boolean}
+        truncated: {type: boolean, description: Links past the limit per page were dropped.}
+      oneOf:
+        - required: [links]
+        - required: [html]
+        - required: [redirect_to]
+        - {required: [deleted], properties: {deleted: {const: true}}}
+    IngestResponse:
+      type: object
+      required: [commit_timestamp, committed, unchanged, skipped, rejected, dropped_links, skipped_by_reason, rejected_by_reason, rejections]
+      properties:
+        commit_timestamp: {$ref: "#/components/schemas/Timestamp", description: "At this timestamp each valid record, or a version that wins over it, is committed. 0 if no record was valid."}
+        committed: {$ref: "#/components/schemas/Count", description: Valid page changes.}
+        unchanged: {$ref: "#/components/schemas/Count", description: "Those of `committed` that needed no write: replays and losing versions."}
+        skipped: {$ref: "#/components/schemas/Count", description: "Valid records that describe no page change, such as WARC requests."}
+        rejected: {$ref: "#/components/schemas/Count", description: Invalid records.}
+        dropped_links: {$ref: "#/components/schemas/Count", description: Links whose target was unusable or past a limit.}
+        skipped_by_reason: {$ref: "#/components/schemas/CountByName"}
+        rejected_by_reason: {$ref: "#/components/schemas/CountByName"}
+        rejections:
+          type: array
+          description: The first invalid records.
+          maxItems: 1000
+          items:
+            type: object
+            required: [reason, cause]
+            properties:
+              line: {type: integer, minimum: 1, description: For JSON Lines.}
+              record: {type: integer, minimum: 1, description: For WARC and WAT.}
+              reason: {type: string, description: A key of `rejected_by_reason`.}
+              cause: {type: string}
+    WaitResponse:
+      allOf:
+        - $ref: "#/components/schemas/Snapshot"
+        - type: object
+          required: [processed]
+          properties:
+            processed: {$ref: "#/components/schemas/Timestamp", description: Changes at or below it are reflected at `snapshot` and later.}
+
+    InlinkCountRow:
+      type: object
+      required: [target, count]
+      properties:
+        target: {type: string}
+        count: {$ref: "#/components/schemas/Count"}
+    CountResponse:
+      allOf:
+        - $ref: "#/components/schemas/InlinkCountRow"
+        - $ref: "#/components/schemas/Snapshot"
+    Inlink:
+      type: object
+      required: [source, anchor, rel]
+      properties:
+        source: {type: string}
+        anchor: {type: string}
+        rel: {$ref: "#/components/schemas/Rel"}
+    InlinkRow:
+      allOf:
+        - {type: object, required: [target], properties: {target: {type: string}}}
+        - $ref: "#/components/schemas/Inlink"
+    InlinkList:
+      type: object
+      required: [count, inlinks]
+      properties:
+        count: {$ref: "#/components/schemas/Count", description: The links in all pages.}
+        inlinks: {type: array, items: {$ref: "#/components/schemas/Inlink"}}
+        next_cursor: {type: string, description: Absent on the last page.}
+    InlinksResponse:
+      allOf:
+        - {type: object, required: [target], properties: {target: {type: string}}}
+        - $ref: "#/components/schemas/InlinkList"
+        - $ref: "#/components/schemas/Snapshot"
+    ClusterRow:
+      type: object
+      required: [content_hash, size, canonical_url]
+      properties:
+        content_hash: {type: string}
+        size: {$ref: "#/components/schemas/Count", description: "0, with empty strings, for a URL in no cluster."}
+        canonical_url: {type: string, description: "The shortest member, ties broken bytewise."}
+    Cluster:
+      allOf:
+        - $ref: "#/components/schemas/ClusterRow"
+        - type: object
+          required: [members]
+          properties:
+            members: {type: array, items: {type: string}, description: "By length, then bytewise."}
+            next_cursor: {type: string, description: Absent on the last page.}
+    DuplicatesResponse:
+      allOf:
+        - {type: object, required: [url], properties: {url: {type: string}}}
+        - $ref: "#/components/schemas/Cluster"
+        - $ref: "#/components/schemas/Snapshot"
+    DomainSummary:
+      type: object
+      required: [domain, pages, outlinks, inlinks, external_inlinks]
+      properties:
+        domain: {type: string}
+        pages: {$ref: "#/components/schemas/Count", description: Live pages.}
+        outlinks: {$ref: "#/components/schemas/Count"}
+        inlinks: {$ref: "#/components/schemas/Count"}
+        external_inlinks: {$ref: "#/components/schemas/Count", description: Those of `inlinks` from another domain.}
+    DomainResponse:
+      allOf:
+        - $ref: "#/components/schemas/DomainSummary"
+        - $ref: "#/components/schemas/Snapshot"
+    PageSummary:
+      type: object
+      required: [state, link_count, pending]
+      properties:
+        state: {type: string, enum: [live, redirect, deleted, absent]}
+        fetched_at: {type: string, format: date-time}
+        redirect_to: {type: string}
+        content_hash: {type: string}
+        link_count: {$ref: "#/components/schemas/Count"}
+        truncated: {type: boolean, description: Links past the limit per page were dropped.}
+        pending: {type: boolean, description: A newer version is committed and not yet indexed.}
+    PageResponse:
+      allOf:
+        - type: object
+          required: [url, links]
+          properties:
+            url: {type: string}
+            links:
+              type: array
+              items:
+                type: object
+                required: [url, anchor, rel]
+                properties:
+                  url: {type: string}
+                  anchor: {type: string}
+                  rel: {$ref: "#/components/schemas/Rel"}
+        - $ref: "#/components/schemas/PageSummary"
+        - $ref: "#/components/schemas/Snapshot"
+    LookupRequest:
+      type: object
+      required: [urls]
+      additionalProperties: false
+      properties:
+        urls: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+        views:
+          type: array
+          description: The default is `count` alone.
+          items: {type: string, enum: [count, inlinks, duplicates, domain, page]}
+        limit: {type: integer, minimum: 0, maximum: 10000, description: "Items per list. All lists together hold 10,000 at most. The default, also for 0, is 100 or as many as fit."}
+    LookupResponse:
+      allOf:
+        - type: object
+          required: [results]
+          properties:
+            results:
+              type: array
+              items:
+                type: object
+                description: The requested views of one URL. Continue a list's `next_cursor` on its own endpoint.
+                required: [url]
+                properties:
+                  url: {type: string, description: "Normalized, unless `error` is set."}
+                  error: {type: string, description: Why `url` is invalid. No view is then set.}
+                  count: {$ref: "#/components/schemas/Count"}
+                  inlinks: {$ref: "#/components/schemas/InlinkList"}
+                  duplicates: {$ref: "#/components/schemas/Cluster"}
+                  domain: {$ref: "#/components/schemas/DomainSummary"}
+                  page: {$ref: "#/components/schemas/PageSummary"}
+        - $ref: "#/components/schemas/Snapshot"
+
+    VerifyResponse:
+      allOf:
+        - type: object
+          required: [ok, processed, row_counts, pending_pages, differences, differences_truncated]
+          properties:
+            ok: {type: boolean, description: No row and no replica differs.}
+            processed: {$ref: "#/components/schemas/Timestamp", description: Every source version committed at or below it must be indexed.}
+            row_counts:
+              type: object
+              required: [pages, inlinks, inlink_counts, clusters, domains]
+              properties:
+                pages: {$ref: "#/components/schemas/Count"}
+                inlinks: {$ref: "#/components/schemas/Count"}
+                inlink_counts: {$ref: "#/components/schemas/Count"}
+                clusters: {$ref: "#/components/schemas/Count"}
+                domains: {$ref: "#/components/schemas/Count"}
+            pending_pages: {$ref: "#/components/schemas/Count", description: "Pages above the watermark and not yet indexed, which is no error."}
+            differences:
+              type: array
+              items:
+                type: object
+                required: [view, row, expected, actual]
+                properties:
+                  view: {type: string}
+                  row: {type: string}
+                  expected: {type: string, description: Empty for an extra row.}
+                  actual: {type: string, description: Empty for a missing row.}
+            differences_truncated: {type: boolean}
+            replica_mismatches:
+              type: array
+              items:
+                type: object
+                required: [shard_id, checksums]
+                properties:
+                  shard_id: {$ref: "#/components/schemas/Count"}
+                  checksums: {type: object, additionalProperties: {type: string}, description: By store name.}
+        - $ref: "#/components/schemas/Snapshot"
+    CoordinatorStatus:
+      type: object
+      required: [id, address, state]
+      properties:
+        id: {type: string}
+        address: {type: string}
+        state: {type: string, enum: [leader, follower, learner, down]}
+    StoreStatus:
+      type: object
+      required: [id, name, address, failure_domain, state, replica_count, leader_count]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        address: {type: string}
+        failure_domain: {type: string}
+        state: {type: string, enum: [live, suspect, dead, draining, lost]}
+        replica_count: {$ref: "#/components/schemas/Count"}
+        leader_count: {$ref: "#/components/schemas/Count"}
+        events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
+    ShardStatus:
+      type: object
+      required: [id, start, end, leader, replicas, size_bytes, rows_per_second, available, lock_count, stable_timestamp]
+      properties:
+        id: {$ref: "#/components/schemas/Count"}
+        start: {type: string, description: "The first row key, `table:row`, with unprintable bytes escaped."}
+        end: {type: string}
+        leader: {type: string, description: A store's name. Empty if unknown.}
+        replicas: {type: array, items: {type: string}}
+        learners: {type: array, items: {type: string}}
+        size_bytes: {$ref: "#/components/schemas/Count", description: Before compression.}
+        rows_per_second: {type: number}
+        available: {type: boolean, description: False if no leader answered in 2 s. `lock_count` and `stable_timestamp` are then 0.}
+        lock_count: {$ref: "#/components/schemas/Count"}
+        stable_timestamp: {$ref: "#/components/schemas/Timestamp"}
+    IndexStatus:
+      type: object
+      required: [processed, lag_ms, backlog, blocked_rows]
+      properties:
+        processed: {$ref: "#/components/schemas/Timestamp", description: "The watermark: the views reflect every change at or below it."}
+        lag_ms: {type: integer, format: int64, description: How far `processed` is behind the oracle.}
+        backlog: {$ref: "#/components/schemas/Count", description: Pages that wait to be indexed.}
+        blocked_rows: {type: array, items: {$ref: "#/components/schemas/BlockedRow"}, description: The oldest 20 of each shard.}
+    StatusResponse:
+      type: object
+      required: [cluster, index, ingest]
+      properties:
+        cluster:
+          type: object
+          required: [coordinators, stores, shards, safe_point, events]
+          properties:
+            coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
+            stores: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}}
+            shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
+            safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}
+            events: {$ref: "#/components/schemas/CountByName", description: The sum of the stores' events.}
+        index:
+          description: Null, with `index_error`, if a shard of the pages does not answer in 2 s.
+          oneOf: [{$ref: "#/components/schemas/IndexStatus"}, {type: "null"}]
+        index_error: {type: string}
+        ingest:
+          type: object
+          description: The counters of this gateway since it started.
+          required: [committed, unchanged, skipped, rejected, dropped_links, transactions, refused_requests, queued_bytes]
+          properties:
+            committed: {$ref: "#/components/schemas/Count"}
+            unchanged: {$ref: "#/components/schemas/Count"}
+            skipped: {$ref: "#/components/schemas/Count"}
+            rejected: {$ref: "#/components/schemas/Count"}
+            dropped_links: {$ref: "#/components/schemas/Count"}
+            transactions: {$ref: "#/components/schemas/Count"}
+            refused_requests: {$ref: "#/components/schemas/Count", description: Requests answered with 429.}
+            queued_bytes: {$ref: "#/components/schemas/Count", description: The current size of the changes accepted and not committed.}

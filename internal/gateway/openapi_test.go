@@ -1,0 +1,199 @@
+package gateway
+
+import (
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// typeBySchemaName has the Go type of every JSON body.
+var typeBySchemaName = map[string]any{
+	"CountResponse":      api.CountResponse{},
+	"DomainResponse":     api.DomainResponse{},
+	"DuplicatesResponse": api.DuplicatesResponse{},
+	"Empty":              struct{}{},
+	"ErrorResponse":      api.ErrorResponse{},
+	"IngestResponse":     api.IngestResponse{},
+	"InlinksResponse":    api.InlinksResponse{},
+	"LookupRequest":      api.LookupRequest{},
+	"LookupResponse":     api.LookupResponse{},
+	"PageResponse":       api.PageResponse{},
+	"StatusResponse":     api.StatusResponse{},
+	"VerifyResponse":     api.VerifyResponse{},
+	"WaitResponse":       api.WaitResponse{},
+}
+
+// listOperations returns the document's operations by "METHOD path".
+func listOperations(t *testing.T) map[string]*openapi3.Operation {
+	operations := map[string]*openapi3.Operation{}
+	for path, item := range loadDocument(t).Paths.Map() {
+		for method, operation := range item.Operations() {
+			operations[method+" "+path] = operation
+		}
+	}
+	return operations
+}
+
+func TestDocumentHasExactlyTheRoutesAndParameters(t *testing.T) {
+	served, documented := map[string][]string{}, map[string][]string{}
+	for _, route := range listRoutes() {
+		served[route.method+" "+route.path] = slices.Sorted(slices.Values(append(route.parameters, "timeout")))
+	}
+	for name, operation := range listOperations(t) {
+		var parameters []string
+		for _, parameter := range operation.Parameters {
+			if parameter.Value.In == openapi3.ParameterInQuery {
+				parameters = append(parameters, parameter.Value.Name)
+			}
+		}
+		documented[name] = slices.Sorted(slices.Values(parameters))
+	}
+	require.Equal(t, served, documented)
+}
+
+func TestDocumentHasExactlyTheFieldsOfTheGoTypes(t *testing.T) {
+	for name, operation := range listOperations(t) {
+		var contents []openapi3.Content
+		for _, response := range operation.Responses.Map() {
+			contents = append(contents, response.Value.Content)
+		}
+		if operation.RequestBody != nil {
+			contents = append(contents, operation.RequestBody.Value.Content)
+		}
+		for _, content := range contents {
+			if body := content["application/json"]; body != nil {
+				require.Contains(t, typeBySchemaName, strings.TrimPrefix(body.Schema.Ref, "#/components/schemas/"), name)
+			}
+		}
+	}
+	schemas := loadDocument(t).Components.Schemas
+	for name, value := range typeBySchemaName {
+		require.Contains(t, schemas, name)
+		require.ElementsMatch(t, listTypeFields("", reflect.TypeOf(value)), listSchemaFields("", schemas[name].Value), name)
+	}
+}
+
+func TestDocumentHasTheLimitsAndEnumerations(t *testing.T) {
+	document := loadDocument(t)
+	limit, lookup := document.Components.Parameters["limit"].Value.Schema.Value, document.Components.Schemas["LookupRequest"].Value.Properties
+	require.EqualValues(t, api.DefaultListLimit, limit.Default)
+	require.EqualValues(t, api.MaxListLimit, *limit.Max)
+	require.EqualValues(t, api.MaxLookupURLs, *lookup["urls"].Value.MaxItems)
+	require.ElementsMatch(t, lookupViews, lookup["views"].Value.Items.Value.Enum)
+	require.ElementsMatch(t, api.ListExportFiles(), listOperations(t)["GET /v1/export/{file}"].Parameters.GetByInAndName("path", "file").Schema.Value.Enum)
+	require.ElementsMatch(t, api.ListErrorCodes(), document.Components.Schemas["ErrorResponse"].Value.Properties["error"].Value.Properties["code"].Value.Enum)
+}
+
+// TestEveryOperationConformsToTheDocument relies on sendRaw, which validates each
+// exchange. The tests of the other errors use it too.
+func TestEveryOperationConformsToTheDocument(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{StoreCount: 1})
+	startWorker(t, cluster)
+	gateway := startGateway(t, cluster, defaultIngestLimits)
+	remaining := listOperations(t)
+	send := func(method, target, mediaType, body string) string {
+		t.Helper()
+		statusCode, responseBody := gateway.sendRaw(method, target, body, "Content-Type", mediaType)
+		require.Equal(t, http.StatusOK, statusCode, responseBody)
+		request, err := http.NewRequestWithContext(t.Context(), method, target, nil)
+		require.NoError(t, err)
+		route, _, err := findOperation(t, request)
+		require.NoError(t, err)
+		delete(remaining, method+" "+route.Path)
+		return responseBody
+	}
+
+	send(http.MethodPost, "/v1/ingest", "application/octet-stream", "not JSON\n")
+	var ingested api.IngestResponse
+	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/ingest", jsonLinesMediaType,
+		strings.Join(sampleLines, "")+formatLine("http://c.net/", 1, `"html":"<a href=/a rel=sponsored>A</a>"`))), &ingested))
+	timestamp := ingested.CommitTimestamp.String()
+	for _, target := range []string{"/v1/wait?timeout=1m30s&through=" + timestamp, "/v1/verify?replicas=true"} {
+		send(http.MethodPost, target, "", "")
+	}
+	for _, target := range []string{
+		"/v1/ready",
+		"/v1/status",
+		"/v1/count?url=http://target.com/&indexed_through=" + timestamp,
+		"/v1/inlinks?url=http://target.com/&limit=1&fresh=true",
+		"/v1/duplicates?url=http://b.org/&limit=1&min_snapshot=" + timestamp,
+		"/v1/domain?name=a.com&snapshot=" + timestamp,
+		"/v1/page?url=http://www.a.com/",
+	} {
+		send(http.MethodGet, target, "", "")
+	}
+	send(http.MethodPost, "/v1/lookup", "application/json",
+		`{"urls":["http://target.com/","http://b.org/","http://b.org/old","invalid"],"views":["count","inlinks","duplicates","domain","page"],"limit":1}`)
+
+	// Export rows have no Go type, so their fields are compared here.
+	for fileName, schemaName := range map[string]string{
+		api.FileInlinkCounts: "InlinkCountRow", api.FileInlinks: "InlinkRow", api.FileClusters: "ClusterRow",
+		api.FileDomains: "DomainSummary", api.FilePages: "PageChange",
+	} {
+		schema := loadDocument(t).Components.Schemas[schemaName].Value
+		properties := maps.Collect(maps.All(schema.Properties))
+		for _, part := range schema.AllOf {
+			maps.Copy(properties, part.Value.Properties)
+		}
+		content := send(http.MethodGet, "/v1/export/"+fileName, "", "")
+		require.NotEmpty(t, content, fileName)
+		for line := range strings.Lines(content) {
+			var row map[string]any
+			require.NoError(t, json.Unmarshal([]byte(line), &row))
+			require.NoError(t, schema.VisitJSON(row, openapi3.EnableJSONSchema2020()), line)
+			require.Subset(t, slices.Collect(maps.Keys(properties)), slices.Collect(maps.Keys(row)), fileName)
+		}
+	}
+
+	spare := cluster.AddStore()
+	// A new coordinator refuses the command until it has heard from the stores.
+	waitUntil(t, func() bool { return gateway.Drain(t.Context(), spare.Name) == nil })
+	send(http.MethodPost, "/v1/drain?store="+spare.Name, "", "")
+	spare.Stop()
+	waitUntil(t, func() bool { return gateway.DeclareLost(t.Context(), spare.Name) == nil })
+	send(http.MethodPost, "/v1/declare-lost?store="+spare.Name, "", "")
+	require.Empty(t, slices.Collect(maps.Keys(remaining)), "operations without a successful request")
+
+	for name := range listOperations(t) {
+		method, path, _ := strings.Cut(name, " ")
+		gateway.requireRefusal(api.CodeInvalidRequest, method, path+"?unknown=1", "")
+		gateway.requireRefusal(api.CodeForbidden, method, path, "", "Sec-Fetch-Site", "cross-site")
+		gateway.requireRefusal(api.CodeMethodNotAllowed, http.MethodDelete, path, "")
+	}
+}
+
+func TestValidatorRefusesExchangesThatBreakTheDocument(t *testing.T) {
+	const count = `{"target":"http://a.com/","count":1,"snapshot":"1","snapshot_age_ms":0}`
+	validate := func(target string, statusCode int, body string) error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, target, strings.NewReader(""))
+		require.NoError(t, err)
+		return validateExchange(t, request, &http.Response{StatusCode: statusCode, Header: http.Header{"Content-Type": {"application/json"}}}, []byte(body))
+	}
+	require.NoError(t, validate("/v1/count?url=a", http.StatusOK, count))
+	require.ErrorContains(t, validate("/v1/count", http.StatusOK, count), "url")
+	require.ErrorContains(t, validate("/v1/count?url=a", http.StatusOK, strings.Replace(count, `"1"`, "1", 1)), "snapshot")
+	require.ErrorContains(t, validate("/v1/count?url=a", http.StatusBadRequest, `{"error":{"code":"other","message":"m"}}`), "code")
+	require.ErrorContains(t, validate("/v1/count?url=a", http.StatusTooManyRequests, `{"error":{"code":"overloaded","message":"m"}}`), "Retry-After")
+	require.Error(t, validate("/v1/other", http.StatusOK, count))
+}
+
+func TestDocumentIsServedBeforeTheIndexIsOpen(t *testing.T) {
+	gateway := launchGateway(t, []string{listenOnLoopback(t).Addr().String()}, defaultIngestLimits)
+	response, err := http.Get(gateway.endpoint + "/openapi.yaml")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, string(openAPIDocument), string(content))
+}
