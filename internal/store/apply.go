@@ -61,7 +61,7 @@ func (a *applier) begin() {
 // commit writes the batch together with the applied position, and publishes both.
 func (a *applier) commit() error {
 	a.foldUsage()
-	a.writer.WriteDeferredLocks(max(a.state.AppliedIndex, maxDeferredLockAge) - maxDeferredLockAge)
+	a.writer.WriteDeferredLocks((max(a.state.AppliedIndex, maxDeferredLockAge) - maxDeferredLockAge) * maxChangesPerEntry)
 	a.state.DeferredLockIndexes = slices.Sorted(maps.Values(a.deferredLocks))
 	// Splits, merges and snapshots read a new descriptor from the engine.
 	mayDelay := a.state.Shard == a.getShard()
@@ -137,10 +137,8 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 		return nil
 	}
 	switch effect := command.Effect.(type) {
-	case *pb.Command_Lock:
-		entry.Result = a.applyLock(effect.Lock, entry)
-	case *pb.Command_Release:
-		a.applyRelease(effect.Release)
+	case *pb.Command_Locking:
+		a.applyLocking(effect.Locking, entry)
 	case *pb.Command_Maintenance:
 		entry.Result = a.applyMaintenance(effect.Maintenance)
 	case *pb.Command_Observe:
@@ -166,19 +164,24 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 	return nil
 }
 
-func (a *applier) applyLock(record *pb.LockRecord, entry *multiraft.Entry) error {
-	if err := checkFence(a.state, record.StartTimestamp); err != nil {
-		return err
+func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) {
+	proposed, isProposer := entry.Attachment.([]*heldLock)
+	for index, record := range command.Locks {
+		lockIndex := entry.Position.Index*maxChangesPerEntry + uint64(index)
+		switch err := checkFence(a.state, record.StartTimestamp); {
+		case isProposer && err != nil:
+			proposed[index].refusal = err
+		case isProposer:
+			held := proposed[index]
+			a.writer.AddDeferredLock(held.Lock, lockIndex)
+			a.updateLeader(func(*leader) { held.markApplied() })
+		case err == nil:
+			a.writer.AddDeferredLock(mvcc.NewLock(record), lockIndex)
+		}
 	}
-	var lock *mvcc.Lock
-	if held, isProposer := entry.Attachment.(*heldLock); isProposer {
-		lock = held.Lock
-		a.updateLeader(func(*leader) { held.markApplied() })
-	} else {
-		lock = mvcc.NewLock(record)
+	for _, release := range command.Releases {
+		a.applyRelease(release)
 	}
-	a.writer.AddDeferredLock(lock, entry.Position.Index)
-	return nil
 }
 
 func (a *applier) applyRelease(command *pb.ReleaseCommand) {

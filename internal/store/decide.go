@@ -18,12 +18,15 @@ func newOutcome(commitTimestamp uint64) *pb.DecideResponse {
 
 // findOutcome returns the outcome record of a transaction, or nil. The caller
 // holds the transaction's latch.
-func (l *leader) findOutcome(primaryRow []byte, startTimestamp uint64) (outcome *pb.DecideResponse, err error) {
+func (l *leader) findOutcome(c call, primaryRow []byte, startTimestamp uint64) (outcome *pb.DecideResponse, err error) {
 	l.mutex.Lock()
 	isAbsent := l.history.isComplete(startTimestamp) && l.history.findSince(hashOutcome(startTimestamp), startTimestamp) == 0
 	l.mutex.Unlock()
 	if isAbsent {
 		return nil, nil
+	}
+	if c.isShared {
+		return nil, errMustWait
 	}
 	err = l.readEngine(primaryRow, mvcc.GetSuccessor(primaryRow), nil, 0, func(reader *mvcc.Reader) {
 		if commitTimestamp, found := reader.GetOutcome(primaryRow, startTimestamp); found {
@@ -36,9 +39,12 @@ func (l *leader) findOutcome(primaryRow []byte, startTimestamp uint64) (outcome 
 // decide is the one operation that settles a transaction. Only a final outcome
 // is ever acted on, and each comes from the log, so a deposed leader can at worst
 // answer that the transaction is undecided.
-func (l *leader) decide(primaryRow []byte, request *pb.DecideRequest) (*pb.DecideResponse, error) {
-	startTimestamp, action := request.StartTimestamp, request.Action
-	defer l.acquireLatch(startTimestamp)()
+func (l *leader) decide(c call, request *pb.DecideRequest) (_ *pb.DecideResponse, err error) {
+	primaryRow, startTimestamp, action := c.Start, request.StartTimestamp, request.Action
+	if err := l.latches.acquire(c, startTimestamp); err != nil {
+		return nil, err
+	}
+	defer func() { l.latches.releaseUnlessSubmitted(startTimestamp, err) }()
 
 	now := time.Now()
 	l.mutex.Lock()
@@ -54,7 +60,7 @@ func (l *leader) decide(primaryRow []byte, request *pb.DecideRequest) (*pb.Decid
 	}
 
 	if primary == nil {
-		if outcome, err := l.findOutcome(primaryRow, startTimestamp); outcome != nil || err != nil {
+		if outcome, err := l.findOutcome(c, primaryRow, startTimestamp); outcome != nil || err != nil {
 			return outcome, err
 		}
 		if startTimestamp < l.replica.state.Load().SafePoint {
@@ -77,31 +83,39 @@ func (l *leader) decide(primaryRow []byte, request *pb.DecideRequest) (*pb.Decid
 	}
 	// A rollback is recorded even without a lock, to refuse one that is on its way.
 	command := &pb.ReleaseCommand{StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp, Start: primaryRow, End: mvcc.GetSuccessor(primaryRow), IsDecision: true}
-	if err := l.releaseLocks(command); err != nil {
-		return nil, err
-	}
-	if commitTimestamp != 0 {
-		l.store.events.record(eventCommit, 1)
-	} else if action == pb.DecideRequest_CHECK || action == pb.DecideRequest_CHECK_OVERDUE {
-		l.store.events.record(eventRollBack, 1)
-	}
-	return newOutcome(commitTimestamp), nil
+	l.markDecided(command)
+	return nil, l.submitChange(c, lockChange{release: command, onDone: func(err error) {
+		l.latches.release(startTimestamp)
+		switch {
+		case err != nil:
+		case command.CommitTimestamp != 0:
+			l.store.events.record(eventCommit, 1)
+		case action == pb.DecideRequest_CHECK || action == pb.DecideRequest_CHECK_OVERDUE:
+			l.store.events.record(eventRollBack, 1)
+		}
+		c.respond(&pb.Response{Decide: newOutcome(command.CommitTimestamp)}, err)
+	}})
 }
 
-// releaseLocks proposes the command, unless it would have no effect.
-func (l *leader) releaseLocks(command *pb.ReleaseCommand) error {
-	hasEffect := command.IsDecision
-	l.mutex.Lock()
-	for _, held := range l.locks.byTransaction[command.StartTimestamp] {
-		if held.IsPrimary() == command.IsDecision && held.Overlaps(command.Start, command.End) {
-			held.isDecided, hasEffect = true, true
-		}
-	}
-	l.mutex.Unlock()
-	if !hasEffect {
+// releaseSecondaries applies a final outcome to the secondary locks in the call's range.
+func (l *leader) releaseSecondaries(c call, request *pb.ResolveRequest) error {
+	command := &pb.ReleaseCommand{StartTimestamp: request.StartTimestamp, CommitTimestamp: request.CommitTimestamp, Start: c.Start, End: c.End}
+	if !l.markDecided(command) {
 		return nil
 	}
-	return l.propose(&pb.Command{Effect: &pb.Command_Release{Release: command}}, nil)
+	return l.submitChange(c, lockChange{release: command, onDone: func(err error) { c.respond(&pb.Response{}, err) }})
+}
+
+// markDecided marks the locks that command releases, and reports whether there are any.
+func (l *leader) markDecided(command *pb.ReleaseCommand) (hasLocks bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, held := range l.locks.byTransaction[command.StartTimestamp] {
+		if held.IsPrimary() == command.IsDecision && held.Overlaps(command.Start, command.End) {
+			held.isDecided, hasLocks = true, true
+		}
+	}
+	return hasLocks
 }
 
 // resolveLock asks a lock's primary for its outcome and, if that is final, applies
@@ -122,7 +136,13 @@ func (l *leader) resolveLock(ctx context.Context, held *heldLock) bool {
 		return false
 	}
 	command := &pb.ReleaseCommand{StartTimestamp: held.StartTimestamp, CommitTimestamp: response.CommitTimestamp, Start: l.shard.Start, End: l.shard.End}
-	return l.releaseLocks(command) == nil
+	if !l.markDecided(command) {
+		return true
+	}
+	result := make(chan error, 1)
+	l.proposer.enqueue(lockChange{release: command, onDone: func(err error) { result <- err }})
+	l.startProposals()
+	return <-result == nil
 }
 
 // sweepLocks resolves the locks that have been held for long. Nobody else may

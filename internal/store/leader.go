@@ -43,10 +43,8 @@ type leader struct {
 	reshapeSlot chan struct{}
 	// Each of these is set while its background job is running.
 	isAdvancingStable, isRollingUp, isScanning atomic.Bool
-	// latches has, by start timestamp, a channel for each transaction whose primary
-	// row has a command in flight. It is closed once that command is applied. The map
-	// is apart from mutex, for which all the transactions of a hot row contend.
-	latches sync.Map
+	latches                                    latchTable
+	proposer                                   proposer
 
 	mutex           sync.Mutex
 	stableTimestamp uint64
@@ -116,21 +114,15 @@ func (l *leader) confirm() error {
 	return nil
 }
 
-// call is one request being served.
-type call struct {
-	*pb.Request
-	// ctx ends with the client's stream.
-	ctx context.Context
-	// deadline is when a waiting request is answered with errPending.
-	deadline time.Time
-}
-
 // await waits until done is closed.
 func (l *leader) await(c call, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
 	default:
+	}
+	if c.isShared {
+		return errMustWait
 	}
 	timer := time.NewTimer(time.Until(c.deadline))
 	defer timer.Stop()
@@ -143,23 +135,6 @@ func (l *leader) await(c call, done <-chan struct{}) error {
 	case <-c.ctx.Done():
 	}
 	return errPending
-}
-
-// acquireLatch orders the operations on the primary row of one transaction. Other
-// transactions on that row are not delayed.
-func (l *leader) acquireLatch(startTimestamp uint64) (release func()) {
-	done := make(chan struct{})
-	for {
-		held, isHeld := l.latches.LoadOrStore(startTimestamp, done)
-		if !isHeld {
-			break
-		}
-		<-held.(chan struct{})
-	}
-	return func() {
-		l.latches.Delete(startTimestamp)
-		close(done)
-	}
 }
 
 // readEngine runs read on a view of the rows [start, end) that is valid at

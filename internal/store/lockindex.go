@@ -38,6 +38,8 @@ type heldLock struct {
 	// remainder, set before released is closed, has the rows that are still locked.
 	remainder   *heldLock
 	isResolving atomic.Bool
+	// refusal is set by apply if the lock's command had no effect.
+	refusal error
 
 	// The leader's mutex guards the remaining fields.
 	isApplied bool

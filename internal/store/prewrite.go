@@ -8,12 +8,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const (
-	// maxPrewriteBytes bounds the prewrites that a store is serving at once.
-	maxPrewriteBytes = 256 << 20
-	// maxNamedConflicts is how many cells a conflict error names.
-	maxNamedConflicts = 8
-)
+// maxNamedConflicts is how many cells a conflict error names.
+const maxNamedConflicts = 8
 
 func checkFence(state *pb.ShardState, startTimestamp uint64) error {
 	if startTimestamp < state.Fence {
@@ -25,10 +21,6 @@ func checkFence(state *pb.ShardState, startTimestamp uint64) error {
 // prewrite locks rows for a transaction. Rows that it holds already stay as they
 // are, so the request can be repeated, whole or in parts.
 func (l *leader) prewrite(c call, request *pb.PrewriteRequest) error {
-	defer l.store.prewriteBytes.Add(-int64(len(request.Rows)))
-	if l.store.prewriteBytes.Add(int64(len(request.Rows))) > maxPrewriteBytes {
-		return errPending
-	}
 	if err := mvcc.Batch(request.Rows).Validate(c.Start, c.End); err != nil {
 		return pb.NewFailure(pb.Failure_INVALID, "prewrite: %v", err)
 	}
@@ -42,9 +34,12 @@ func (l *leader) prewrite(c call, request *pb.PrewriteRequest) error {
 	}
 	l.sampleWrites(lock)
 	for {
-		retry, err := l.tryPrewrite(lock)
+		retry, err := l.tryPrewrite(c, lock)
 		if retry == nil {
 			return err
+		}
+		if c.isShared {
+			return errMustWait
 		}
 		if err := retry(c); err != nil {
 			return err
@@ -52,13 +47,17 @@ func (l *leader) prewrite(c call, request *pb.PrewriteRequest) error {
 	}
 }
 
-// tryPrewrite finishes the prewrite, or returns what to wait for before the next
-// try. It waits for nothing itself but its own command, so a waiter holds no latch.
-func (l *leader) tryPrewrite(lock *mvcc.Lock) (retry func(call) error, err error) {
-	if lock.IsPrimary() {
-		defer l.acquireLatch(lock.StartTimestamp)()
+// tryPrewrite finishes or submits the prewrite, or returns what to wait for before
+// the next try. It waits for no lock itself, so a waiter holds no latch.
+func (l *leader) tryPrewrite(c call, lock *mvcc.Lock) (retry func(call) error, err error) {
+	isPrimary := lock.IsPrimary()
+	if isPrimary {
+		if err := l.latches.acquire(c, lock.StartTimestamp); err != nil {
+			return nil, err
+		}
+		defer func() { l.latches.releaseUnlessSubmitted(lock.StartTimestamp, err) }()
 		// An outcome record refuses a primary lock that comes late or twice.
-		if outcome, err := l.findOutcome(lock.PrimaryRow, lock.StartTimestamp); err != nil || outcome.GetOutcome() == pb.DecideResponse_COMMITTED {
+		if outcome, err := l.findOutcome(c, lock.PrimaryRow, lock.StartTimestamp); err != nil || outcome.GetOutcome() == pb.DecideResponse_COMMITTED {
 			return nil, err
 		} else if outcome != nil {
 			return nil, l.newConflict("its locks expired, and it was rolled back", lock, nil)
@@ -66,27 +65,40 @@ func (l *leader) tryPrewrite(lock *mvcc.Lock) (retry func(call) error, err error
 	}
 	held := newHeldLock(lock)
 	l.mutex.Lock()
-	held, retry, err = l.admitLock(held)
 	isHistoryComplete := l.history.isComplete(lock.StartTimestamp)
+	if !isHistoryComplete && c.isShared {
+		l.mutex.Unlock()
+		return nil, errMustWait
+	}
+	held, retry, err = l.admitLock(held)
 	l.mutex.Unlock()
 	if held == nil {
 		return retry, err
 	}
 	if !isHistoryComplete {
-		err = l.checkEngineForConflicts(held.Lock)
+		if err := l.checkEngineForConflicts(held.Lock); err != nil {
+			l.withdrawLock(held)
+			return nil, err
+		}
 	}
-	if err == nil {
-		err = l.propose(&pb.Command{Effect: &pb.Command_Lock{Lock: held.GetRecord()}}, held)
-	}
-	if err == nil {
-		return nil, nil
-	}
+	return nil, l.submitChange(c, lockChange{held: held, onDone: func(err error) {
+		if err != nil {
+			l.withdrawLock(held)
+		}
+		if isPrimary {
+			l.latches.release(held.StartTimestamp)
+		}
+		c.respond(&pb.Response{}, err)
+	}})
+}
+
+// withdrawLock removes from the index a lock whose prewrite has failed.
+func (l *leader) withdrawLock(held *heldLock) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !held.isApplied {
 		l.locks.remove(held)
 	}
-	return nil, err
 }
 
 // admitLock adds the rows that the transaction does not hold yet to the index, and

@@ -38,7 +38,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		response.Timestamp = lockFreeTimestamp
 	}
 	if response.Timestamp > stable {
-		if err := l.confirm(); err != nil {
+		if err := c.confirm(); err != nil {
 			return nil, err
 		}
 		// Locks are checked before the engine is read. The other way round, a commit
@@ -46,6 +46,9 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		for _, held := range l.listBlockingLocks(c, request, response.Timestamp) {
 			if request.MinTimestamp != 0 && lockFreeTimestamp < response.Timestamp {
 				return &pb.ReadResponse{Timestamp: lockFreeTimestamp, IsRestart: true}, nil
+			}
+			if c.isShared {
+				return nil, errMustWait
 			}
 			l.store.events.record(eventLockWait, 1)
 			for ; held != nil && blocksRead(held.Lock, c, request); held = held.remainder {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -64,7 +63,7 @@ func (r *replica) MakeDurable(index uint64) (uint64, error) {
 		}
 	}
 	if deferred := durable.GetDeferredLockIndexes(); len(deferred) > 0 {
-		index = min(index, deferred[0]-1)
+		index = min(index, deferred[0]/maxChangesPerEntry-1)
 	}
 	return index, err
 }
@@ -72,16 +71,26 @@ func (r *replica) MakeDurable(index uint64) (uint64, error) {
 // readDeferredLocks reads from the log the lock records that state has deferred.
 func (r *replica) readDeferredLocks(state *pb.ShardState) (map[*mvcc.Lock]uint64, error) {
 	locks := map[*mvcc.Lock]uint64{}
-	for _, index := range state.DeferredLockIndexes {
-		data, err := r.store.host.ReadCommand(r.id, index)
-		if err != nil {
-			return nil, err
+	var command pb.Command
+	var commandIndex uint64
+	for _, lockIndex := range state.DeferredLockIndexes {
+		index, recordIndex := lockIndex/maxChangesPerEntry, int(lockIndex%maxChangesPerEntry)
+		if index != commandIndex {
+			data, err := r.store.host.ReadCommand(r.id, index)
+			if err != nil {
+				return nil, err
+			}
+			command.Reset()
+			if err := command.UnmarshalVTUnsafe(data); err != nil {
+				return nil, fmt.Errorf("decode entry %d of shard %d: %w", index, r.id.Group, err)
+			}
+			commandIndex = index
 		}
-		var command pb.Command
-		if err := command.UnmarshalVTUnsafe(data); err != nil || command.GetLock() == nil {
-			return nil, errors.Join(fmt.Errorf("entry %d of shard %d is not a lock record", index, r.id.Group), err)
+		records := command.GetLocking().GetLocks()
+		if recordIndex >= len(records) {
+			return nil, fmt.Errorf("entry %d of shard %d has no lock record %d", index, r.id.Group, recordIndex)
 		}
-		locks[mvcc.NewLock(command.GetLock())] = index
+		locks[mvcc.NewLock(records[recordIndex])] = lockIndex
 	}
 	return locks, nil
 }

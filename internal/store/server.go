@@ -2,85 +2,24 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"sync"
-	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const (
-	// waitTimeout is how long a request waits for a lock, or for rows to claim,
-	// before the client has to ask again. It makes cancellation unnecessary.
-	waitTimeout = time.Second
-	// maxStreamRequests bounds the unanswered requests of one client. Past it the
-	// store stops reading from that client.
-	maxStreamRequests = 16 << 10
-	keepAliveInterval = 400 * time.Millisecond
-)
-
-// Execute implements pb.StoreServer. Each request has a goroutine, so one that
-// waits delays no other.
-func (s *store) Execute(stream grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
-	ctx, cancel := context.WithCancel(stream.Context())
-	responses := queue.New[*pb.Response]()
-	slots := make(chan struct{}, maxStreamRequests)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer cancel()
-	tasks.Go(func() {
-		defer cancel()
-		sendResponses(ctx, stream, responses, slots)
-	})
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		deadline := time.Now().Add(waitTimeout)
-		for _, request := range batch.Requests {
-			if !acquireSlot(slots, ctx.Done()) {
-				return ctx.Err()
-			}
-			tasks.Go(func() { responses.Push(s.serve(call{Request: request, ctx: ctx, deadline: deadline})) })
+// findLeader returns the leader of the shard that holds all rows of request, or nil.
+func (s *store) findLeader(request *pb.Request) *leader {
+	if r := s.findReplica(request.Start); r != nil {
+		if l := r.leader.Load(); l != nil && l.shard.ContainsRow(request.Start) && bytes.Compare(request.End, l.shard.End) <= 0 {
+			return l
 		}
 	}
+	return nil
 }
 
-// sendResponses frees a slot for each response that it sends. Its first message
-// is empty, and tells a client that had lost the store that it is back.
-func sendResponses(ctx context.Context, stream grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch], responses *queue.Queue[*pb.Response], slots chan struct{}) {
-	ticker := time.NewTicker(keepAliveInterval)
-	defer ticker.Stop()
-	for err := stream.Send(&pb.ResponseBatch{}); err == nil; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if len(slots) > 0 {
-				err = stream.Send(&pb.ResponseBatch{})
-			}
-		case <-responses.Ready():
-			for pending := responses.Take(); len(pending) > 0 && err == nil; {
-				count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
-				err, pending = stream.Send(&pb.ResponseBatch{Responses: pending[:count]}), pending[count:]
-				for range count {
-					<-slots
-				}
-			}
-		}
-	}
-}
-
-func (s *store) serve(c call) *pb.Response {
-	response := &pb.Response{Id: c.Id}
-	var err error
+// serve fills response, unless it fails. l is the result of findLeader.
+func (s *store) serve(c call, l *leader, response *pb.Response) (err error) {
 	switch body := c.Body.(type) {
 	case *pb.Request_Claim:
 		response.Claim = s.claimRows(c, body.Claim)
@@ -91,23 +30,25 @@ func (s *store) serve(c call) *pb.Response {
 	case *pb.Request_AwaitChecksum:
 		response.Checksum, response.ChecksumIndex, err = s.awaitChecksum(c, body.AwaitChecksum)
 	default:
-		err = errWrongStore
-		if r := s.findReplica(c.Start); r != nil {
-			if l := r.leader.Load(); l != nil && l.shard.ContainsRow(c.Start) && bytes.Compare(c.End, l.shard.End) <= 0 {
-				err = l.serve(c, response)
-			}
+		if l == nil {
+			return errWrongStore
 		}
+		err = l.serve(c, response)
 	}
-	if err == nil {
-		return response
-	}
+	return err
+}
+
+// newFailure converts the error of a request about row.
+func (s *store) newFailure(row []byte, err error) *pb.Failure {
 	failure, isFailure := errors.AsType[*pb.Failure](err)
-	if !isFailure {
-		failure = pb.NewFailure(pb.Failure_INTERNAL, "store %q: %v", s.Name, err)
-	} else if failure.Code == pb.Failure_WRONG_STORE {
-		failure = &pb.Failure{Code: failure.Code, Message: failure.Message, Locations: s.locateRows(c.Start)}
+	switch {
+	case !isFailure:
+		return pb.NewFailure(pb.Failure_INTERNAL, "store %q: %v", s.Name, err)
+	case failure.Code == pb.Failure_WRONG_STORE:
+		return &pb.Failure{Code: failure.Code, Message: failure.Message, Locations: s.locateRows(row)}
+	default:
+		return failure
 	}
-	return &pb.Response{Id: c.Id, Failure: failure}
 }
 
 // locateRows describes the local replica that holds row and the next one, which
@@ -137,10 +78,10 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 	// These release locks, and must not depend on the oracle.
 	switch body := c.Body.(type) {
 	case *pb.Request_Decide:
-		response.Decide, err = l.decide(c.Start, body.Decide)
+		response.Decide, err = l.decide(c, body.Decide)
 		return err
 	case *pb.Request_Resolve:
-		return l.releaseLocks(&pb.ReleaseCommand{StartTimestamp: body.Resolve.StartTimestamp, CommitTimestamp: body.Resolve.CommitTimestamp, Start: c.Start, End: c.End})
+		return l.releaseSecondaries(c, body.Resolve)
 	}
 	// Waiting for the first stable timestamp keeps the bounds of new locks, and so
 	// the stable timestamp, from falling below those of the previous leader.

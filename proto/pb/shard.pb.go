@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{12, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -253,8 +253,9 @@ type ShardState struct {
 	Merge *MergeIntent `protobuf:"bytes,10,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set while this shard is frozen, to be absorbed by its left neighbor.
 	Freeze *MergeIntent `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	// The ascending log indexes of the lock records that are held but have not been
-	// written to the engine. The log is not truncated past them.
+	// The lock records that are held but have not been written to the engine, in
+	// ascending order. Each is its log index times 1,024 plus its index in the entry.
+	// The log is not truncated past them.
 	DeferredLockIndexes []uint64 `protobuf:"varint,12,rep,packed,name=deferred_lock_indexes,json=deferredLockIndexes,proto3" json:"deferred_lock_indexes,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -567,8 +568,7 @@ type Command struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Types that are valid to be assigned to Effect:
 	//
-	//	*Command_Lock
-	//	*Command_Release
+	//	*Command_Locking
 	//	*Command_Maintenance
 	//	*Command_Observe
 	//	*Command_SafePoint
@@ -624,19 +624,10 @@ func (x *Command) GetEffect() isCommand_Effect {
 	return nil
 }
 
-func (x *Command) GetLock() *LockRecord {
+func (x *Command) GetLocking() *LockCommand {
 	if x != nil {
-		if x, ok := x.Effect.(*Command_Lock); ok {
-			return x.Lock
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetRelease() *ReleaseCommand {
-	if x != nil {
-		if x, ok := x.Effect.(*Command_Release); ok {
-			return x.Release
+		if x, ok := x.Effect.(*Command_Locking); ok {
+			return x.Locking
 		}
 	}
 	return nil
@@ -700,12 +691,8 @@ type isCommand_Effect interface {
 	isCommand_Effect()
 }
 
-type Command_Lock struct {
-	Lock *LockRecord `protobuf:"bytes,2,opt,name=lock,proto3,oneof"`
-}
-
-type Command_Release struct {
-	Release *ReleaseCommand `protobuf:"bytes,3,opt,name=release,proto3,oneof"`
+type Command_Locking struct {
+	Locking *LockCommand `protobuf:"bytes,2,opt,name=locking,proto3,oneof"`
 }
 
 type Command_Maintenance struct {
@@ -732,9 +719,7 @@ type Command_Checksum struct {
 	Checksum *ChecksumCommand `protobuf:"bytes,9,opt,name=checksum,proto3,oneof"`
 }
 
-func (*Command_Lock) isCommand_Effect() {}
-
-func (*Command_Release) isCommand_Effect() {}
+func (*Command_Locking) isCommand_Effect() {}
 
 func (*Command_Maintenance) isCommand_Effect() {}
 
@@ -747,6 +732,60 @@ func (*Command_Split) isCommand_Effect() {}
 func (*Command_Merge) isCommand_Effect() {}
 
 func (*Command_Checksum) isCommand_Effect() {}
+
+// LockCommand has the locks and releases of concurrent requests, of any number of
+// transactions. Each takes effect on its own, the locks first.
+type LockCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Locks         []*LockRecord          `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	Releases      []*ReleaseCommand      `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockCommand) Reset() {
+	*x = LockCommand{}
+	mi := &file_cutwater_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockCommand) ProtoMessage() {}
+
+func (x *LockCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
+func (*LockCommand) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LockCommand) GetLocks() []*LockRecord {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *LockCommand) GetReleases() []*ReleaseCommand {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
 
 // ReleaseCommand commits or rolls back a transaction's locks in [start, end).
 type ReleaseCommand struct {
@@ -764,7 +803,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +815,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +828,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -845,7 +884,7 @@ type MaintenanceCommand struct {
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +896,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +909,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MaintenanceCommand) GetSets() []*KeyValue {
@@ -925,7 +964,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +976,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +989,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -977,7 +1016,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1028,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1041,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -1032,7 +1071,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1083,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1096,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -1098,7 +1137,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1149,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1162,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1150,7 +1189,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1201,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1214,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -1234,11 +1273,10 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x04R\x05bound\x12\x12\n" +
-	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xd9\x03\n" +
+	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xaa\x03\n" +
 	"\aCommand\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
-	"\x04lock\x18\x02 \x01(\v2\x14.cutwater.LockRecordH\x00R\x04lock\x124\n" +
-	"\arelease\x18\x03 \x01(\v2\x18.cutwater.ReleaseCommandH\x00R\arelease\x12@\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
+	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +
 	"\vmaintenance\x18\x04 \x01(\v2\x1c.cutwater.MaintenanceCommandH\x00R\vmaintenance\x124\n" +
 	"\aobserve\x18\x05 \x01(\v2\x18.cutwater.ObservedColumnH\x00R\aobserve\x12;\n" +
 	"\n" +
@@ -1246,7 +1284,10 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05split\x18\a \x01(\v2\x16.cutwater.SplitCommandH\x00R\x05split\x12.\n" +
 	"\x05merge\x18\b \x01(\v2\x16.cutwater.MergeCommandH\x00R\x05merge\x127\n" +
 	"\bchecksum\x18\t \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\bchecksumB\b\n" +
-	"\x06effect\"\xad\x01\n" +
+	"\x06effect\"o\n" +
+	"\vLockCommand\x12*\n" +
+	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
+	"\breleases\x18\x02 \x03(\v2\x18.cutwater.ReleaseCommandR\breleases\"\xad\x01\n" +
 	"\x0eReleaseCommand\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x14\n" +
@@ -1303,7 +1344,7 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),     // 0: cutwater.MergeCommand.Step
 	(*ShardDescriptor)(nil),    // 1: cutwater.ShardDescriptor
@@ -1313,17 +1354,18 @@ var file_cutwater_shard_proto_goTypes = []any{
 	(*MergeIntent)(nil),        // 5: cutwater.MergeIntent
 	(*LockRecord)(nil),         // 6: cutwater.LockRecord
 	(*Command)(nil),            // 7: cutwater.Command
-	(*ReleaseCommand)(nil),     // 8: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil), // 9: cutwater.MaintenanceCommand
-	(*KeyValue)(nil),           // 10: cutwater.KeyValue
-	(*SafePointCommand)(nil),   // 11: cutwater.SafePointCommand
-	(*SplitCommand)(nil),       // 12: cutwater.SplitCommand
-	(*MergeCommand)(nil),       // 13: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),    // 14: cutwater.ChecksumCommand
-	(*Membership)(nil),         // 15: cutwater.Membership
+	(*LockCommand)(nil),        // 8: cutwater.LockCommand
+	(*ReleaseCommand)(nil),     // 9: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil), // 10: cutwater.MaintenanceCommand
+	(*KeyValue)(nil),           // 11: cutwater.KeyValue
+	(*SafePointCommand)(nil),   // 12: cutwater.SafePointCommand
+	(*SplitCommand)(nil),       // 13: cutwater.SplitCommand
+	(*MergeCommand)(nil),       // 14: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),    // 15: cutwater.ChecksumCommand
+	(*Membership)(nil),         // 16: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	15, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	16, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
 	1,  // 1: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
 	2,  // 2: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
 	4,  // 3: cutwater.ShardState.usage:type_name -> cutwater.Usage
@@ -1332,25 +1374,26 @@ var file_cutwater_shard_proto_depIdxs = []int32{
 	5,  // 6: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
 	1,  // 7: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
 	1,  // 8: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	6,  // 9: cutwater.Command.lock:type_name -> cutwater.LockRecord
-	8,  // 10: cutwater.Command.release:type_name -> cutwater.ReleaseCommand
-	9,  // 11: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	2,  // 12: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	11, // 13: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	12, // 14: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	13, // 15: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	14, // 16: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	10, // 17: cutwater.MaintenanceCommand.sets:type_name -> cutwater.KeyValue
-	4,  // 18: cutwater.MaintenanceCommand.usage_change:type_name -> cutwater.Usage
-	4,  // 19: cutwater.MaintenanceCommand.uncollected_change:type_name -> cutwater.Usage
-	4,  // 20: cutwater.SplitCommand.left_usage:type_name -> cutwater.Usage
-	0,  // 21: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	5,  // 22: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	8,  // 9: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	10, // 10: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	2,  // 11: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	12, // 12: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	13, // 13: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	14, // 14: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	15, // 15: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	6,  // 16: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	9,  // 17: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	11, // 18: cutwater.MaintenanceCommand.sets:type_name -> cutwater.KeyValue
+	4,  // 19: cutwater.MaintenanceCommand.usage_change:type_name -> cutwater.Usage
+	4,  // 20: cutwater.MaintenanceCommand.uncollected_change:type_name -> cutwater.Usage
+	4,  // 21: cutwater.SplitCommand.left_usage:type_name -> cutwater.Usage
+	0,  // 22: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	5,  // 23: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -1360,8 +1403,7 @@ func file_cutwater_shard_proto_init() {
 	}
 	file_cutwater_raft_proto_init()
 	file_cutwater_shard_proto_msgTypes[6].OneofWrappers = []any{
-		(*Command_Lock)(nil),
-		(*Command_Release)(nil),
+		(*Command_Locking)(nil),
 		(*Command_Maintenance)(nil),
 		(*Command_Observe)(nil),
 		(*Command_SafePoint)(nil),
@@ -1375,7 +1417,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

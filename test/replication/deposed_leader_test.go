@@ -116,7 +116,7 @@ func TestProposalOfEndedTermIsNeitherAcknowledgedNorRepeated(t *testing.T) {
 
 	prewrite := newPrewrite(leftRow, leftRow, f.allocateTimestamp())
 	appendCount := f.countMessages(func(m message) bool {
-		return m.from == deposed.Name && m.hasCommand(func(command *pb.Command) bool { return command.GetLock() != nil })
+		return m.from == deposed.Name && m.hasCommand(func(command *pb.Command) bool { return len(command.GetLocking().GetLocks()) > 0 })
 	})
 	result := startCall(func() error {
 		_, err := f.callStore(deposedID, prewrite)

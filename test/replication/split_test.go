@@ -97,7 +97,7 @@ func TestWriteProposedBeforeSplitIsRefusedAfterIt(t *testing.T) {
 
 	splitCount := f.countMessages(func(m message) bool { return m.hasCommand(isSplitCommand) })
 	lockCount := f.countMessages(func(m message) bool {
-		return m.hasCommand(func(command *pb.Command) bool { return command.GetLock() != nil })
+		return m.hasCommand(func(command *pb.Command) bool { return len(command.GetLocking().GetLocks()) > 0 })
 	})
 	resumeCommits := f.addFilter(func(m message) bool { return m.hasType(raftpb.MsgAppResp) })
 	split := startCall(func() error { return f.callRow(boundaryRow, newSplit(boundaryRow)) })

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// waitTimeout is how long a request waits for a lock, or for rows to claim,
+	// before the client has to ask again. It makes cancellation unnecessary.
+	waitTimeout = time.Second
+	// maxStreamRequests bounds the unanswered requests of one client. Past it the
+	// store stops reading from that client.
+	maxStreamRequests = 16 << 10
+	// maxPrewriteBytes bounds the prewrites that a store is serving at once.
+	maxPrewriteBytes  = 256 << 20
+	keepAliveInterval = 400 * time.Millisecond
+
+	// A larger prewrite or get has a goroutine of its own.
+	maxSharedPrewriteBytes = 2 << 10
+	maxSharedKeyCount      = 8
+	// maxSharedGetCount bounds the gets of one goroutine, since each may read the disk.
+	maxSharedGetCount = 32
+)
+
+var (
+	// errMustWait ends a shared call that would block. It has had no effect, and is
+	// repeated on a goroutine of its own.
+	errMustWait = errors.New("a shared call must not wait")
+	// errSubmitted ends a call that the onDone of its lockChange answers.
+	errSubmitted = errors.New("the call's change has been submitted")
+)
+
+// call is one request being served.
+type call struct {
+	*pb.Request
+	*clientStream
+	// deadline is when a waiting request is answered with errPending.
+	deadline time.Time
+	// isShared is set if other calls wait for this one's goroutine.
+	isShared bool
+	// confirm is leader.confirm. Gets that arrived together share its result.
+	confirm func() error
+}
+
+// clientStream is the state of one Execute stream.
+type clientStream struct {
+	store *store
+	// ctx ends with the stream.
+	ctx       context.Context
+	tasks     sync.WaitGroup
+	responses *queue.Queue[*pb.Response]
+	// sentSignal is signalled after unansweredCount has decreased.
+	unansweredCount atomic.Int64
+	sentSignal      chan struct{}
+}
+
+// Execute implements pb.StoreServer.
+func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
+	ctx, cancel := context.WithCancel(transport.Context())
+	stream := &clientStream{store: s, ctx: ctx, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
+	defer stream.tasks.Wait()
+	defer cancel()
+	stream.tasks.Go(func() {
+		defer cancel()
+		stream.sendResponses(transport)
+	})
+	for {
+		batch, err := transport.Recv()
+		if err != nil {
+			return err
+		}
+		for requests := range slices.Chunk(batch.Requests, maxChangesPerEntry) {
+			for stream.unansweredCount.Load()+int64(len(requests)) > maxStreamRequests {
+				select {
+				case <-stream.sentSignal:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			stream.unansweredCount.Add(int64(len(requests)))
+			stream.dispatchRequests(requests)
+		}
+	}
+}
+
+// dispatchRequests evaluates small writes itself, and starts one goroutine for the
+// small gets of each shard. Any other request has a goroutine of its own, and so has
+// one that must wait: it delays no other.
+func (s *clientStream) dispatchRequests(requests []*pb.Request) {
+	deadline := time.Now().Add(waitTimeout)
+	// gets has an entry for every leader with shared calls.
+	gets := map[*leader][]call{}
+	for _, request := range requests {
+		c := call{Request: request, clientStream: s, deadline: deadline}
+		if byteCount := int64(len(c.GetPrewrite().GetRows())); byteCount > 0 && s.store.prewriteBytes.Add(byteCount) > maxPrewriteBytes {
+			c.respond(nil, errPending)
+			continue
+		}
+		switch l := s.store.findLeader(request); {
+		case l != nil && isSmallWrite(request):
+			if _, exists := gets[l]; !exists {
+				gets[l] = nil
+			}
+			c.isShared = true
+			c.run(l)
+		case l != nil && isSmallGet(request):
+			gets[l] = append(gets[l], c)
+		default:
+			c.start(l)
+		}
+	}
+	for l, calls := range gets {
+		l.startProposals()
+		for chunk := range slices.Chunk(calls, maxSharedGetCount) {
+			s.tasks.Go(func() { l.runGets(chunk) })
+		}
+	}
+}
+
+func isSmallWrite(request *pb.Request) bool {
+	switch body := request.Body.(type) {
+	case *pb.Request_Prewrite:
+		return len(body.Prewrite.GetRows()) <= maxSharedPrewriteBytes
+	case *pb.Request_Decide, *pb.Request_Resolve:
+		return true
+	default:
+		return false
+	}
+}
+
+func isSmallGet(request *pb.Request) bool {
+	keyCount := len(request.GetRead().GetKeys())
+	return keyCount > 0 && keyCount <= maxSharedKeyCount
+}
+
+// runGets serves gets that have all arrived, with one confirmation of leadership.
+// Those that need none go first, so that they never wait for a quorum.
+func (l *leader) runGets(calls []call) {
+	l.mutex.Lock()
+	stable := l.stableTimestamp
+	l.mutex.Unlock()
+	confirm := sync.OnceValue(l.confirm)
+	for _, isAboveStable := range [...]bool{false, true} {
+		for _, c := range calls {
+			if read := c.GetRead(); isAboveStable == (max(read.Timestamp, read.MinTimestamp) > stable) {
+				c.isShared, c.confirm = len(calls) > 1, confirm
+				c.run(l)
+			}
+		}
+	}
+}
+
+// start runs the call on a goroutine of its own. l is the result of findLeader.
+func (c call) start(l *leader) {
+	if c.isShared = false; c.confirm == nil {
+		c.confirm = l.confirm
+	}
+	c.tasks.Go(func() { c.run(l) })
+}
+
+func (c call) run(l *leader) {
+	response := &pb.Response{}
+	switch err := c.store.serve(c, l, response); {
+	case errors.Is(err, errSubmitted):
+	case errors.Is(err, errMustWait):
+		c.start(l)
+	default:
+		c.respond(response, err)
+	}
+}
+
+// respond answers the call, with a failure if err is not nil. It is called once.
+func (c call) respond(response *pb.Response, err error) {
+	if byteCount := int64(len(c.GetPrewrite().GetRows())); byteCount > 0 {
+		c.store.prewriteBytes.Add(-byteCount)
+	}
+	if err != nil {
+		response = &pb.Response{Failure: c.store.newFailure(c.Start, err)}
+	}
+	response.Id = c.Id
+	c.responses.Push(response)
+}
+
+// sendResponses runs until the stream fails. Its first message is empty, and tells a
+// client that had lost the store that it is back.
+func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) {
+	ticker := time.NewTicker(keepAliveInterval)
+	defer ticker.Stop()
+	for err := transport.Send(&pb.ResponseBatch{}); err == nil; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+			if s.unansweredCount.Load() > 0 {
+				err = transport.Send(&pb.ResponseBatch{})
+			}
+		case <-s.responses.Ready():
+			for pending := s.responses.Take(); len(pending) > 0 && err == nil; {
+				count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
+				err, pending = transport.Send(&pb.ResponseBatch{Responses: pending[:count]}), pending[count:]
+				s.unansweredCount.Add(-int64(count))
+				queue.Signal(s.sentSignal)
+			}
+		}
+	}
+}
