@@ -6,18 +6,20 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// shardStatusTimeout is how long GetStatus waits for all the shards' leaders.
+	// shardStatusTimeout is how long GetStatus waits for each shard's leader.
 	shardStatusTimeout     = 2 * time.Second
 	shardStatusParallelism = 256
+	// slowProbeThreshold is the age at which a probe stops counting toward
+	// shardStatusParallelism, so that unavailable shards do not delay the others.
+	slowProbeThreshold = 50 * time.Millisecond
 )
 
 // Status describes a cluster.
@@ -51,6 +53,8 @@ type StoreStatus struct {
 	LeaderCount  int    `json:"leader_count"`
 	// Events counts conflicts, resolved locks, splits and so on since the store started.
 	Events map[string]uint64 `json:"events,omitempty"`
+	// UptimeMilliseconds is the store's age at its last heartbeat, which had Events.
+	UptimeMilliseconds int64 `json:"uptime_ms"`
 }
 
 // ShardStatus describes one shard.
@@ -79,21 +83,37 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 		return nil, err
 	}
 	status := newStatus(cluster)
-	ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
-	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(shardStatusParallelism)
-	for index, shard := range cluster.Shards {
-		group.Go(func() error {
-			response, err := c.router.CallRow(ctx, shard.Report.Shard.Start, &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{}}})
-			target := &status.Shards[index]
-			target.Available = err == nil
-			target.LockCount = int(response.GetProgress().GetLockedRowCount())
-			target.StableTimestamp = Timestamp(response.GetProgress().GetStableTimestamp())
-			return nil
+	runProbes(len(cluster.Shards), func(index int) {
+		ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
+		defer cancel()
+		response, err := c.router.CallRow(ctx, cluster.Shards[index].Report.Shard.Start, &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{}}})
+		target := &status.Shards[index]
+		target.Available = err == nil
+		target.LockCount = int(response.GetProgress().GetLockedRowCount())
+		target.StableTimestamp = Timestamp(response.GetProgress().GetStableTimestamp())
+	})
+	if ctx.Err() != nil {
+		// A probe that ctx has ended says nothing about its shard.
+		return nil, fmt.Errorf("probe the leaders of %d shards: %w", len(cluster.Shards), context.Cause(ctx))
+	}
+	return status, nil
+}
+
+// runProbes calls probe for each index below probeCount, and waits for all calls.
+func runProbes(probeCount int, probe func(index int)) {
+	slots := make(chan struct{}, shardStatusParallelism)
+	var group sync.WaitGroup
+	for index := range probeCount {
+		slots <- struct{}{}
+		group.Go(func() {
+			timer := time.AfterFunc(slowProbeThreshold, func() { <-slots })
+			probe(index)
+			if timer.Stop() {
+				<-slots
+			}
 		})
 	}
-	return status, group.Wait()
+	group.Wait()
 }
 
 // getClusterStatus returns only what the coordinator knows.
@@ -121,7 +141,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 		record := store.Store
 		status.Stores[index] = StoreStatus{
 			ID: formatNodeID(record.NodeId), Name: record.Name, Address: record.Address, FailureDomain: record.FailureDomain,
-			State: store.State, Events: store.Events,
+			State: store.State, Events: store.Events, UptimeMilliseconds: store.UptimeMs,
 		}
 		stores[record.NodeId] = &status.Stores[index]
 		for name, count := range store.Events {

@@ -80,6 +80,7 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 		}
 		l.mutex.Lock()
 		status.Events = l.heartbeats[store.NodeId].events
+		status.UptimeMs = l.heartbeats[store.NodeId].uptimeMilliseconds
 		l.mutex.Unlock()
 		cluster.Stores = append(cluster.Stores, status)
 	}

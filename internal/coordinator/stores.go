@@ -17,8 +17,9 @@ import (
 const suspectTimeout = 2 * time.Second
 
 type heartbeat struct {
-	time   time.Time
-	events map[string]uint64
+	time               time.Time
+	events             map[string]uint64
+	uptimeMilliseconds int64
 }
 
 // Heartbeat implements pb.CoordinatorServer.
@@ -95,7 +96,7 @@ func (l *leader) registerStore(store *pb.StoreRecord) error {
 func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) error {
 	command := &pb.CoordinatorCommand{}
 	l.mutex.Lock()
-	l.heartbeats[nodeID] = heartbeat{time: time.Now(), events: request.Events}
+	l.heartbeats[nodeID] = heartbeat{time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs}
 	for _, report := range request.Reports {
 		if previous := l.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {
 			report.IsUnderused = report.IsUnderused || isStillUnderused(previous, report)

@@ -677,7 +677,7 @@ components:
         state: {type: string, enum: [leader, follower, learner, down]}
     StoreStatus:
       type: object
-      required: [id, name, address, failure_domain, state, replica_count, leader_count]
+      required: [id, name, address, failure_domain, state, replica_count, leader_count, uptime_ms]
       properties:
         id: {type: string}
         name: {type: string}
@@ -687,6 +687,7 @@ components:
         replica_count: {$ref: "#/components/schemas/Count"}
         leader_count: {$ref: "#/components/schemas/Count"}
         events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
+        uptime_ms: {$ref: "#/components/schemas/Count", description: "The store's age at its last heartbeat, which had `events`."}
     ShardStatus:
       type: object
       required: [id, start, end, leader, replicas, size_bytes, rows_per_second, available, lock_count, stable_timestamp]

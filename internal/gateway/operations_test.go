@@ -124,6 +124,9 @@ func TestStatusAndWaitWithoutWorker(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, waited.Processed, ingested.CommitTimestamp)
 	require.Zero(t, gateway.getStatus().Index.Backlog)
+	waitUntil(t, func() bool { return gateway.getStatus().Cluster.Events["processed_changes.links"] > 0 })
+	require.Subset(t, gateway.getStatus().Cluster.Events, map[string]uint64{"notified_changes.links": uint64(len(sampleLines))})
+	require.Positive(t, gateway.getStatus().Cluster.Stores[0].UptimeMilliseconds)
 }
 
 func TestQuarantinedPageIsNamedAndDelaysNoOtherPage(t *testing.T) {

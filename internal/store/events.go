@@ -1,6 +1,11 @@
 package store
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
 
 // event is something that a store counts and reports in its heartbeats.
 type event int
@@ -24,8 +29,8 @@ const (
 )
 
 var eventNames = [eventCount]string{
-	eventCommit:       "commits",
-	eventConflict:     "conflicts",
+	eventCommit:       pb.EventCommits,
+	eventConflict:     pb.EventConflicts,
 	eventOverload:     "overload_refusals",
 	eventLockWait:     "read_lock_waits",
 	eventRollForward:  "resolver_roll_forwards",
@@ -40,14 +45,37 @@ var eventNames = [eventCount]string{
 	eventSnapshot:     "snapshots_installed",
 }
 
-type eventCounts [eventCount]atomic.Uint64
+// observerEvent is counted separately for each observer.
+type observerEvent struct{ name, observer string }
 
-func (c *eventCounts) record(kind event, count int) { c[kind].Add(uint64(count)) }
+type eventCounts struct {
+	counts [eventCount]atomic.Uint64
+
+	mutex          sync.Mutex
+	observerCounts map[observerEvent]uint64
+}
+
+func (c *eventCounts) record(kind event, count int) { c.counts[kind].Add(uint64(count)) }
+
+// recordForObserver counts pb.EventNotifiedChanges or pb.EventProcessedChanges.
+func (c *eventCounts) recordForObserver(name, observer string, count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.observerCounts == nil {
+		c.observerCounts = map[observerEvent]uint64{}
+	}
+	c.observerCounts[observerEvent{name, observer}] += uint64(count)
+}
 
 func (c *eventCounts) getTotals() map[string]uint64 {
-	totals := make(map[string]uint64, len(c))
+	totals := make(map[string]uint64, eventCount)
 	for kind, name := range eventNames {
-		totals[name] = c[kind].Load()
+		totals[name] = c.counts[kind].Load()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, count := range c.observerCounts {
+		totals[pb.FormatObserverEvent(key.name, key.observer)] = count
 	}
 	return totals
 }

@@ -26,13 +26,14 @@ const (
 // heartbeater tells the coordinator what has changed on the store.
 type heartbeater struct {
 	*store
+	startTime time.Time
 	// reported has the last report of each led shard to the coordinator's term.
 	coordinatorTerm uint64
 	reported        map[uint64]*pb.ShardReport
 	leaderlessSince map[*replica]time.Time
 }
 
-func newHeartbeater(s *store) *heartbeater { return &heartbeater{store: s} }
+func newHeartbeater(s *store) *heartbeater { return &heartbeater{store: s, startTime: time.Now()} }
 
 func (h *heartbeater) run() {
 	for {
@@ -68,6 +69,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		DirectoryVersion: h.router.GetDirectory().Version,
 		LeaderlessRows:   h.listLeaderlessRows(),
 		Events:           h.events.getTotals(),
+		UptimeMs:         time.Since(h.startTime).Milliseconds(),
 	}
 	reported := map[uint64]*pb.ShardReport{}
 	for _, l := range h.listLeaders() {

@@ -155,6 +155,9 @@ func (l *leader) finishRelease(command *pb.ReleaseCommand, releases []mvcc.Relea
 			l.history.record(command.CommitTimestamp, committedCells...)
 		}
 		l.addNotifications(release.Notifications)
+		for _, notification := range release.Notifications {
+			l.store.events.recordForObserver(pb.EventNotifiedChanges, notification.Observer, 1)
+		}
 	}
 	if command.IsDecision {
 		l.history.record(max(command.StartTimestamp, command.CommitTimestamp), hashOutcome(command.StartTimestamp))

@@ -220,6 +220,7 @@ func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
 		if err := l.proposeMaintenance(command); err != nil {
 			return err
 		}
+		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(command.Deletes))
 	}
 	now := time.Now()
 	l.mutex.Lock()

@@ -593,7 +593,9 @@ type HeartbeatRequest struct {
 	// The start rows of replicas that have long had no leader.
 	LeaderlessRows [][]byte `protobuf:"bytes,5,rep,name=leaderless_rows,json=leaderlessRows,proto3" json:"leaderless_rows,omitempty"`
 	// Event counts since the store started.
-	Events        map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Events map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The store's age when it read events, so that rates need no other clock.
+	UptimeMs      int64 `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *HeartbeatRequest) GetEvents() map[string]uint64 {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -988,6 +997,7 @@ type StoreStatus struct {
 	Store         *StoreRecord           `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Events        map[string]uint64      `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	UptimeMs      int64                  `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1051,13 @@ func (x *StoreStatus) GetEvents() map[string]uint64 {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *StoreStatus) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -1323,7 +1340,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
-	"\fis_underused\x18\x05 \x01(\bR\visUnderused\"\xe0\x02\n" +
+	"\fis_underused\x18\x05 \x01(\bR\visUnderused\"\xfd\x02\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -1331,7 +1348,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12/\n" +
 	"\areports\x18\x04 \x03(\v2\x15.cutwater.ShardReportR\areports\x12'\n" +
 	"\x0fleaderless_rows\x18\x05 \x03(\fR\x0eleaderlessRows\x12>\n" +
-	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x1a9\n" +
+	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\x1b\n" +
+	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +
@@ -1359,11 +1377,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11CoordinatorStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\tR\x05state\"\xc6\x01\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\"\xe3\x01\n" +
 	"\vStoreStatus\x12+\n" +
 	"\x05store\x18\x01 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x129\n" +
-	"\x06events\x18\x03 \x03(\v2!.cutwater.StoreStatus.EventsEntryR\x06events\x1a9\n" +
+	"\x06events\x18\x03 \x03(\v2!.cutwater.StoreStatus.EventsEntryR\x06events\x12\x1b\n" +
+	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
