@@ -68,10 +68,12 @@ func ScanDomains(ctx context.Context, reader client.Reader) iter.Seq2[DomainSumm
 }
 
 func scanDomains(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[DomainSummary, error] {
-	return decodeRows(reader.ScanCounters(ctx, rows), func(counter client.Counter) (DomainSummary, error) {
-		if counter.Column != valueColumn || len(counter.Values) > domainFieldCount {
-			return DomainSummary{}, &MalformedRowError{Key: counter.Key}
-		}
-		return newDomainSummary(counter.Row, counter), nil
-	})
+	return decodeRows(reader.ScanCounters(ctx, rows), decodeDomainCounter)
+}
+
+func decodeDomainCounter(counter client.Counter) (DomainSummary, error) {
+	if counter.Column != valueColumn || len(counter.Values) > domainFieldCount {
+		return DomainSummary{}, &MalformedRowError{Key: counter.Key}
+	}
+	return newDomainSummary(counter.Row, counter), nil
 }

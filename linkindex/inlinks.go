@@ -19,6 +19,10 @@ import (
 // A count lies next to its links, so a new link touches one place in the store,
 // and the store's prefix compression holds the target once.
 
+// updateFlag is set beside crawl.Rel in a version that replaces an existing link. It
+// lets the change feed tell new links from changed ones without a read.
+const updateFlag crawl.Rel = 0x80
+
 // inlinkSeparator sorts before every byte of a URL key, so the rows of one target
 // are contiguous.
 const inlinkSeparator = "\x00"
@@ -88,7 +92,7 @@ func (w *inlinkWriter) addLink(sourceKey, target string, anchor []byte, rel craw
 // updateLink replaces the anchor and flags of an existing link.
 func (w *inlinkWriter) updateLink(sourceKey, target string, anchor []byte, rel crawl.Rel) {
 	linkKey, _ := w.buildKeys(sourceKey, target)
-	w.setValue(linkKey, anchor, rel)
+	w.setValue(linkKey, anchor, rel|updateFlag)
 }
 
 // removeLink removes an existing link.
@@ -159,29 +163,49 @@ func ScanInlinkCounts(ctx context.Context, reader client.Reader) iter.Seq2[Inlin
 }
 
 func scanInlinks(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[Inlink, error] {
-	var targetKey, target string
-	var isTargetValid bool
+	var decoder inlinkDecoder
 	return decodeRows(reader.Scan(ctx, rows), func(cell client.Cell) (Inlink, error) {
-		rowTargetKey, relativeSourceKey, _ := strings.Cut(cell.Row, inlinkSeparator)
-		if rowTargetKey != targetKey {
-			targetKey = rowTargetKey
-			target, isTargetValid = decodeURLKey(targetKey)
-		}
-		source, isSourceValid := decodeURLKey(decodeRelativeSourceKey(targetKey, relativeSourceKey))
-		if !isTargetValid || !isSourceValid || cell.Column != valueColumn || len(cell.Value) == 0 {
-			return Inlink{}, &MalformedRowError{Key: cell.Key}
-		}
-		return Inlink{Target: target, Source: source, Rel: crawl.Rel(cell.Value[0]), Anchor: string(cell.Value[1:])}, nil
+		return decoder.decodeLink(cell.Key, client.Write{Value: cell.Value})
 	})
 }
 
 func scanInlinkCounts(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[InlinkCount, error] {
-	return decodeRows(reader.ScanCounters(ctx, rows), func(counter client.Counter) (InlinkCount, error) {
-		targetKey, hasSeparator := strings.CutSuffix(counter.Row, inlinkSeparator)
-		target, ok := decodeURLKey(targetKey)
-		if !ok || !hasSeparator || counter.Column != valueColumn || len(counter.Values) > 1 {
-			return InlinkCount{}, &MalformedRowError{Key: counter.Key}
-		}
-		return InlinkCount{Target: target, Count: counter.GetValue(0)}, nil
-	})
+	return decodeRows(reader.ScanCounters(ctx, rows), new(inlinkDecoder).decodeCount)
+}
+
+// inlinkDecoder decodes the target once for all its consecutive rows.
+type inlinkDecoder struct {
+	targetKey, target string
+	isTargetValid     bool
+}
+
+// cutTarget sets d.target, and returns the rest of the row.
+func (d *inlinkDecoder) cutTarget(key client.Key) (relativeSourceKey string, ok bool) {
+	targetKey, relativeSourceKey, hasSeparator := strings.Cut(key.Row, inlinkSeparator)
+	if targetKey != d.targetKey {
+		d.targetKey = targetKey
+		d.target, d.isTargetValid = decodeURLKey(targetKey)
+	}
+	return relativeSourceKey, d.isTargetValid && hasSeparator && key.Column == valueColumn
+}
+
+// decodeLink returns only the target and the source for a deletion.
+func (d *inlinkDecoder) decodeLink(key client.Key, write client.Write) (Inlink, error) {
+	relativeSourceKey, isTargetValid := d.cutTarget(key)
+	source, isSourceValid := decodeURLKey(decodeRelativeSourceKey(d.targetKey, relativeSourceKey))
+	switch {
+	case !isTargetValid || !isSourceValid || (len(write.Value) == 0 && !write.IsDelete):
+		return Inlink{}, &MalformedRowError{Key: key}
+	case write.IsDelete:
+		return Inlink{Target: d.target, Source: source}, nil
+	default:
+		return Inlink{Target: d.target, Source: source, Rel: crawl.Rel(write.Value[0]) &^ updateFlag, Anchor: string(write.Value[1:])}, nil
+	}
+}
+
+func (d *inlinkDecoder) decodeCount(counter client.Counter) (InlinkCount, error) {
+	if rest, ok := d.cutTarget(counter.Key); !ok || rest != "" || len(counter.Values) > 1 {
+		return InlinkCount{}, &MalformedRowError{Key: counter.Key}
+	}
+	return InlinkCount{Target: d.target, Count: counter.GetValue(0)}, nil
 }

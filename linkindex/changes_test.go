@@ -1,0 +1,155 @@
+package linkindex
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// viewCopy is what a consumer of the changes keeps.
+type viewCopy struct {
+	links    map[[2]string]Inlink
+	counts   map[string]int64
+	clusters map[string]Cluster
+	domains  map[string]DomainSummary
+	pages    map[string]*crawl.Change
+}
+
+// copyViews keeps the rows whose URL and domain pass the two predicates.
+func (f *fixture) copyViews(reader client.Reader, hasURL, hasDomain func(string) bool) viewCopy {
+	stored := f.readViews(reader)
+	c := viewCopy{map[[2]string]Inlink{}, map[string]int64{}, map[string]Cluster{}, map[string]DomainSummary{}, map[string]*crawl.Change{}}
+	for _, link := range stored.inlinks {
+		setRow(c.links, [2]string{link.Target, link.Source}, link, hasURL(link.Target))
+	}
+	for _, count := range stored.counts {
+		setRow(c.counts, count.Target, count.Count, hasURL(count.Target))
+	}
+	for _, cluster := range stored.clusters {
+		setRow(c.clusters, cluster.ContentHash, cluster, hasDomain(""))
+	}
+	for _, summary := range stored.domains {
+		setRow(c.domains, summary.Domain, summary, hasDomain(summary.Domain))
+	}
+	for _, page := range stored.pages {
+		setRow(c.pages, page.URL, page, hasURL(page.URL))
+	}
+	return c
+}
+
+func setRow[Key comparable, Row any](rows map[Key]Row, key Key, row Row, exists bool) {
+	if delete(rows, key); exists {
+		rows[key] = row
+	}
+}
+
+// addHandlers makes query apply every view's changes to c, and check them against it.
+func (c viewCopy) addHandlers(t *testing.T, query ChangeQuery) ChangeQuery {
+	query.OnLink = func(kind LinkChangeKind, link Inlink) error {
+		key := [2]string{link.Target, link.Source}
+		_, exists := c.links[key]
+		require.Equal(t, kind != LinkAdded, exists, "link %v of kind %d", key, kind)
+		setRow(c.links, key, link, kind != LinkRemoved)
+		return nil
+	}
+	query.OnCount = func(target string, delta, total int64) error {
+		require.NotZero(t, delta)
+		count := c.counts[target] + delta
+		require.True(t, !query.ReadsTotals || total == count, "total of %s is %d, expected %d", target, total, count)
+		setRow(c.counts, target, count, count != 0)
+		return nil
+	}
+	query.OnPage = func(page *crawl.Change) error {
+		c.pages[page.URL] = page
+		return nil
+	}
+	if query.URLPrefix == "" {
+		query.OnDomain = func(delta, total DomainSummary) error {
+			old := c.domains[delta.Domain]
+			sum := DomainSummary{delta.Domain, old.Pages + delta.Pages, old.Outlinks + delta.Outlinks, old.Inlinks + delta.Inlinks, old.ExternalInlinks + delta.ExternalInlinks}
+			require.True(t, !query.ReadsTotals || total == sum, "total is %v, expected %v", total, sum)
+			setRow(c.domains, sum.Domain, sum, sum != DomainSummary{Domain: sum.Domain})
+			return nil
+		}
+	}
+	if query.URLPrefix+query.Domain == "" {
+		query.OnCluster = func(cluster Cluster) error {
+			require.Equal(t, cluster.Size == 0, cluster.CanonicalURL == "", "cluster %v", cluster)
+			setRow(c.clusters, cluster.ContentHash, cluster, cluster.Size != 0)
+			return nil
+		}
+	}
+	return query
+}
+
+func acceptAll(string) bool { return true }
+
+// Few pages, hashes and anchors make rows change several times in one interval, and
+// return to earlier states. Every pair of snapshots is an interval.
+func TestChangesTurnEachSnapshotIntoEachLaterOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startWorker()
+	// By the suffix list, the third and fourth are not in the domain of the first two.
+	urls := []string{
+		"https://amazonaws.com/", "http://www.amazonaws.com/a/b", "https://bucket.s3.amazonaws.com/", "https://amazonaws-x.com/",
+		"https://example.org/a/", "https://example.org/a/bb", "https://example.org/b", "http://example.org/a/",
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	snapshots := []*client.Snapshot{f.takeSnapshot()}
+	for round := range int64(7) {
+		var changes []*crawl.Change
+		for _, url := range urls {
+			var links []string
+			for _, index := range random.Perm(len(urls))[:random.IntN(6)] {
+				links = append(links, fmt.Sprintf(`{"url":%q,"anchor":"%d","rel":[%q]}`, urls[index], random.IntN(2), []string{"", "ugc"}[random.IntN(2)]))
+			}
+			fields := fmt.Sprintf(`"content_hash":"%d","links":[%s]`, random.IntN(4), strings.Join(links, ","))
+			if action := random.IntN(5); action == 0 {
+				changes = append(changes, parseChange(t, url, round+1, `"deleted":true`))
+			} else if action > 1 {
+				changes = append(changes, parseChange(t, url, round+1, fields))
+			}
+		}
+		snapshots = append(snapshots, f.indexChanges(changes...))
+	}
+	for _, test := range []struct {
+		query             ChangeQuery
+		hasURL, hasDomain func(string) bool
+	}{
+		{ChangeQuery{}, acceptAll, acceptAll},
+		{ChangeQuery{ReadsTotals: true}, acceptAll, acceptAll},
+		{ChangeQuery{Domain: "amazonaws.com"}, func(url string) bool { return url == urls[0] || url == urls[1] }, func(name string) bool { return name == "amazonaws.com" }},
+		{ChangeQuery{URLPrefix: urls[4]}, func(url string) bool { return url == urls[4] || url == urls[5] }, func(string) bool { return false }},
+	} {
+		for sinceIndex, since := range snapshots {
+			for untilIndex, until := range snapshots[sinceIndex:] {
+				actual := f.copyViews(since, test.hasURL, test.hasDomain)
+				require.NoError(t, f.index.VisitChanges(t.Context(), until, since.Timestamp(), actual.addHandlers(t, test.query)))
+				require.Equal(t, f.copyViews(until, test.hasURL, test.hasDomain), actual, "query %+v from snapshot %d to %d", test.query, sinceIndex, sinceIndex+untilIndex)
+			}
+		}
+	}
+}
+
+func TestChangesSpanSeveralLookupBatches(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startWorker()
+	since := f.takeSnapshot()
+	var changes []*crawl.Change
+	for index := range lookupBatchSize + 10 {
+		changes = append(changes, parseChange(t, fmt.Sprintf("https://source%d.com/", index), 1, fmt.Sprintf(`"content_hash":"%d","links":["/target"]`, index)))
+	}
+	until := f.indexChanges(changes...)
+	actual := f.copyViews(since, acceptAll, acceptAll)
+	require.NoError(t, f.index.VisitChanges(t.Context(), until, since.Timestamp(), actual.addHandlers(t, ChangeQuery{ReadsTotals: true})))
+	require.Len(t, actual.clusters, len(changes))
+	require.Equal(t, f.copyViews(until, acceptAll, acceptAll), actual)
+}
