@@ -53,6 +53,9 @@ type LinkBuilder struct {
 	indexByTarget map[string]int
 	byteCount     int
 	stats         LinkStats
+	// order and sortedLinks are scratch space of listSortedLinks.
+	order       []int
+	sortedLinks []Link
 }
 
 // maxReusedLinkCount bounds the map that Reset keeps, because clearing a map
@@ -61,12 +64,13 @@ const maxReusedLinkCount = 400
 
 // Reset discards all links and starts the page sourceURL, which is normalized.
 func (b *LinkBuilder) Reset(sourceURL string) {
-	if b.indexByTarget == nil || len(b.links) > maxReusedLinkCount {
-		b.indexByTarget, b.links = make(map[string]int, 64), make([]Link, 0, 64)
+	if b.indexByTarget == nil || len(b.indexByTarget) > maxReusedLinkCount {
+		b.indexByTarget = make(map[string]int, 64)
 	}
 	clear(b.indexByTarget)
 	clear(b.links)
-	*b = LinkBuilder{sourceURL: sourceURL, links: b.links[:0], indexByTarget: b.indexByTarget}
+	clear(b.sortedLinks)
+	b.sourceURL, b.links, b.sortedLinks, b.byteCount, b.stats = sourceURL, b.links[:0], b.sortedLinks[:0], 0, LinkStats{}
 }
 
 // AddReference resolves reference against base and adds the result as Add
@@ -130,6 +134,14 @@ func (b *LinkBuilder) findLink(target string) (index int, found bool) {
 // Build sets change.Links, to a new sorted slice or to nil if there is no link,
 // and change.Truncated. It returns the counts of the links that were left out.
 func (b *LinkBuilder) Build(change *Change) LinkStats {
+	stats := b.BuildInPlace(change)
+	change.Links = append([]Link(nil), change.Links...)
+	return stats
+}
+
+// BuildInPlace is like Build, but change.Links is valid only until the next call
+// of a method of b.
+func (b *LinkBuilder) BuildInPlace(change *Change) LinkStats {
 	change.Links = b.listSortedLinks()
 	change.Truncated = b.stats.OverLimit > 0
 	return b.stats
@@ -137,19 +149,18 @@ func (b *LinkBuilder) Build(change *Change) LinkStats {
 
 func (b *LinkBuilder) listSortedLinks() []Link {
 	if len(b.indexByTarget) == 0 {
-		return append([]Link(nil), b.links...)
+		return b.links
 	}
 	// Sorting indexes moves no pointers, so it runs no write barriers.
-	order := make([]int, 0, 128)
+	b.order, b.sortedLinks = b.order[:0], b.sortedLinks[:0]
 	for index := range b.links {
-		order = append(order, index)
+		b.order = append(b.order, index)
 	}
-	slices.SortFunc(order, func(left, right int) int { return strings.Compare(b.links[left].URL, b.links[right].URL) })
-	links := make([]Link, len(order))
-	for position, index := range order {
-		links[position] = b.links[index]
+	slices.SortFunc(b.order, func(left, right int) int { return strings.Compare(b.links[left].URL, b.links[right].URL) })
+	for _, index := range b.order {
+		b.sortedLinks = append(b.sortedLinks, b.links[index])
 	}
-	return links
+	return b.sortedLinks
 }
 
 func sanitizeAnchor(anchor string) string {

@@ -2,7 +2,10 @@
 // Its subpackages read changes from files and generate synthetic ones.
 package crawl
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Kind says what a fetch found. Among changes to one URL with the same fetch
 // time, the greater Kind wins. The values are part of the stored format.
@@ -48,4 +51,27 @@ type Change struct {
 	Links []Link
 	// Truncated reports that links past the per-page limit were dropped.
 	Truncated bool
+}
+
+// Clone returns a copy of c that shares no memory with it. The strings of the
+// copy share one allocation, and its Links is nil if there is no link.
+func (c *Change) Clone() Change {
+	byteCount := len(c.URL) + len(c.RedirectTo) + len(c.ContentHash)
+	for index := range c.Links {
+		byteCount += len(c.Links[index].URL) + len(c.Links[index].Anchor)
+	}
+	var text strings.Builder
+	text.Grow(byteCount)
+	cloneString := func(value string) string {
+		text.WriteString(value)
+		return text.String()[text.Len()-len(value):]
+	}
+	clone := *c
+	clone.URL, clone.RedirectTo, clone.ContentHash = cloneString(c.URL), cloneString(c.RedirectTo), cloneString(c.ContentHash)
+	clone.Links = append([]Link(nil), c.Links...)
+	for index := range clone.Links {
+		link := &clone.Links[index]
+		link.URL, link.Anchor = cloneString(link.URL), cloneString(link.Anchor)
+	}
+	return clone
 }

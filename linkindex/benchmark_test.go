@@ -3,12 +3,14 @@ package linkindex
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/synthetic"
 )
 
@@ -43,6 +45,26 @@ func BenchmarkNewVersion(b *testing.B) {
 	reportPerChange(b, float64(b.Elapsed().Nanoseconds())/float64(b.N), "ns")
 	reportPerChange(b, float64(encodedBytes), "encoded-B")
 	reportPerChange(b, float64(linkBytes), "link-B")
+}
+
+// BenchmarkParseAndEncode measures what the gateway does with one line.
+func BenchmarkParseAndEncode(b *testing.B) {
+	var lines [][]byte
+	for _, change := range generateCrawl()[benchmarkChangeCount-5000:] {
+		lines = append(lines, jsonl.AppendLine(nil, change))
+	}
+	var parser jsonl.Parser
+	now := time.Now()
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		change, _, err := parser.ParseLine(lines[index%len(lines)], now)
+		if err == nil {
+			_, err = NewVersion(&change)
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
 }
 
 // BenchmarkDiff measures the observer without the transaction's write buffer.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -84,9 +85,10 @@ func validateChange(change *crawl.Change) error {
 	return nil
 }
 
+// isValidURL reports whether url is within the limit and splitURL accepts it.
 func isValidURL(url string) bool {
-	_, _, _, ok := splitURL(url)
-	return ok && len(url) <= crawl.MaxURLBytes
+	hasScheme := strings.HasPrefix(url, httpsPrefix) || strings.HasPrefix(url, httpPrefix)
+	return hasScheme && len(url) <= crawl.MaxURLBytes && strings.IndexByte(url, 0) < 0
 }
 
 // compareEncodedPages is crawl.CompareVersions on two encodings of the page url.

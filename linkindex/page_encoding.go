@@ -1,10 +1,13 @@
 package linkindex
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -34,26 +37,27 @@ const (
 
 var errInvalidPageEncoding = errors.New("invalid page encoding")
 
+var pageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // encodePage returns the stored form of change. Equal changes have equal encodings.
 func encodePage(change *crawl.Change) []byte {
-	// Each of the three uvarints of a link has at most 2 bytes within the limits.
-	capacity := fixedHeaderBytes + 3*binary.MaxVarintLen16 + len(change.RedirectTo) + len(change.ContentHash)
-	previous := change.URL
-	for _, link := range change.Links {
-		capacity += 6 + len(link.URL) - countSharedBytes(previous, link.URL) + len(link.Anchor)
-		previous = link.URL
-	}
+	buffer, _ := pageBufferPool.Get().(*[]byte)
+	defer pageBufferPool.Put(buffer)
+	*buffer = appendPage((*buffer)[:0], change)
+	return bytes.Clone(*buffer)
+}
 
+func appendPage(value []byte, change *crawl.Change) []byte {
 	flags := byte(change.Kind)
 	if change.Truncated {
 		flags |= truncatedFlag
 	}
-	value := append(make([]byte, 0, capacity), pageFormat, flags)
+	value = append(value, pageFormat, flags)
 	value = binary.BigEndian.AppendUint64(value, uint64(change.FetchedAt.UnixNano()))
 	value = appendString(value, change.RedirectTo)
 	value = appendString(value, change.ContentHash)
 	value = binary.AppendUvarint(value, uint64(len(change.Links)))
-	previous = change.URL
+	previous := change.URL
 	for _, link := range change.Links {
 		sharedLength := countSharedBytes(previous, link.URL)
 		value = binary.AppendUvarint(value, uint64(sharedLength))
@@ -71,8 +75,10 @@ func appendString(value []byte, text string) []byte {
 
 func countSharedBytes(a, b string) int {
 	limit, count := min(len(a), len(b)), 0
-	for count+8 <= limit && a[count:count+8] == b[count:count+8] {
-		count += 8
+	for ; count+8 <= limit; count += 8 {
+		if difference := binary.LittleEndian.Uint64([]byte(a[count:count+8])) ^ binary.LittleEndian.Uint64([]byte(b[count:count+8])); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
 	}
 	for count < limit && a[count] == b[count] {
 		count++

@@ -1,26 +1,22 @@
 package jsonl
 
 import (
-	"github.com/go-faster/jx"
+	"unsafe"
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
-// maxLinkTextChunkBytes bounds one allocation of lineParser.linkText, so that
-// kept links do not retain the text of many dropped ones.
-const maxLinkTextChunkBytes = 32 << 10
-
-// decodeLinks adds the items of the array at the decoder's position to the builder.
-func (p *lineParser) decodeLinks() error {
+// decodeLinks adds the items of the array at the scanner's position to the builder.
+func (p *Parser) decodeLinks() error {
 	p.builder.Reset(p.url)
 	base := urlnorm.NewBase(p.url, nil)
-	return p.decoder.Arr(func(decoder *jx.Decoder) (err error) {
+	return p.scanner.readList(']', func() (err error) {
 		var link crawl.Link
-		switch decoder.Next() {
-		case jx.String:
-			link.URL, err = p.decodeLinkString("links[]")
-		case jx.Object:
+		switch p.scanner.peekByte() {
+		case '"':
+			link.URL, err = p.decodeString("links[]")
+		case '{':
 			link, err = p.decodeLinkObject()
 		default:
 			err = p.rejectType("links[]", "string or object")
@@ -33,23 +29,27 @@ func (p *lineParser) decodeLinks() error {
 }
 
 // decodeLinkObject returns a link whose URL is not resolved yet.
-func (p *lineParser) decodeLinkObject() (crawl.Link, error) {
+func (p *Parser) decodeLinkObject() (crawl.Link, error) {
 	var link crawl.Link
 	hasURL := false
-	err := p.decoder.ObjBytes(func(decoder *jx.Decoder, name []byte) (err error) {
-		if decoder.Next() == jx.Null {
-			return decoder.Null()
+	err := p.scanner.readList('}', func() error {
+		name, err := p.scanner.readFieldName()
+		if err != nil {
+			return err
+		}
+		if p.scanner.peekByte() == 'n' {
+			return p.scanner.skipValue()
 		}
 		switch string(name) {
 		case "url":
 			hasURL = true
-			link.URL, err = p.decodeLinkString("links[].url")
+			link.URL, err = p.decodeString("links[].url")
 		case "anchor":
-			link.Anchor, err = p.decodeLinkString("links[].anchor")
+			link.Anchor, err = p.decodeString("links[].anchor")
 		case "rel":
 			link.Rel, err = p.decodeRel()
 		default:
-			err = decoder.Skip()
+			err = p.scanner.skipValue()
 		}
 		return err
 	})
@@ -61,34 +61,25 @@ func (p *lineParser) decodeLinkObject() (crawl.Link, error) {
 }
 
 // decodeRel accepts a list of names, or one string as in an HTML attribute.
-func (p *lineParser) decodeRel() (crawl.Rel, error) {
-	if p.decoder.Next() != jx.Array {
-		names, err := p.decodeLinkString("links[].rel")
+func (p *Parser) decodeRel() (crawl.Rel, error) {
+	if p.scanner.peekByte() != '[' {
+		names, err := p.decodeString("links[].rel")
 		return crawl.ParseRel(names), err
 	}
 	var rel crawl.Rel
-	err := p.decoder.Arr(func(*jx.Decoder) error {
-		name, err := p.decodeLinkString("links[].rel[]")
+	err := p.scanner.readList(']', func() error {
+		name, err := p.decodeString("links[].rel[]")
 		rel |= crawl.ParseRel(name)
 		return err
 	})
 	return rel, err
 }
 
-// decodeLinkString decodes a string into linkText.
-func (p *lineParser) decodeLinkString(fieldName string) (string, error) {
-	if p.decoder.Next() != jx.String {
+// decodeString returns a string that may alias the line.
+func (p *Parser) decodeString(fieldName string) (string, error) {
+	if p.scanner.peekByte() != '"' {
 		return "", p.rejectType(fieldName, "string")
 	}
-	value, err := p.decoder.StrBytes()
-	if err != nil {
-		return "", err
-	}
-	if p.linkText.Cap()-p.linkText.Len() < len(value) {
-		p.linkText.Reset()
-		p.linkText.Grow(max(len(value), min(p.lineLength, maxLinkTextChunkBytes)))
-	}
-	start := p.linkText.Len()
-	p.linkText.Write(value)
-	return p.linkText.String()[start:], nil
+	value, err := p.scanner.readString()
+	return unsafe.String(unsafe.SliceData(value), len(value)), err
 }

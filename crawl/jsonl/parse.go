@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"io"
 	"math/bits"
 	"strings"
 	"sync"
@@ -43,14 +42,16 @@ var fieldsByName = map[string]fieldSet{
 	"links": fieldLinks, "html": fieldHTML, "redirect_to": fieldRedirectTo, "deleted": fieldDeleted,
 }
 
-// lineParser holds the state of one ParseLine call.
-type lineParser struct {
-	decoder *jx.Decoder
-	builder *crawl.LinkBuilder
-	// linkText holds the strings of all links, in few allocations.
-	linkText   strings.Builder
-	lineLength int
+// Parser parses lines without copying their strings. The zero value is valid. A
+// Parser is not safe for concurrent use.
+type Parser struct {
+	scanner scanner
+	builder crawl.LinkBuilder
+	lineFields
+}
 
+// lineFields holds the decoded fields of one line.
+type lineFields struct {
 	fields      fieldSet
 	url         string
 	fetchedAt   string
@@ -61,46 +62,46 @@ type lineParser struct {
 	deferredLinks []byte
 }
 
-var parserPool = sync.Pool{New: func() any {
-	return &lineParser{decoder: new(jx.Decoder), builder: new(crawl.LinkBuilder)}
-}}
+var parserPool = sync.Pool{New: func() any { return new(Parser) }}
 
 // ParseLine parses one line, with or without its line terminator, into a change
 // in canonical form with FetchedAt in UTC. now is the current time, which bounds
 // fetched_at. Every error is a *crawl.RejectionError.
 //
-// The result does not alias line. The strings of its Links share memory with
-// each other, so clone one that outlives the change. ParseLine is safe for
-// concurrent use. It does not bound len(line); LineReader does.
+// The result does not alias line. Its strings share memory with each other, so
+// clone one that outlives the change. ParseLine is safe for concurrent use. It
+// does not bound len(line); LineReader does.
 func ParseLine(line []byte, now time.Time) (crawl.Change, crawl.LinkStats, error) {
-	parser, _ := parserPool.Get().(*lineParser)
-	defer func() {
-		parser.decoder.ResetBytes(nil)
-		*parser = lineParser{decoder: parser.decoder, builder: parser.builder}
-		parserPool.Put(parser)
-	}()
-	if err := parser.decodeLine(line); err != nil {
-		return crawl.Change{}, crawl.LinkStats{}, err
-	}
-	return parser.buildChange(now)
+	parser, _ := parserPool.Get().(*Parser)
+	defer parserPool.Put(parser)
+	change, stats, err := parser.ParseLine(line, now)
+	return change.Clone(), stats, err
 }
 
-func (p *lineParser) decodeLine(line []byte) error {
+// ParseLine is like the function ParseLine, but the change aliases line and the
+// parser's memory. It is valid until line is modified or the method is called again.
+func (p *Parser) ParseLine(line []byte, now time.Time) (crawl.Change, crawl.LinkStats, error) {
+	p.lineFields = lineFields{}
+	if err := p.decodeLine(line); err != nil {
+		return crawl.Change{}, crawl.LinkStats{}, err
+	}
+	return p.buildChange(now)
+}
+
+func (p *Parser) decodeLine(line []byte) error {
 	if !utf8.Valid(line) {
 		return crawl.NewRejection(crawl.ReasonInvalidUTF8, "line is not valid UTF-8; convert the input to UTF-8")
 	}
-	p.lineLength = len(line)
-	p.decoder.ResetBytes(line)
-	if p.decoder.Next() != jx.Object {
+	if p.scanner.unread = line; p.scanner.peekByte() != '{' {
 		return crawl.NewRejection(crawl.ReasonInvalidJSON,
 			"expected one JSON object on each line, found %.40q", bytes.TrimSpace(line))
 	}
-	err := p.decoder.ObjBytes(p.decodeField)
-	if err == nil && !errors.Is(p.decoder.Skip(), io.EOF) {
+	err := p.scanner.readList('}', p.decodeField)
+	if p.scanner.peekByte(); err == nil && len(p.scanner.unread) > 0 {
 		return crawl.NewRejection(crawl.ReasonInvalidJSON, "expected the end of the line after the JSON object")
 	}
 	if err == nil && p.deferredLinks != nil && p.fields&fieldURL != 0 {
-		p.decoder.ResetBytes(p.deferredLinks)
+		p.scanner.unread = p.deferredLinks
 		err = p.decodeLinks()
 	}
 	if err == nil {
@@ -122,10 +123,14 @@ func describeSyntaxError(line []byte, decodeError error) error {
 }
 
 // decodeField treats a null value, and a false one, as an absent field.
-func (p *lineParser) decodeField(decoder *jx.Decoder, name []byte) (err error) {
-	field := fieldsByName[string(name)]
-	if field == 0 || decoder.Next() == jx.Null {
-		return decoder.Skip()
+func (p *Parser) decodeField() error {
+	name, err := p.scanner.readFieldName()
+	if err != nil {
+		return err
+	}
+	field, actualType := fieldsByName[string(name)], jx.Raw(p.scanner.unread).Type()
+	if field == 0 || actualType == jx.Null {
+		return p.scanner.skipValue()
 	}
 	if p.fields&field != 0 {
 		return crawl.NewRejection(crawl.ReasonConflictingFields, "field %q occurs twice", name)
@@ -137,29 +142,29 @@ func (p *lineParser) decodeField(decoder *jx.Decoder, name []byte) (err error) {
 	case fieldDeleted, fieldTruncated:
 		expectedType = jx.Bool
 	}
-	if decoder.Next() != expectedType {
+	if actualType != expectedType {
 		return p.rejectType(string(name), expectedType.String())
 	}
-	isPresent := true
+	isPresent := p.scanner.peekByte() != 'f'
 	switch field {
 	case fieldURL:
 		err = p.decodePageURL()
 	case fieldFetchedAt:
-		p.fetchedAt, err = decoder.Str()
+		p.fetchedAt, err = p.decodeString("fetched_at")
 	case fieldContentHash:
-		p.contentHash, err = decoder.Str()
+		p.contentHash, err = p.decodeString("content_hash")
 	case fieldRedirectTo:
-		p.redirectTo, err = decoder.Str()
+		p.redirectTo, err = p.decodeString("redirect_to")
 	case fieldHTML:
-		p.html, err = decoder.StrBytes()
+		p.html, err = p.scanner.readString()
 	case fieldLinks:
 		if p.fields&fieldURL != 0 {
 			err = p.decodeLinks()
 		} else {
-			p.deferredLinks, err = decoder.Raw()
+			p.deferredLinks, err = p.scanner.readRaw()
 		}
 	default:
-		isPresent, err = decoder.Bool()
+		err = p.scanner.skipValue()
 	}
 	if isPresent {
 		p.fields |= field
@@ -168,17 +173,17 @@ func (p *lineParser) decodeField(decoder *jx.Decoder, name []byte) (err error) {
 }
 
 // rejectType returns the error for a next value that is not of expectedType.
-func (p *lineParser) rejectType(fieldName, expectedType string) error {
-	actualType := p.decoder.Next()
-	if err := p.decoder.Skip(); err != nil {
+func (p *Parser) rejectType(fieldName, expectedType string) error {
+	value, err := p.scanner.readRaw()
+	if err != nil {
 		return err
 	}
 	return crawl.NewRejection(crawl.ReasonInvalidField,
-		"field %q has type %s, expected %s", fieldName, actualType, expectedType)
+		"field %q has type %s, expected %s", fieldName, value.Type(), expectedType)
 }
 
-func (p *lineParser) decodePageURL() error {
-	rawURL, err := p.decoder.Str()
+func (p *Parser) decodePageURL() error {
+	rawURL, err := p.decodeString("url")
 	if err != nil {
 		return err
 	}
@@ -188,7 +193,7 @@ func (p *lineParser) decodePageURL() error {
 	return nil
 }
 
-func (p *lineParser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, error) {
+func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, error) {
 	var stats crawl.LinkStats
 	if err := p.validateFields(); err != nil {
 		return crawl.Change{}, stats, err
@@ -211,14 +216,14 @@ func (p *lineParser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, 
 	case fieldHTML:
 		stats = htmlextract.ExtractPage(&change, p.html, htmlextract.Options{})
 	default:
-		stats = p.builder.Build(&change)
+		stats = p.builder.BuildInPlace(&change)
 	}
 	change.ContentHash = cmp.Or(p.contentHash, change.ContentHash)
 	change.Truncated = change.Truncated || p.fields&fieldTruncated != 0
 	return change, stats, nil
 }
 
-func (p *lineParser) validateFields() error {
+func (p *Parser) validateFields() error {
 	const kindNames = `"links", "html", "redirect_to" and "deleted":true`
 	kindCount := bits.OnesCount8(uint8(p.fields & kindFields))
 	switch {

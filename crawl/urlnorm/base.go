@@ -20,6 +20,8 @@ type Base struct {
 	// parsed is set on first use if url is not empty.
 	parsed       *whatwg.Url
 	queryCharset encoding.Encoding
+	// lastOrigin is that of the last normal reference. Most links of a page share one.
+	lastOrigin string
 }
 
 // NewBase returns the Base for normalizedURL. queryCharset is the charset of
@@ -32,7 +34,8 @@ func NewBase(normalizedURL string, queryCharset encoding.Encoding) *Base {
 // Resolve returns the normal form of reference, an absolute or relative URL.
 // The result may share memory with reference.
 func (b *Base) Resolve(reference string) (string, error) {
-	if isNormal(reference) {
+	if origin := getNormalOrigin(reference, b.lastOrigin); origin != "" {
+		b.lastOrigin = origin
 		return reference, nil
 	}
 	return b.resolveNonNormal(reference)

@@ -8,6 +8,8 @@ const (
 	classSegment
 	classQuery
 	classUnreserved
+	// classPlain is for the bytes that stand for themselves in both path and query.
+	classPlain
 )
 
 const (
@@ -24,34 +26,78 @@ func buildByteClasses() (classes [256]uint8) {
 			classes[members[index]] |= class
 		}
 	}
-	addClass(classHost|classSegment|classQuery|classUnreserved, "abcdefghijklmnopqrstuvwxyz0123456789-_")
-	addClass(classSegment|classQuery|classUnreserved, "ABCDEFGHIJKLMNOPQRSTUVWXYZ.~")
-	addClass(classSegment|classQuery, "!$&()*+,:;=@[]|")
+	addClass(classHost|classSegment|classQuery|classUnreserved|classPlain, "abcdefghijklmnopqrstuvwxyz0123456789-_")
+	addClass(classSegment|classQuery|classUnreserved|classPlain, "ABCDEFGHIJKLMNOPQRSTUVWXYZ.~")
+	addClass(classSegment|classQuery|classPlain, "!$&()*+,:;=@[]|")
 	addClass(classSegment, "'")
-	addClass(classQuery, "/?\\^`{}")
+	addClass(classQuery|classPlain, "/?")
+	addClass(classQuery, "\\^`{}")
 	return classes
 }
 
 // isNormal reports whether normalization provably leaves url unchanged. False
 // proves nothing: IP addresses are left to the full parser.
-func isNormal(url string) bool {
+func isNormal(url string) bool { return getNormalOrigin(url, "") != "" }
+
+// getNormalOrigin returns the scheme, host and port of url if isNormal(url), and
+// otherwise "". It does not check them again if they equal knownOrigin, an earlier
+// result.
+func getNormalOrigin(url, knownOrigin string) string {
 	if len(url) > MaxURLBytes {
-		return false
+		return ""
 	}
-	var rest, defaultPort string
+	rest, ok := strings.CutPrefix(url, knownOrigin)
+	if !ok || knownOrigin == "" || !strings.HasPrefix(rest, "/") {
+		rest, ok = skipNormalOrigin(url)
+	}
+	if !ok || !isNormalPathAndQuery(rest) {
+		return ""
+	}
+	return url[:len(url)-len(rest)]
+}
+
+func skipNormalOrigin(url string) (rest string, ok bool) {
+	var defaultPort string
 	switch {
 	case strings.HasPrefix(url, "https://"):
 		rest, defaultPort = url[len("https://"):], "443"
 	case strings.HasPrefix(url, "http://"):
 		rest, defaultPort = url[len("http://"):], "80"
 	default:
-		return false
+		return "", false
 	}
-	rest, ok := skipNormalHost(rest)
+	rest, ok = skipNormalHost(rest)
 	if ok && strings.HasPrefix(rest, ":") {
-		rest, ok = skipNormalPort(rest[1:], defaultPort)
+		return skipNormalPort(rest[1:], defaultPort)
 	}
-	return ok && isNormalPathAndQuery(rest)
+	return rest, ok
+}
+
+// isPlain reports whether every byte of text is of classPlain. It has no branch
+// that depends on the bytes.
+func isPlain(text string) bool {
+	classes := uint8(classPlain)
+	for ; len(text) >= 4; text = text[4:] {
+		classes &= byteClasses[text[0]] & byteClasses[text[1]] & byteClasses[text[2]] & byteClasses[text[3]]
+	}
+	for index := range len(text) {
+		classes &= byteClasses[text[index]]
+	}
+	return classes != 0
+}
+
+// hasLeadingDot reports whether a segment of path, which starts with "/", starts
+// with a dot. It searches for dots, which are rarer than slashes.
+func hasLeadingDot(path string) bool {
+	for start := 1; ; start++ {
+		offset := strings.IndexByte(path[start:], '.')
+		if offset < 0 {
+			return false
+		}
+		if start += offset; path[start-1] == '/' {
+			return true
+		}
+	}
 }
 
 // skipClass returns the index of the first byte of text, at or after index,
@@ -91,6 +137,9 @@ func skipNormalPort(text, defaultPort string) (rest string, ok bool) {
 func isNormalPathAndQuery(text string) bool {
 	if !strings.HasPrefix(text, "/") {
 		return false
+	}
+	if isPlain(text) && !hasLeadingDot(text) {
+		return true
 	}
 	index := 0
 	for index < len(text) && text[index] == '/' {

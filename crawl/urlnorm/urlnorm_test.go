@@ -136,6 +136,12 @@ func requireConsistentResult(t require.TestingT, baseURL, reference string) {
 	}
 	actual, err := NewBase(baseURL, nil).Resolve(reference)
 	require.Equal(t, resolveWithParser(reference), actual, "reference %q", reference)
+	for _, previous := range []string{"https://example.com/", "http://a.example/", "http://a.example:8/"} {
+		base := NewBase(baseURL, nil)
+		_, _ = base.Resolve(previous)
+		afterPrevious, _ := base.Resolve(reference)
+		require.Equal(t, actual, afterPrevious, "reference %q after %q", reference, previous)
+	}
 	if err == nil {
 		require.Equal(t, actual, resolveWithParser(actual))
 		again, err := Normalize(actual)

@@ -134,7 +134,7 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 		SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}, Rejections: []api.Rejection{},
 	}
 	var submitErr error
-	err := input.ReadRecords(ctx, reader, input.Options{Parallelism: limits.parseParallelism}, func(record input.Record) error {
+	err := readRecords(ctx, reader, body, incoming.ContentLength, limits.parseParallelism, func(record input.Record) error {
 		submitErr = s.submitRecord(ctx, record, submission, response)
 		return submitErr
 	})

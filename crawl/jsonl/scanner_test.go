@@ -1,0 +1,68 @@
+package jsonl
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+func TestCountPlainBytesMatchesByteLoopForEveryPair(t *testing.T) {
+	for index := range 17 {
+		for pair := range 1 << 16 {
+			text := bytes.Repeat([]byte{'a'}, 18)
+			text[index], text[index+1] = byte(pair), byte(pair>>8)
+			expected := slices.IndexFunc(append(text, 0), func(value byte) bool { return value < ' ' || value == '"' || value == '\\' })
+			if actual := countPlainBytes(text); actual != expected {
+				require.Equal(t, expected, actual, "text %q", text)
+			}
+		}
+	}
+}
+
+// TestParserAgreesWithStandardLibraryOnEditedLines compares each edited line with
+// its re-encoding by encoding/json, which has other whitespace, escapes and order.
+func TestParserAgreesWithStandardLibraryOnEditedLines(t *testing.T) {
+	const line = `{"url":"https://example.com/a","fetched_at":"2020-01-01T00:00:00Z","x":[{},1],"truncated":false,` +
+		`"links":["c",{"url":"/x","anchor":"a\u00e9<\n","rel":["ugc","x"],"y":null},{"rel":[],"url":"https://example.org/"}]}`
+	insertions := rapid.SampledFrom([]string{"", "", " ", "\t", "\r\n", ",", ":", `"`, `\`, "{", "}", "[", "]", "\x00", "\f", "n", "null", "é"})
+	var parser Parser
+	rapid.Check(t, func(t *rapid.T) {
+		for range 50 {
+			edited := line
+			for range rapid.IntRange(1, 2).Draw(t, "editCount") {
+				start := rapid.IntRange(0, 1<<20).Draw(t, "start") % len(edited)
+				edited = edited[:start] + insertions.Draw(t, "insertion") + edited[start+rapid.IntRange(0, 1).Draw(t, "removedCount"):]
+			}
+			actual, _, err := parser.ParseLine([]byte(edited), now)
+			var value any
+			if json.Unmarshal([]byte(edited), &value) != nil {
+				require.Error(t, err, edited)
+				continue
+			}
+			if strings.ToValidUTF8(edited, "") != edited {
+				continue
+			}
+			require.NotEqual(t, crawl.ReasonInvalidJSON, crawl.GetReason(err), edited)
+			encoded, _ := json.MarshalIndent(value, "", " ")
+			expected, _, expectedErr := ParseLine(encoded, now)
+			require.Equal(t, expectedErr == nil, err == nil, edited)
+			require.Equal(t, expected, actual.Clone(), edited)
+		}
+	})
+}
+
+func TestParseLineDoesNotAliasLine(t *testing.T) {
+	line := []byte(linePrefix + `"content_hash":"hash","links":[{"url":"https://example.org/","anchor":"text"}]}`)
+	change, _, err := ParseLine(line, now)
+	require.NoError(t, err)
+	expected := AppendLine(nil, &change)
+	clear(line)
+	require.Equal(t, string(expected), string(AppendLine(nil, &change)))
+}
