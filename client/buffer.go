@@ -3,10 +3,11 @@ package client
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -20,6 +21,9 @@ type writeBuffer struct {
 	writes []write
 	// The first sortedCount writes are sorted, with at most one for each target.
 	sortedCount int
+	// runs and spareWrites are scratch space of mergeRuns.
+	runs        []sortedRun
+	spareWrites []write
 	// readVersions has the stored versions that a copy may refer to, by the address
 	// of their value.
 	readVersions map[*byte]readVersion
@@ -37,16 +41,13 @@ var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}
 // release returns the buffer to the pool. Nothing may refer to it afterwards.
 func (b *writeBuffer) release() {
 	if cap(b.arena) <= maxPooledArenaBytes {
-		*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0]}
+		*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], runs: b.runs, spareWrites: b.spareWrites}
 		writeBufferPool.Put(b)
 	}
 }
 
 // write has no pointers, so that sorting it is cheap and the collector skips it.
 type write struct {
-	// sortKey is scratch space of sortByRow.
-	sortKey uint64
-	// offset also orders the writes by age.
 	offset       uint32
 	valueLength  uint32
 	rowLength    uint16
@@ -80,6 +81,11 @@ func (b *writeBuffer) compareTargets(first, second write) int {
 		cmp.Compare(getTargetKind(first.operation), getTargetKind(second.operation)))
 }
 
+// hasSameTarget reads the arena only if the rows have the same length.
+func (b *writeBuffer) hasSameTarget(first, second write) bool {
+	return first.rowLength == second.rowLength && b.compareTargets(first, second) == 0
+}
+
 func (b *writeBuffer) appendWrite(operation mvcc.Operation, key Key, value []byte) {
 	if b.err == nil {
 		b.err = key.validate()
@@ -96,7 +102,7 @@ func (b *writeBuffer) appendWrite(operation mvcc.Operation, key Key, value []byt
 		// Doubling copies less than append's gentler growth of large slices.
 		b.arena = slices.Grow(b.arena, max(length, len(b.arena)))
 	}
-	b.writes = append(b.writes, write{0, uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
+	b.writes = append(b.writes, write{uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
 	b.arena = append(append(appendRowKey(b.arena, key.Table, key.Row), key.Column...), value...)
 }
 
@@ -136,11 +142,11 @@ func (b *writeBuffer) sortWrites() {
 	if b.sortedCount == len(b.writes) {
 		return
 	}
-	b.sortByRow(b.writes, 0)
+	b.mergeRuns()
 	combined := b.writes[:0]
 	var sum mvcc.Vector
 	for low, high := 0, 0; low < len(b.writes); low = high {
-		for high++; high < len(b.writes) && b.compareTargets(b.writes[low], b.writes[high]) == 0; {
+		for high++; high < len(b.writes) && b.hasSameTarget(b.writes[low], b.writes[high]); {
 			high++
 		}
 		last := b.writes[high-1]
@@ -159,39 +165,6 @@ func (b *writeBuffer) sortWrites() {
 		}
 	}
 	b.writes, b.sortedCount = combined, len(combined)
-}
-
-// sortByRow sorts writes whose rows agree in their first depth bytes, by target
-// and then by age. It compares eight bytes at a time as integers, because rows
-// such as URLs share long prefixes that a comparison would read again and again.
-func (b *writeBuffer) sortByRow(writes []write, depth int) {
-	const minRadixCount = 8
-	hasMoreBytes := false
-	for index := 0; index < len(writes) && len(writes) >= minRadixCount; index++ {
-		var chunk [8]byte
-		if row := b.getRow(writes[index]); len(row) > depth {
-			hasMoreBytes = copy(chunk[:], row[depth:]) > 0
-		}
-		writes[index].sortKey = binary.BigEndian.Uint64(chunk[:])
-	}
-	if !hasMoreBytes {
-		slices.SortFunc(writes, func(first, second write) int {
-			if order := b.compareTargets(first, second); order != 0 {
-				return order
-			}
-			return cmp.Compare(first.offset, second.offset)
-		})
-		return
-	}
-	slices.SortFunc(writes, func(first, second write) int { return cmp.Compare(first.sortKey, second.sortKey) })
-	for low, high := 0, 0; low < len(writes); low = high {
-		for high++; high < len(writes) && writes[high].sortKey == writes[low].sortKey; {
-			high++
-		}
-		if high-low > 1 {
-			b.sortByRow(writes[low:high], depth+8)
-		}
-	}
 }
 
 // listWritesFrom returns the sorted writes at or after a cell.
@@ -304,11 +277,10 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 		if len(mutations) > MaxRowWriteBytes {
 			return nil, fmt.Errorf("%w: it writes %d bytes to the row of %s; the limit is %d", ErrTooLarge, len(mutations), decodeKey(row, mutation.Column), MaxRowWriteBytes)
 		}
+		rowStart := len(encoded.batch) + protowire.SizeVarint(uint64(len(row)))
 		encoded.batch, mutations = encoded.batch.Append(row, mutations), mutations[:0]
+		encoded.rows = append(encoded.rows, slices.Clip(encoded.batch[rowStart:rowStart+len(row)]))
 		encoded.offsets = append(encoded.offsets, len(encoded.batch))
-	}
-	for row := range encoded.batch.All() {
-		encoded.rows = append(encoded.rows, row)
 	}
 	encoded.primaryIndex = max(encoded.primaryIndex, 0)
 	return encoded, nil

@@ -72,11 +72,14 @@ type InlinkCount struct {
 	Count  int64
 }
 
-// inlinkWriter applies link changes to one transaction. It reads nothing.
+// inlinkWriter applies link changes to one transaction. It reads nothing. It writes
+// a count before its link, since the transaction sorts ascending rows faster.
 type inlinkWriter struct {
 	transaction client.ReadWriter
 	rows        stringArena
 	value       []byte
+	// origin is that of the last target, and originKey its URL key.
+	origin, originKey string
 }
 
 // The deltas are shared because a variadic call through an interface allocates.
@@ -85,8 +88,8 @@ var increment, decrement = []int64{1}, []int64{-1}
 // addLink records a link that did not exist. sourceKey is a URL key.
 func (w *inlinkWriter) addLink(sourceKey, target string, anchor []byte, rel crawl.Rel) {
 	linkKey, countKey := w.buildKeys(sourceKey, target)
-	w.setValue(linkKey, anchor, rel)
 	w.transaction.Add(countKey, increment...)
+	w.setValue(linkKey, anchor, rel)
 }
 
 // updateLink replaces the anchor and flags of an existing link.
@@ -98,13 +101,20 @@ func (w *inlinkWriter) updateLink(sourceKey, target string, anchor []byte, rel c
 // removeLink removes an existing link.
 func (w *inlinkWriter) removeLink(sourceKey, target string) {
 	linkKey, countKey := w.buildKeys(sourceKey, target)
-	w.transaction.Delete(linkKey)
 	w.transaction.Add(countKey, decrement...)
+	w.transaction.Delete(linkKey)
 }
 
 func (w *inlinkWriter) buildKeys(sourceKey, target string) (linkKey, countKey client.Key) {
 	builder := w.rows.beginString(len(target) + len(inlinkSeparator) + len(sourceKey) + 1)
-	writeURLKey(builder, target)
+	if !hasOrigin(target, w.origin) {
+		w.origin = getOrigin(target)
+		writeURLKey(builder, w.origin)
+		w.originKey = w.rows.endString()
+	} else {
+		builder.WriteString(w.originKey)
+	}
+	builder.WriteString(target[len(w.origin):])
 	targetKey := w.rows.endString()
 	builder.WriteString(inlinkSeparator)
 	countRow := w.rows.endString()

@@ -48,6 +48,20 @@ func splitURL(url string) (marker byte, host, remainder string, ok bool) {
 	return marker, host, afterScheme[len(host):], true
 }
 
+// getOrigin returns url, which splitURL must accept, without its path and query.
+func getOrigin(url string) string {
+	hostStart := strings.IndexByte(url, '/') + len("//")
+	if length := strings.IndexByte(url[hostStart:], '/'); length >= 0 {
+		return url[:hostStart+length]
+	}
+	return url
+}
+
+// hasOrigin reports whether url is origin, a result of getOrigin or "", and a path.
+func hasOrigin(url, origin string) bool {
+	return len(url) > len(origin) && url[len(origin)] == '/' && url[:len(origin)] == origin
+}
+
 // writeURLKey writes the key of url, which splitURL must accept: the host with
 // its labels reversed, "/", the scheme marker and the remainder. Since "/" is
 // the byte after ".", the keys of a host and its subdomains form one range. A

@@ -71,9 +71,9 @@ type pageDiffer struct {
 	writtenBytes int
 
 	domainDeltas map[string]*domainDelta
-	// Links are sorted, so consecutive targets usually have the same host.
-	lastHost      string
-	lastHostDelta *domainDelta
+	// Links are sorted, so consecutive targets usually have the same origin.
+	lastOrigin      string
+	lastOriginDelta *domainDelta
 
 	// The page being indexed.
 	row             string
@@ -181,17 +181,16 @@ func (d *pageDiffer) addDomainLinks(target string, linkCount int64) {
 
 // getDomainDelta returns the same pointer for all URLs of one domain.
 func (d *pageDiffer) getDomainDelta(url string) *domainDelta {
-	host := urlnorm.GetHost(url)
-	if d.lastHostDelta == nil || host != d.lastHost {
-		name := d.domains.GetDomain(host)
+	if !hasOrigin(url, d.lastOrigin) {
+		name := d.domains.GetDomain(urlnorm.GetHost(url))
 		delta := d.domainDeltas[name]
 		if delta == nil {
 			delta = new(domainDelta)
 			d.domainDeltas[name] = delta
 		}
-		d.lastHost, d.lastHostDelta = host, delta
+		d.lastOrigin, d.lastOriginDelta = getOrigin(url), delta
 	}
-	return d.lastHostDelta
+	return d.lastOriginDelta
 }
 
 func (d *pageDiffer) flushDomainDeltas() {

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+)
+
+func TestMergeRunsMatchesStableSort(t *testing.T) {
+	anyRow := rapid.StringMatching(`(a{12}|a{13}|a{14}|a{30})?[\x00ab]{0,3}`)
+	anyOperation := rapid.SampledFrom([]mvcc.Operation{mvcc.OperationSet, mvcc.OperationDelete, mvcc.OperationAdd})
+	rapid.Check(t, func(t *rapid.T) {
+		var buffer writeBuffer
+		for _, row := range rapid.SliceOfN(anyRow, 1, 200).Draw(t, "rows") {
+			key := Key{Table: "t", Row: row, Column: rapid.SampledFrom([]string{"a", "b"}).Draw(t, "column")}
+			buffer.appendWrite(anyOperation.Draw(t, "operation"), key, nil)
+		}
+		expected := slices.Clone(buffer.writes)
+		slices.SortStableFunc(expected, func(first, second write) int {
+			return cmp.Or(bytes.Compare(buffer.getRow(first), buffer.getRow(second)),
+				bytes.Compare(buffer.getMutation(first).Column, buffer.getMutation(second).Column),
+				cmp.Compare(getTargetKind(first.operation), getTargetKind(second.operation)))
+		})
+		buffer.mergeRuns()
+		require.Equal(t, expected, buffer.writes)
+	})
+}
+
+// BenchmarkEncode writes 30,000 rows in ascending runs that share a long prefix.
+func BenchmarkEncode(b *testing.B) {
+	const writeCount = 30_000
+	for _, runLength := range []int{1, 4, 30} {
+		b.Run(fmt.Sprint("run-", runLength), func(b *testing.B) {
+			random, keys := rand.New(rand.NewPCG(1, 2)), make([]Key, writeCount)
+			var host uint32
+			for index := range keys {
+				if index%runLength == 0 {
+					host = random.Uint32()
+				}
+				keys[index] = Key{Table: "t", Row: fmt.Sprintf("com.%x.www/%060d", host, index), Column: "c"}
+			}
+			value := make([]byte, 16)
+			for b.Loop() {
+				buffer := writeBufferPool.Get().(*writeBuffer)
+				for _, key := range keys {
+					buffer.appendWrite(mvcc.OperationSet, key, value)
+				}
+				_, err := buffer.encode()
+				require.NoError(b, err)
+				buffer.release()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/writeCount, "ns/write")
+		})
+	}
+}
