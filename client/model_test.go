@@ -93,6 +93,13 @@ func (r modelRun) requireReads(reader client.Reader, model database) {
 	cells, err := reader.BatchGet(r.ctx, keys)
 	require.NoError(r.t, err)
 	require.Equal(r.t, formatCells(expectedCells), formatCells(cells))
+	maxValueBytes := rapid.IntRange(1, 3).Draw(r.t, "prefix length")
+	for index, cell := range expectedCells {
+		expectedCells[index].Value = cell.Value[:min(len(cell.Value), maxValueBytes)]
+	}
+	cells, err = reader.BatchGetPrefixes(r.ctx, keys, maxValueBytes)
+	require.NoError(r.t, err)
+	require.Equal(r.t, formatCells(expectedCells), formatCells(cells))
 	counters, err := reader.BatchSum(r.ctx, keys)
 	require.NoError(r.t, err)
 	require.Equal(r.t, formatCounters(expectedCounters), formatCounters(counters))
@@ -104,6 +111,10 @@ func (r modelRun) requireReads(reader client.Reader, model database) {
 	}
 	require.Equal(r.t, formatCells(selectRange(model.cells, rows)), formatCells(collectResults(r.t, reader.Scan(r.ctx, rows))))
 	require.Equal(r.t, formatCounters(selectRange(model.counters, rows)), formatCounters(collectResults(r.t, reader.ScanCounters(r.ctx, rows))))
+	counter, cells, err := reader.SumAndScan(r.ctx, start.Column, rows)
+	require.NoError(r.t, err)
+	require.Equal(r.t, formatCells(selectRange(model.cells, rows)), formatCells(cells))
+	require.Equal(r.t, formatCounters([]client.Counter{{Key: start, Values: model.counters[start].Values}}), formatCounters([]client.Counter{counter}))
 }
 
 // runTransaction mixes writes with reads, and applies the writes to model.

@@ -41,7 +41,7 @@ func (r *reader) Sum(ctx context.Context, key Key) (Counter, error) {
 
 // BatchGet returns a cell for each key, in the same order.
 func (r *reader) BatchGet(ctx context.Context, keys []Key) ([]Cell, error) {
-	return getAll(ctx, r, keys, mvcc.FamilyCell, func(key Key, stored *pb.Cell) Cell {
+	return getAll(ctx, r, keys, mvcc.FamilyCell, 0, func(key Key, stored *pb.Cell) Cell {
 		cell := newCell(key, stored)
 		if r.writes != nil && cell.Timestamp != 0 && !stored.IsCopy {
 			r.writes.recordRead(cell)
@@ -50,19 +50,60 @@ func (r *reader) BatchGet(ctx context.Context, keys []Key) ([]Cell, error) {
 	})
 }
 
+// BatchGetPrefixes is BatchGet with each value cut to maxValueBytes.
+func (r *reader) BatchGetPrefixes(ctx context.Context, keys []Key, maxValueBytes int) ([]Cell, error) {
+	if maxValueBytes <= 0 {
+		return nil, fmt.Errorf("maxValueBytes is %d, expected a positive number", maxValueBytes)
+	}
+	return getAll(ctx, r, keys, mvcc.FamilyCell, uint32(min(maxValueBytes, MaxRowWriteBytes)), func(key Key, stored *pb.Cell) Cell {
+		// The store has not cut the transaction's own writes.
+		stored.Value = stored.Value[:min(len(stored.Value), maxValueBytes)]
+		return newCell(key, stored)
+	})
+}
+
 // BatchSum returns a counter for each key, in the same order.
 func (r *reader) BatchSum(ctx context.Context, keys []Key) ([]Counter, error) {
-	return getAll(ctx, r, keys, mvcc.FamilyCounter, newCounter)
+	return getAll(ctx, r, keys, mvcc.FamilyCounter, 0, newCounter)
 }
 
 // Scan yields the existing cells of a range, by row and then by column.
 func (r *reader) Scan(ctx context.Context, rows Range) iter.Seq2[Cell, error] {
-	return scanAll(ctx, r, rows, mvcc.FamilyCell, newCell)
+	return scanAll(ctx, r, rows, mvcc.FamilyCell, nil, newCell)
 }
 
 // ScanCounters yields the counters of a range that are not all zero.
 func (r *reader) ScanCounters(ctx context.Context, rows Range) iter.Seq2[Counter, error] {
-	return scanAll(ctx, r, rows, mvcc.FamilyCounter, newCounter)
+	return scanAll(ctx, r, rows, mvcc.FamilyCounter, nil, newCounter)
+}
+
+// SumAndScan returns the counter in sumColumn of the row rows.Start, and the cells
+// that Scan yields.
+func (r *reader) SumAndScan(ctx context.Context, sumColumn string, rows Range) (Counter, []Cell, error) {
+	key := Key{Table: rows.Table, Row: rows.Start, Column: sumColumn}
+	if err := key.validate(); err != nil {
+		return Counter{}, nil, err
+	}
+	sum := &pendingSum{column: []byte(sumColumn)}
+	var cells []Cell
+	for cell, err := range scanAll(ctx, r, rows, mvcc.FamilyCell, sum, newCell) {
+		if err != nil {
+			return Counter{}, nil, err
+		}
+		cells = append(cells, cell)
+	}
+	if sum.result == nil {
+		// The range is empty, so no request was sent.
+		counter, err := r.Sum(ctx, key)
+		return counter, nil, err
+	}
+	return newCounter(key, sum.result), cells, nil
+}
+
+// pendingSum is a counter that the first page of a scan reads in its first row.
+type pendingSum struct {
+	column []byte
+	result *pb.Cell
 }
 
 // uncommittedTimestamp marks a pb.Cell that the reading transaction wrote.
@@ -87,7 +128,7 @@ func getFirst[T any](results []T, err error) (first T, _ error) {
 	return results[0], nil
 }
 
-func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Family, convert func(Key, *pb.Cell) T) ([]T, error) {
+func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Family, maxValueBytes uint32, convert func(Key, *pb.Cell) T) ([]T, error) {
 	addresses := make([]pb.Cell, len(keys))
 	order := make([]int, len(keys))
 	for index, key := range keys {
@@ -109,7 +150,7 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Famil
 	stored := make([]*pb.Cell, len(keys))
 	call.Build = func(low, high int) *pb.Request {
 		request := r.clock.newRequest(family == mvcc.FamilyCounter)
-		request.Keys = sorted[low:high]
+		request.Keys, request.MaxValueBytes = sorted[low:high], maxValueBytes
 		return &pb.Request{Body: &pb.Request_Read{Read: request}}
 	}
 	var byteCount atomic.Int64
@@ -132,7 +173,7 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Famil
 	return results, nil
 }
 
-func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Family, convert func(Key, *pb.Cell) T) iter.Seq2[T, error] {
+func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Family, sum *pendingSum, convert func(Key, *pb.Cell) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		start, end, err := rows.getSpan()
 		pageSize, resultCount := firstScanPageSize, 0
@@ -141,7 +182,7 @@ func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Fami
 				pageSize = min(rows.Limit-resultCount, maxScanPageSize)
 			}
 			var cells []*pb.Cell
-			cells, start, err = r.scanPage(ctx, family, start, end, []byte(rows.Column), pageSize)
+			cells, start, err = r.scanPage(ctx, family, start, end, []byte(rows.Column), pageSize, sum)
 			for _, cell := range cells {
 				key := Key{Table: rows.Table, Row: string(cell.Row[len(rows.Table)+1:]), Column: rows.Column}
 				if rows.Column == "" {
@@ -160,11 +201,15 @@ func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Fami
 }
 
 // scanPage returns the cells of the rows [start, next), which lie in one shard.
-func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end, column []byte, limit int) (cells []*pb.Cell, next []byte, err error) {
+func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end, column []byte, limit int, sum *pendingSum) (cells []*pb.Cell, next []byte, err error) {
+	needsSum := sum != nil && sum.result == nil
 	response, err := r.router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
 		next = routing.MinRow(shardEnd, end)
 		request := r.clock.newRequest(family == mvcc.FamilyCounter)
 		request.Column, request.Limit = column, uint32(limit)
+		if needsSum {
+			request.SumColumn = sum.column
+		}
 		return &pb.Request{Start: start, End: next, Body: &pb.Request_Read{Read: request}}
 	})
 	if err != nil {
@@ -172,6 +217,9 @@ func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end, c
 	}
 	if isAccepted, err := r.clock.acceptResponse(response.Read); !isAccepted {
 		return nil, start, err
+	}
+	if needsSum {
+		sum.result = r.writes.overlayCell(mvcc.FamilyCounter, &pb.Cell{Row: start, Column: sum.column}, response.Read.Sum)
 	}
 	if len(response.Read.ResumeRow) > 0 {
 		next = response.Read.ResumeRow

@@ -23,6 +23,9 @@ type Reader interface {
 	Get(ctx context.Context, key Key) (Cell, error)
 	// BatchGet returns a cell for each key, in the same order.
 	BatchGet(ctx context.Context, keys []Key) ([]Cell, error)
+	// BatchGetPrefixes is BatchGet with each value cut to maxValueBytes, which must be
+	// positive. The rest of a value does not cross the network.
+	BatchGetPrefixes(ctx context.Context, keys []Key, maxValueBytes int) ([]Cell, error)
 	// Scan yields the existing cells of a range, by row and then by column. It
 	// ends after yielding an error.
 	Scan(ctx context.Context, rows Range) iter.Seq2[Cell, error]
@@ -32,6 +35,9 @@ type Reader interface {
 	BatchSum(ctx context.Context, keys []Key) ([]Counter, error)
 	// ScanCounters is Scan for the counters that are not all zero.
 	ScanCounters(ctx context.Context, rows Range) iter.Seq2[Counter, error]
+	// SumAndScan returns the counter in sumColumn of the row rows.Start, and the cells
+	// that Scan yields. The counter costs no request of its own.
+	SumAndScan(ctx context.Context, sumColumn string, rows Range) (Counter, []Cell, error)
 }
 
 // Snapshot is a Reader at one timestamp. It is safe for concurrent use, and

@@ -129,7 +129,7 @@ func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult
 	}
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
 	commitTimestamp, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		cells, err := transaction.BatchGet(ctx, keys)
+		cells, err := readComparableCells(ctx, transaction, keys, func(keyIndex int) []byte { return versions[winners[keyIndex]].value })
 		if err != nil {
 			return err
 		}
@@ -153,6 +153,27 @@ func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult
 	}
 	result.Timestamp = max(result.Timestamp, commitTimestamp)
 	return result, nil
+}
+
+// readComparableCells returns enough of each stored version to order it against the
+// encoded page that getRival returns: the header, unless their fetch times are equal.
+func readComparableCells(ctx context.Context, reader client.Reader, keys []client.Key, getRival func(keyIndex int) []byte) ([]client.Cell, error) {
+	cells, err := reader.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	var tiedKeys []client.Key
+	var tiedIndexes []int
+	for index, cell := range cells {
+		if len(cell.Value) == fixedHeaderBytes && bytes.Equal(cell.Value[fetchTimeOffset:], getRival(index)[fetchTimeOffset:fixedHeaderBytes]) {
+			tiedKeys, tiedIndexes = append(tiedKeys, keys[index]), append(tiedIndexes, index)
+		}
+	}
+	tiedCells, err := reader.BatchGet(ctx, tiedKeys)
+	for position, cell := range tiedCells {
+		cells[tiedIndexes[position]] = cell
+	}
+	return cells, err
 }
 
 // selectWinners returns the source cell of each distinct page and the index in

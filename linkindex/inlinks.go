@@ -161,6 +161,31 @@ func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource 
 	return collectRows(scanInlinks(ctx, reader, rows))
 }
 
+// CountAndListInlinks combines CountInlinks and ListInlinks for one target. The first
+// page of a list takes one request.
+func CountAndListInlinks(ctx context.Context, reader client.Reader, target, afterSource string, limit int) (int64, []Inlink, error) {
+	if afterSource != "" {
+		counts, err := CountInlinks(ctx, reader, []string{target})
+		if err != nil {
+			return 0, nil, err
+		}
+		links, err := ListInlinks(ctx, reader, target, afterSource, limit)
+		return counts[0], links, err
+	}
+	if err := validateURL(target); err != nil {
+		return 0, nil, err
+	}
+	rows := client.NewPrefixRange(inlinkTable, encodeURLKey(target)+inlinkSeparator)
+	rows.Column, rows.Limit = valueColumn, limit
+	counter, cells, err := reader.SumAndScan(ctx, valueColumn, rows)
+	links := make([]Inlink, len(cells))
+	var decoder inlinkDecoder
+	for index := 0; index < len(cells) && err == nil; index++ {
+		links[index], err = decoder.decodeLink(cells[index].Key, client.Write{Value: cells[index].Value})
+	}
+	return counter.GetValue(0), links, err
+}
+
 // ScanInlinks yields every link. A *MalformedRowError does not end the sequence.
 func ScanInlinks(ctx context.Context, reader client.Reader) iter.Seq2[Inlink, error] {
 	return scanInlinks(ctx, reader, client.Range{Table: inlinkTable})

@@ -81,6 +81,7 @@ func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 		linkA, countA := writer.buildKeys(encodeURLKey(sources[0]), targets[0])
 		linkB, countB := writer.buildKeys(encodeURLKey(sources[1]), targets[1])
 		require.Equal(t, encodeURLKey(targets[0])+inlinkSeparator, countA.Row)
+		require.Equal(t, encodeURLKey(targets[1])+inlinkSeparator, countB.Row)
 		if targets[0] == targets[1] {
 			require.Equal(t, sources[0] == sources[1], linkA.Row == linkB.Row)
 			getHost := func(url string) string { return strings.Split(encodeURLKey(url), "/")[0] }

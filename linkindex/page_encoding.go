@@ -29,7 +29,8 @@ import (
 const (
 	pageFormat       = 1
 	truncatedFlag    = 0x80
-	fixedHeaderBytes = 10
+	fetchTimeOffset  = 2
+	fixedHeaderBytes = fetchTimeOffset + 8
 	relBitCount      = 3
 	relMask          = 1<<relBitCount - 1
 	minLinkBytes     = 3
@@ -139,7 +140,7 @@ func decodeFetchTime(value []byte) (int64, error) {
 	if value[0] != pageFormat {
 		return 0, fmt.Errorf("%w: format is %d, expected %d", errInvalidPageEncoding, value[0], pageFormat)
 	}
-	return int64(binary.BigEndian.Uint64(value[2:])), nil
+	return int64(binary.BigEndian.Uint64(value[fetchTimeOffset:])), nil
 }
 
 // readLink decodes the next link. It returns false after the last link and after

@@ -37,10 +37,8 @@ func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, er
 	}
 	var list *api.InlinkList
 	snapshot, err := s.readViews(ctx, query.options, func(reader client.Reader) error {
-		counts, err := linkindex.CountInlinks(ctx, reader, []string{query.url})
-		if err == nil {
-			list, err = readInlinkList(ctx, reader, query, counts[0])
-		}
+		count, links, err := linkindex.CountAndListInlinks(ctx, reader, query.url, query.after, query.limit+1)
+		list = newInlinkList(count, links)
 		return err
 	})
 	if err != nil {
@@ -53,11 +51,15 @@ func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, er
 // readInlinkList reads one item more than query.limit, for paginateInlinks.
 func readInlinkList(ctx context.Context, reader client.Reader, query listQuery, count int64) (*api.InlinkList, error) {
 	links, err := linkindex.ListInlinks(ctx, reader, query.url, query.after, query.limit+1)
+	return newInlinkList(count, links), err
+}
+
+func newInlinkList(count int64, links []linkindex.Inlink) *api.InlinkList {
 	list := &api.InlinkList{Count: count, Inlinks: make([]api.Inlink, len(links))}
 	for index, link := range links {
 		list.Inlinks[index] = api.Inlink{Source: link.Source, Anchor: link.Anchor, Rel: link.Rel.ListNames()}
 	}
-	return list, err
+	return list
 }
 
 // paginateInlinks replaces the item past query.limit, if any, with a cursor.

@@ -138,6 +138,9 @@ func fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.Rea
 	for byteCount := 0; len(response.Cells) < len(request.Keys) && byteCount < maxResponseBytes; {
 		key := request.Keys[len(response.Cells)]
 		cell := reader.Get(family, key.Row, key.Column, response.Timestamp)
+		if request.MaxValueBytes > 0 && !request.IsCounter {
+			cell.Value = cell.Value[:min(len(cell.Value), int(request.MaxValueBytes))]
+		}
 		response.Cells, byteCount = append(response.Cells, cell), byteCount+len(cell.Value)
 	}
 }

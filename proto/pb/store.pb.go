@@ -975,6 +975,10 @@ type ReadRequest struct {
 	Column []byte `protobuf:"bytes,5,opt,name=column,proto3" json:"column,omitempty"`
 	// For a scan: the number of cells after which it stops at the next row.
 	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For a get of cells: if not zero, the length to which each value is cut.
+	MaxValueBytes uint32 `protobuf:"varint,7,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
+	// For a scan: if not empty, the column of a counter to sum in the row start.
+	SumColumn []byte `protobuf:"bytes,8,opt,name=sum_column,json=sumColumn,proto3" json:"sum_column,omitempty"`
 	// If not zero, a scan returns the changes to both cells and counters that
 	// committed in (since_timestamp, timestamp], and ignores limit.
 	SinceTimestamp uint64 `protobuf:"varint,15,opt,name=since_timestamp,json=sinceTimestamp,proto3" json:"since_timestamp,omitempty"`
@@ -1054,6 +1058,20 @@ func (x *ReadRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetMaxValueBytes() uint32 {
+	if x != nil {
+		return x.MaxValueBytes
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetSumColumn() []byte {
+	if x != nil {
+		return x.SumColumn
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetSinceTimestamp() uint64 {
 	if x != nil {
 		return x.SinceTimestamp
@@ -1070,6 +1088,8 @@ type ReadResponse struct {
 	Cells []*Cell `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
 	// For a scan that stopped early: the row key at which to continue.
 	ResumeRow []byte `protobuf:"bytes,4,opt,name=resume_row,json=resumeRow,proto3" json:"resume_row,omitempty"`
+	// For a scan with a sum_column: the counter, without its address.
+	Sum *Cell `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	// For a scan of changes: an encoded mvcc.Batch.
 	Changes       []byte `protobuf:"bytes,15,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1130,6 +1150,13 @@ func (x *ReadResponse) GetCells() []*Cell {
 func (x *ReadResponse) GetResumeRow() []byte {
 	if x != nil {
 		return x.ResumeRow
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetSum() *Cell {
+	if x != nil {
+		return x.Sum
 	}
 	return nil
 }
@@ -2113,7 +2140,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12\x17\n" +
-	"\ais_copy\x18\x05 \x01(\bR\x06isCopy\"\xea\x01\n" +
+	"\ais_copy\x18\x05 \x01(\bR\x06isCopy\"\xb1\x02\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1d\n" +
@@ -2121,15 +2148,19 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"is_counter\x18\x03 \x01(\bR\tisCounter\x12\"\n" +
 	"\x04keys\x18\x04 \x03(\v2\x0e.cutwater.CellR\x04keys\x12\x16\n" +
 	"\x06column\x18\x05 \x01(\fR\x06column\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\x12'\n" +
-	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\"\xaa\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12&\n" +
+	"\x0fmax_value_bytes\x18\a \x01(\rR\rmaxValueBytes\x12\x1d\n" +
+	"\n" +
+	"sum_column\x18\b \x01(\fR\tsumColumn\x12'\n" +
+	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\"\xcc\x01\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
 	"is_restart\x18\x02 \x01(\bR\tisRestart\x12$\n" +
 	"\x05cells\x18\x03 \x03(\v2\x0e.cutwater.CellR\x05cells\x12\x1d\n" +
 	"\n" +
-	"resume_row\x18\x04 \x01(\fR\tresumeRow\x12\x18\n" +
+	"resume_row\x18\x04 \x01(\fR\tresumeRow\x12 \n" +
+	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\"o\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
@@ -2291,19 +2322,20 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	33, // 29: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
 	9,  // 30: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
 	9,  // 31: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	1,  // 32: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	2,  // 33: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	18, // 34: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	18, // 35: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	23, // 36: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	33, // 37: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	3,  // 38: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	4,  // 39: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	39, // [39:40] is the sub-list for method output_type
-	38, // [38:39] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	9,  // 32: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 33: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	2,  // 34: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	18, // 35: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	18, // 36: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	23, // 37: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	33, // 38: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	3,  // 39: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	4,  // 40: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	40, // [40:41] is the sub-list for method output_type
+	39, // [39:40] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }

@@ -380,6 +380,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.MinTimestamp = m.MinTimestamp
 	r.IsCounter = m.IsCounter
 	r.Limit = m.Limit
+	r.MaxValueBytes = m.MaxValueBytes
 	r.SinceTimestamp = m.SinceTimestamp
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*Cell, len(rhs))
@@ -392,6 +393,11 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Column = tmpBytes
+	}
+	if rhs := m.SumColumn; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SumColumn = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -411,6 +417,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r := new(ReadResponse)
 	r.Timestamp = m.Timestamp
 	r.IsRestart = m.IsRestart
+	r.Sum = m.Sum.CloneVT()
 	if rhs := m.Cells; rhs != nil {
 		tmpContainer := make([]*Cell, len(rhs))
 		for k, v := range rhs {
@@ -1509,6 +1516,12 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if this.Limit != that.Limit {
 		return false
 	}
+	if this.MaxValueBytes != that.MaxValueBytes {
+		return false
+	}
+	if string(this.SumColumn) != string(that.SumColumn) {
+		return false
+	}
 	if this.SinceTimestamp != that.SinceTimestamp {
 		return false
 	}
@@ -1552,6 +1565,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		}
 	}
 	if string(this.ResumeRow) != string(that.ResumeRow) {
+		return false
+	}
+	if !this.Sum.EqualVT(that.Sum) {
 		return false
 	}
 	if string(this.Changes) != string(that.Changes) {
@@ -2819,6 +2835,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if len(m.SumColumn) > 0 {
+		i -= len(m.SumColumn)
+		copy(dAtA[i:], m.SumColumn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SumColumn)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.MaxValueBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxValueBytes))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -2902,6 +2930,16 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Changes)))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.Sum != nil {
+		size, err := m.Sum.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.ResumeRow) > 0 {
 		i -= len(m.ResumeRow)
@@ -4146,6 +4184,13 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
 	}
+	if m.MaxValueBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxValueBytes))
+	}
+	l = len(m.SumColumn)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.SinceTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceTimestamp))
 	}
@@ -4173,6 +4218,10 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	l = len(m.ResumeRow)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Sum != nil {
+		l = m.Sum.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Changes)
@@ -6497,6 +6546,59 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)
+			}
+			m.MaxValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumColumn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SumColumn = append(m.SumColumn[:0], dAtA[iNdEx:postIndex]...)
+			if m.SumColumn == nil {
+				m.SumColumn = []byte{}
+			}
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SinceTimestamp", wireType)
@@ -6672,6 +6774,42 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 			m.ResumeRow = append(m.ResumeRow[:0], dAtA[iNdEx:postIndex]...)
 			if m.ResumeRow == nil {
 				m.ResumeRow = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sum", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sum == nil {
+				m.Sum = &Cell{}
+			}
+			if err := m.Sum.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 15:
@@ -10424,6 +10562,56 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)
+			}
+			m.MaxValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumColumn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SumColumn = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SinceTimestamp", wireType)
@@ -10597,6 +10785,42 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ResumeRow = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sum", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sum == nil {
+				m.Sum = &Cell{}
+			}
+			if err := m.Sum.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {

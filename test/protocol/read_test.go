@@ -28,6 +28,10 @@ func countResults[T any](results iter.Seq2[T, error]) (resultCount int, _ error)
 func TestReaderSeesCommitThatIsAppliedWhileItWaits(t *testing.T) {
 	t.Parallel()
 	rows := client.Range{Table: "t", Start: "m"}
+	sumAndScan := func(f *fixture, reader client.Reader) (int, error) {
+		counter, cells, err := reader.SumAndScan(f.ctx, parseKey("t:n").Column, client.Range{Table: "t", Start: "n"})
+		return len(counter.Values) + len(cells), err
+	}
 	countChanges := func(f *fixture, reader client.Reader) (int, error) {
 		return countResults(reader.(*client.Snapshot).ScanChanges(f.ctx, rows, 1))
 	}
@@ -47,6 +51,8 @@ func TestReaderSeesCommitThatIsAppliedWhileItWaits(t *testing.T) {
 		"counter scan": {newAdd("t:n", 1), func(f *fixture, reader client.Reader) (int, error) {
 			return countResults(reader.ScanCounters(f.ctx, rows))
 		}},
+		"sum with a scan": {newAdd("t:n", 1), sumAndScan},
+		"scan with a sum": {newSet("t:n", "x"), sumAndScan},
 		"cell changes":    {newSet("t:n", "x"), countChanges},
 		"counter changes": {newAdd("t:n", 1), countChanges},
 	} {
