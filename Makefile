@@ -23,10 +23,11 @@ PLUGIN_PATH := $(subst $(space),:,$(foreach tool,$(PROTOC_PLUGINS),$(CURDIR)/$(c
 GENERATORS := $(foreach tool,$(BUF) $(PROTOC_PLUGINS),$(call get_tool_binary,$(tool)))
 LINTER := $(call get_tool_binary,$(GOLANGCI_LINT))
 VENV := bin/tools/venv
+CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build test test-race check-links check-model lint format check-format vet generate check-generated tools clean help
+.PHONY: build test test-race check-links check-parquet check-crawlers check-model lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -40,9 +41,17 @@ test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 check-links: $(VENV)/installed ## Compare link extraction with Python libraries on the WARC files in CUTWATER_CORPUS_DIR.
 	$(VENV)/bin/python test/linkcheck/compare.py "$${CUTWATER_CORPUS_DIR:?set it to a directory of WARC files}"
 
+check-parquet: build $(CLIENTS_VENV)/installed ## Compare a Parquet export, read with DuckDB, with the JSON Lines export.
+	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_parquet
+
+check-crawlers: build $(CLIENTS_VENV)/installed ## Crawl and recrawl a local site with wget and Scrapy, and check the views.
+	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_crawlers
+
 $(VENV)/installed: test/linkcheck/requirements.txt
-	$(PYTHON) -m venv $(VENV)
-	$(VENV)/bin/pip install --quiet --disable-pip-version-check -r $<
+$(CLIENTS_VENV)/installed: test/clients/requirements.txt
+$(VENV)/installed $(CLIENTS_VENV)/installed:
+	$(PYTHON) -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
 	touch $@
 
 check-model: ## Check the protocol models, which needs Spin and gcc.

@@ -31,32 +31,35 @@ type exportResult struct {
 func newExportCommand() *cobra.Command {
 	var outputDirectory string
 	var readOptions api.ReadOptions
+	format := api.FormatJSONLines
 	command, options := newClientCommand(&cobra.Command{
 		Use:   "export --output-dir D",
-		Short: "Write the views and the pages at one snapshot as JSON Lines",
+		Short: "Write the views and the pages at one snapshot as JSON Lines or Parquet",
 		Long: `Write inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl and
-pages.jsonl at one snapshot. The files appear in D, replacing those of an earlier
-export, only after all five are complete.`,
+pages.jsonl at one snapshot, or with --format parquet the same five as .parquet
+files. They appear in D, replacing those of an earlier export in that format, only
+after all five are complete.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		result, err := exportFiles(ctx, connection, outputDirectory, readOptions)
+		result, err := exportFiles(ctx, connection, outputDirectory, format.ListFiles(), readOptions)
 		if err != nil {
 			return fmt.Errorf("export to %s: %w", outputDirectory, err)
 		}
 		return connection.printResult(result, func(rows table) {
-			for _, fileName := range api.ListExportFiles() {
+			for _, fileName := range format.ListFiles() {
 				rows.addRow(filepath.Join(outputDirectory, fileName), formatCount(result.RowCounts[fileName], "row"))
 			}
 			rows.addRow("snapshot", result.Timestamp)
 		})
 	})
 	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the files; created if missing")
+	addChoiceFlag(command, &format, "format", "format of the files", api.FormatJSONLines, api.FormatParquet)
 	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
 	addSnapshotFlags(command, &readOptions)
 	return command
 }
 
-func exportFiles(ctx context.Context, connection *connection, outputDirectory string, options api.ReadOptions) (*exportResult, error) {
+func exportFiles(ctx context.Context, connection *connection, outputDirectory string, fileNames []string, options api.ReadOptions) (*exportResult, error) {
 	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
 		return nil, err
 	}
@@ -82,7 +85,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	// A retry writes every file again, at a snapshot of its own.
 	result.Snapshot, err = callGateway(ctx, connection, func(ctx context.Context) (api.Snapshot, error) {
 		byteCount.Store(0)
-		return connection.gateway.Export(ctx, options, func(fileName string, stream *api.ExportStream) error {
+		return connection.gateway.ExportFiles(ctx, fileNames, options, func(fileName string, stream *api.ExportStream) error {
 			err := writeSyncedFile(filepath.Join(stagingDirectory, fileName), countingReader{stream, &byteCount})
 			resultMutex.Lock()
 			defer resultMutex.Unlock()
@@ -93,7 +96,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	if err != nil {
 		return nil, err
 	}
-	return result, publishExport(stagingDirectory, directory)
+	return result, publishExport(stagingDirectory, directory, fileNames)
 }
 
 func writeSyncedFile(path string, content io.Reader) error {
@@ -109,8 +112,8 @@ func writeSyncedFile(path string, content io.Reader) error {
 
 // publishExport moves the staged files into directory. It removes the earlier
 // export first, so a crash leaves files missing but never a mix of two snapshots.
-func publishExport(stagingDirectory string, directory *os.File) error {
-	for _, fileName := range api.ListExportFiles() {
+func publishExport(stagingDirectory string, directory *os.File, fileNames []string) error {
+	for _, fileName := range fileNames {
 		if err := os.Remove(filepath.Join(directory.Name(), fileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -118,7 +121,7 @@ func publishExport(stagingDirectory string, directory *os.File) error {
 	if err := directory.Sync(); err != nil {
 		return err
 	}
-	for _, fileName := range api.ListExportFiles() {
+	for _, fileName := range fileNames {
 		if err := os.Rename(filepath.Join(stagingDirectory, fileName), filepath.Join(directory.Name(), fileName)); err != nil {
 			return err
 		}

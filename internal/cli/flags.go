@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -63,6 +64,22 @@ func addIntegerFlag(command *cobra.Command, target *int, minimum int, name, usag
 		}
 		return int(value), nil
 	}}, name, usage)
+}
+
+func addChoiceFlag[Choice ~string](command *cobra.Command, target *Choice, name, usage string, choices ...Choice) {
+	var names []string
+	for _, choice := range choices {
+		names = append(names, string(choice))
+	}
+	alternatives := strings.Join(names, " or ")
+	command.Flags().Var(parsedValue[Choice]{target, name, func(text string) (Choice, error) {
+		if !slices.Contains(names, text) {
+			return "", errors.New("expected " + alternatives)
+		}
+		return Choice(text), nil
+	}}, name, usage+": "+alternatives)
+	// It fails only for a flag that does not exist.
+	_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(names, cobra.ShellCompDirectiveNoFileComp))
 }
 
 func addLogLevelFlag(command *cobra.Command, target *slog.Level, usage string) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,9 +9,11 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/go-faster/jx"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/jsonl"
@@ -18,22 +21,57 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// exportChunkBytes is the amount of buffered output at which it is sent.
-const exportChunkBytes = 128 << 10
+// exportParallelism bounds the shards that one export file scans at once.
+const exportParallelism = 8
 
-var exporterByFile = map[string]func(context.Context, client.Reader, *exportWriter) error{
-	api.FileInlinkCounts: newExporter(linkindex.ScanInlinkCounts, appendInlinkCountLine),
-	api.FileInlinks:      newExporter(linkindex.ScanInlinks, appendInlinkLine),
-	api.FileClusters:     newExporter(linkindex.ScanClusters, appendClusterLine),
-	api.FileDomains:      newExporter(linkindex.ScanDomains, appendDomainLine),
-	api.FilePages:        newExporter(linkindex.ScanPages, jsonl.AppendLine),
+// exporter writes one file and returns its number of rows.
+type exporter func(context.Context, *linkindex.Index, *client.Snapshot, *exportWriter) (int64, error)
+
+// scanSplitter returns the rows of a file as sequences that may run concurrently.
+type scanSplitter[Row any] func(*linkindex.Index, context.Context, *client.Snapshot) ([]iter.Seq2[Row, error], error)
+
+// rowEncoder buffers the rows of one goroutine and writes them to the response.
+type rowEncoder[Row any] interface {
+	addRow(Row) error
+	flushRows() error
+}
+
+var exporterByFile = map[string]exporter{}
+
+func init() {
+	addExporters(api.FileInlinkCounts, (*linkindex.Index).SplitInlinkCountScan, appendInlinkCountLine, newInlinkCountRecord)
+	addExporters(api.FileInlinks, (*linkindex.Index).SplitInlinkScan, appendInlinkLine, newInlinkRecord)
+	addExporters(api.FileClusters, newSerialScan(linkindex.ScanClusters), appendClusterLine, newClusterRecord)
+	addExporters(api.FileDomains, newSerialScan(linkindex.ScanDomains), appendDomainLine, newDomainRecord)
+	addExporters(api.FilePages, (*linkindex.Index).SplitPageScan, jsonl.AppendLine, newPageRecord)
+}
+
+// addExporters registers the JSON Lines file fileName and its Parquet form.
+func addExporters[Row, Record any](fileName string, split scanSplitter[Row], appendLine func([]byte, Row) []byte, newRecord func(Row) (Record, int)) {
+	exporterByFile[fileName] = func(ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, output *exportWriter) (int64, error) {
+		return encodeRows(ctx, index, snapshot, split, func() rowEncoder[Row] { return &lineEncoder[Row]{output: output, appendLine: appendLine} })
+	}
+	exporterByFile[api.FormatParquet.GetFileName(fileName)] = func(ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, output *exportWriter) (int64, error) {
+		file := newParquetFile(output, snapshot.Timestamp(), newRecord)
+		rowCount, err := encodeRows(ctx, index, snapshot, split, file.newEncoder)
+		if err != nil {
+			return 0, err
+		}
+		return rowCount, file.writer.Close()
+	}
+}
+
+func newSerialScan[Row any](scan func(context.Context, client.Reader) iter.Seq2[Row, error]) scanSplitter[Row] {
+	return func(_ *linkindex.Index, ctx context.Context, snapshot *client.Snapshot) ([]iter.Seq2[Row, error], error) {
+		return []iter.Seq2[Row, error]{scan(ctx, snapshot)}, nil
+	}
 }
 
 func (s *service) handleExport(ctx context.Context, incoming *request) (any, error) {
 	fileName := incoming.PathValue("file")
 	export := exporterByFile[fileName]
 	if export == nil {
-		return nil, newError(api.CodeNotFound, "no export file is named %.100q; the files are: %s",
+		return nil, newError(api.CodeNotFound, "no export file is named %.100q; the files are: %s, and each of them with the extension .parquet",
 			fileName, strings.Join(api.ListExportFiles(), ", "))
 	}
 	options, err := incoming.getReadOptions()
@@ -51,59 +89,78 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	defer release()
 
 	header, description := incoming.writer.Header(), describeSnapshot(snapshot.Timestamp())
-	header.Set("Content-Type", "application/jsonl")
+	output := &exportWriter{writer: incoming.writer, format: api.GetExportFormat(fileName)}
+	header.Set("Content-Type", output.format.GetMediaType())
 	header.Set(api.HeaderSnapshot, description.Timestamp.String())
 	header.Set(api.HeaderSnapshotAge, strconv.FormatInt(description.AgeMilliseconds, 10))
 	header.Set("Trailer", api.TrailerRowCount)
-	output := &exportWriter{writer: incoming.writer}
+	var rowCount int64
 	// The client opens its other files once the headers tell it the snapshot.
-	if err = output.flushBuffer(); err == nil {
-		err = export(ctx, snapshot, output)
+	if _, err = output.Write(nil); err == nil {
+		rowCount, err = export(ctx, s.index, snapshot, output)
 	}
 	if err != nil {
 		s.logger.Warn("export failed", "file", fileName, "snapshot", description.Timestamp, "error", err)
 		output.abortStream(classifyError(ctx, fmt.Errorf("export %s: %w", fileName, err)))
 	}
-	header.Set(api.TrailerRowCount, strconv.FormatInt(output.rowCount, 10))
+	header.Set(api.TrailerRowCount, strconv.FormatInt(rowCount, 10))
 	return nil, nil
 }
 
-func newExporter[Row any](scan func(context.Context, client.Reader) iter.Seq2[Row, error], appendLine func([]byte, Row) []byte) func(context.Context, client.Reader, *exportWriter) error {
-	return func(ctx context.Context, reader client.Reader, output *exportWriter) error {
-		for row, err := range scan(ctx, reader) {
-			if err != nil {
-				return err
-			}
-			output.buffer = appendLine(output.buffer, row)
-			output.rowCount++
-			if len(output.buffer) >= exportChunkBytes {
-				if err := output.flushBuffer(); err != nil {
-					return err
+// encodeRows runs the scans of split on up to exportParallelism goroutines, each
+// with its own encoder, and returns the number of rows.
+func encodeRows[Row any](ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, split scanSplitter[Row], newEncoder func() rowEncoder[Row]) (int64, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	scans, err := split(index, ctx, snapshot)
+	pendingScans := make(chan iter.Seq2[Row, error], len(scans))
+	for _, scan := range scans {
+		pendingScans <- scan
+	}
+	close(pendingScans)
+	var totalRowCount atomic.Int64
+	for range min(len(scans), exportParallelism) {
+		encoder := newEncoder()
+		group.Go(func() error {
+			var rowCount int64
+			for scan := range pendingScans {
+				for row, err := range scan {
+					if err == nil {
+						err = encoder.addRow(row)
+					}
+					if err != nil {
+						return err
+					}
+					rowCount++
 				}
 			}
-		}
-		return output.flushBuffer()
+			totalRowCount.Add(rowCount)
+			return encoder.flushRows()
+		})
 	}
+	err = cmp.Or(err, group.Wait())
+	return totalRowCount.Load(), err
 }
 
-// exportWriter buffers the whole lines of an export response.
+// exportWriter sends each write at once and in one piece. It is safe for concurrent use.
 type exportWriter struct {
-	writer   http.ResponseWriter
-	buffer   []byte
-	rowCount int64
+	mutex  sync.Mutex
+	writer http.ResponseWriter
+	format api.ExportFormat
 }
 
-func (w *exportWriter) flushBuffer() error {
+func (w *exportWriter) Write(content []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	// The deadline keeps a client that stops reading from holding the pin forever.
 	controller := http.NewResponseController(w.writer)
 	if err := controller.SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return err
+		return 0, err
 	}
-	if _, err := w.writer.Write(w.buffer); err != nil {
-		return err
+	byteCount, err := w.writer.Write(content)
+	if err != nil {
+		return byteCount, err
 	}
-	w.buffer = w.buffer[:0]
-	return controller.Flush()
+	return byteCount, controller.Flush()
 }
 
 // abortStream sends failure as the last line and closes the connection without
@@ -111,53 +168,10 @@ func (w *exportWriter) flushBuffer() error {
 // return.
 func (w *exportWriter) abortStream(failure *api.Error) {
 	if line, err := json.Marshal(api.ErrorResponse{Error: failure}); err == nil {
-		w.buffer = append(append(w.buffer, line...), '\n')
-		_ = w.flushBuffer()
+		if w.format == api.FormatParquet {
+			line = append([]byte{'\n'}, line...)
+		}
+		_, _ = w.Write(append(line, '\n'))
 	}
 	panic(http.ErrAbortHandler)
-}
-
-// appendStringField appends prefix, which ends in a field name, and value.
-func appendStringField(line []byte, prefix, value string) []byte {
-	writer := jx.Writer{Buf: append(line, prefix...)}
-	writer.Str(value)
-	return writer.Buf
-}
-
-func appendNumberField(line []byte, prefix string, value int64) []byte {
-	return strconv.AppendInt(append(line, prefix...), value, 10)
-}
-
-func appendInlinkCountLine(line []byte, count linkindex.InlinkCount) []byte {
-	line = appendStringField(line, `{"target":`, count.Target)
-	line = appendNumberField(line, `,"count":`, count.Count)
-	return append(line, "}\n"...)
-}
-
-func appendInlinkLine(line []byte, link linkindex.Inlink) []byte {
-	line = appendStringField(line, `{"target":`, link.Target)
-	line = appendStringField(line, `,"source":`, link.Source)
-	line = appendStringField(line, `,"anchor":`, link.Anchor)
-	line = append(line, `,"rel":[`...)
-	separator := ""
-	for _, name := range link.Rel.ListNames() {
-		line, separator = appendStringField(line, separator, name), ","
-	}
-	return append(line, "]}\n"...)
-}
-
-func appendClusterLine(line []byte, cluster linkindex.Cluster) []byte {
-	line = appendStringField(line, `{"content_hash":`, cluster.ContentHash)
-	line = appendNumberField(line, `,"size":`, cluster.Size)
-	line = appendStringField(line, `,"canonical_url":`, cluster.CanonicalURL)
-	return append(line, "}\n"...)
-}
-
-func appendDomainLine(line []byte, summary linkindex.DomainSummary) []byte {
-	line = appendStringField(line, `{"domain":`, summary.Domain)
-	line = appendNumberField(line, `,"pages":`, summary.Pages)
-	line = appendNumberField(line, `,"outlinks":`, summary.Outlinks)
-	line = appendNumberField(line, `,"inlinks":`, summary.Inlinks)
-	line = appendNumberField(line, `,"external_inlinks":`, summary.ExternalInlinks)
-	return append(line, "}\n"...)
 }

@@ -221,7 +221,8 @@ paths:
           required: true
           schema:
             type: string
-            enum: [inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl, pages.jsonl]
+            enum: [inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl, pages.jsonl,
+              inlink_counts.parquet, inlinks.parquet, clusters.parquet, domains.parquet, pages.parquet]
         - $ref: "#/components/parameters/fresh"
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
@@ -229,11 +230,13 @@ paths:
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: One row on each line, in no promised order.
+          description: One row on each line, or a Parquet file, in no promised order.
           headers:
             Cutwater-Snapshot: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
             Cutwater-Snapshot-Age-Ms: {required: true, schema: {type: integer, minimum: 0}}
           content:
+            application/vnd.apache.parquet:
+              schema: {type: string, format: binary}
             application/jsonl:
               schema:
                 type: array

@@ -91,7 +91,7 @@ func TestDocumentHasTheLimitsAndEnumerations(t *testing.T) {
 	require.EqualValues(t, api.MaxListLimit, *limit.Max)
 	require.EqualValues(t, api.MaxLookupURLs, *lookup["urls"].Value.MaxItems)
 	require.ElementsMatch(t, lookupViews, lookup["views"].Value.Items.Value.Enum)
-	require.ElementsMatch(t, api.ListExportFiles(), listOperations(t)["GET /v1/export/{file}"].Parameters.GetByInAndName("path", "file").Schema.Value.Enum)
+	require.ElementsMatch(t, append(api.ListExportFiles(), api.FormatParquet.ListFiles()...), listOperations(t)["GET /v1/export/{file}"].Parameters.GetByInAndName("path", "file").Schema.Value.Enum)
 	require.ElementsMatch(t, api.ListErrorCodes(), document.Components.Schemas["ErrorResponse"].Value.Properties["error"].Value.Properties["code"].Value.Enum)
 }
 

@@ -69,7 +69,9 @@ func TestExportWritesEveryFileAtOneSnapshot(t *testing.T) {
 
 	gateway.indexLines(formatLine("http://b.org/", 2, `"deleted":true`))
 	earlierFiles, _ := gateway.exportFiles(api.ReadOptions{Exact: snapshot.Timestamp})
-	require.Equal(t, files, earlierFiles)
+	for fileName, content := range files {
+		require.ElementsMatch(t, strings.Split(content, "\n"), strings.Split(earlierFiles[fileName], "\n"), fileName)
+	}
 }
 
 func TestCorruptedViewFailsVerifyAndAbortsExport(t *testing.T) {
@@ -94,6 +96,12 @@ func TestCorruptedViewFailsVerifyAndAbortsExport(t *testing.T) {
 	content, err := io.ReadAll(stream)
 	require.Contains(t, requireErrorCode(t, api.CodeInternal, err).Message, `cluster "x"`)
 	require.NotContains(t, string(content), "error")
+
+	parquetStream, err := gateway.OpenExport(t.Context(), api.FormatParquet.GetFileName(api.FileClusters), api.ReadOptions{})
+	require.NoError(t, err)
+	defer parquetStream.Close()
+	_, err = io.ReadAll(parquetStream)
+	require.Contains(t, requireErrorCode(t, api.CodeInternal, err).Message, `cluster "x"`)
 
 	// A client that knows nothing of the error line also sees a failure.
 	response, err := http.Get(gateway.endpoint + "/v1/export/" + api.FileClusters)

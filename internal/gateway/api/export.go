@@ -10,14 +10,16 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 )
 
-// The names of the export files.
+// The names of the export files in FormatJSONLines.
 const (
 	FileInlinkCounts = "inlink_counts.jsonl"
 	FileInlinks      = "inlinks.jsonl"
@@ -32,24 +34,70 @@ const (
 	HeaderSnapshot = "Cutwater-Snapshot"
 	// HeaderSnapshotAge holds the snapshot's age in milliseconds.
 	HeaderSnapshotAge = "Cutwater-Snapshot-Age-Ms"
-	// TrailerRowCount holds the number of lines. Only a complete stream has it.
+	// TrailerRowCount holds the number of rows. Only a complete stream has it.
 	TrailerRowCount = "Cutwater-Row-Count"
 )
 
-const exportBufferBytes = 64 << 10
+const (
+	exportBufferBytes = 64 << 10
+	// errorLinePrefix starts the last line of a stream that the gateway aborts.
+	errorLinePrefix = `{"error":`
+	// maxErrorLineBytes is how much of the end of a Parquet stream is searched for that line.
+	maxErrorLineBytes = 4 << 10
+)
 
-// ListExportFiles returns the names of all export files.
+// ExportFormat is the format of an export file, and the extension of its name.
+type ExportFormat string
+
+// The export formats.
+const (
+	FormatJSONLines ExportFormat = "jsonl"
+	FormatParquet   ExportFormat = "parquet"
+)
+
+// GetExportFormat returns the format of the export file fileName.
+func GetExportFormat(fileName string) ExportFormat {
+	return ExportFormat(strings.TrimPrefix(path.Ext(fileName), "."))
+}
+
+// GetFileName returns the name that the export file fileName has in format f.
+func (f ExportFormat) GetFileName(fileName string) string {
+	return strings.TrimSuffix(fileName, path.Ext(fileName)) + "." + string(f)
+}
+
+// GetMediaType returns the Content-Type of a file in format f.
+func (f ExportFormat) GetMediaType() string {
+	if f == FormatParquet {
+		return "application/vnd.apache.parquet"
+	}
+	return "application/jsonl"
+}
+
+// ListFiles returns the names of all export files in format f.
+func (f ExportFormat) ListFiles() []string {
+	fileNames := ListExportFiles()
+	for index, fileName := range fileNames {
+		fileNames[index] = f.GetFileName(fileName)
+	}
+	return fileNames
+}
+
+// ListExportFiles returns the names of all export files in FormatJSONLines.
 func ListExportFiles() []string {
 	return []string{FileInlinkCounts, FileInlinks, FileClusters, FileDomains, FilePages}
 }
 
-// Export opens every export file at one pinned snapshot and calls consume for
-// each file concurrently. It returns the first error, or an error if consume
-// returns nil before its stream has returned io.EOF.
+// Export is ExportFiles for ListExportFiles().
 func (c *Client) Export(ctx context.Context, options ReadOptions, consume func(fileName string, stream *ExportStream) error) (Snapshot, error) {
+	return c.ExportFiles(ctx, ListExportFiles(), options, consume)
+}
+
+// ExportFiles opens fileNames, at least one, at one pinned snapshot and calls
+// consume for each file concurrently. It returns the first error, or an error if
+// consume returns nil before its stream has returned io.EOF.
+func (c *Client) ExportFiles(ctx context.Context, fileNames []string, options ReadOptions, consume func(fileName string, stream *ExportStream) error) (Snapshot, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	fileNames := ListExportFiles()
 	streams := make([]*ExportStream, 0, len(fileNames))
 	defer func() {
 		for _, stream := range streams {
@@ -98,6 +146,7 @@ func (c *Client) OpenExport(ctx context.Context, fileName string, options ReadOp
 	}
 	return &ExportStream{
 		Snapshot:    Snapshot{Timestamp: timestamp, AgeMilliseconds: age},
+		format:      GetExportFormat(fileName),
 		response:    response,
 		lines:       bufio.NewReaderSize(response.Body, exportBufferBytes),
 		isLineStart: true,
@@ -107,24 +156,30 @@ func (c *Client) OpenExport(ctx context.Context, fileName string, options ReadOp
 	}, nil
 }
 
-// ExportStream reads the JSON Lines of one export file. It is not safe for
+// ExportStream reads one export file. It is not safe for
 // concurrent use.
 type ExportStream struct {
 	// Snapshot is the snapshot that the rows are read from.
 	Snapshot Snapshot
 
+	format      ExportFormat
 	response    *http.Response
 	lines       *bufio.Reader
 	wrapError   func(error) error
 	fragment    []byte
 	isLineStart bool
-	rowCount    int64
-	err         error
+	// tail holds the last bytes of a Parquet stream.
+	tail     []byte
+	rowCount int64
+	err      error
 }
 
 // Read implements io.Reader. It returns io.EOF only after the gateway has
 // confirmed the number of rows; an incomplete stream ends in another error.
 func (s *ExportStream) Read(buffer []byte) (int, error) {
+	if s.format == FormatParquet {
+		return s.readBinary(buffer)
+	}
 	byteCount := 0
 	for byteCount < len(buffer) {
 		if len(s.fragment) == 0 {
@@ -146,13 +201,8 @@ func (s *ExportStream) Read(buffer []byte) (int, error) {
 // readFragment returns the next line, or the next part of a long line.
 func (s *ExportStream) readFragment() ([]byte, error) {
 	fragment, err := s.lines.ReadSlice('\n')
-	if s.isLineStart && bytes.HasPrefix(fragment, []byte(`{"error":`)) {
-		var body ErrorResponse
-		if json.Unmarshal(fragment, &body) != nil || body.Error == nil {
-			return nil, s.wrapError(fmt.Errorf("gateway reported %.200q", fragment))
-		}
-		body.Error.StatusCode = GetStatusCode(body.Error.Code)
-		return nil, body.Error
+	if s.isLineStart && bytes.HasPrefix(fragment, []byte(errorLinePrefix)) {
+		return nil, s.decodeErrorLine(fragment)
 	}
 	switch {
 	case err == nil:
@@ -171,7 +221,41 @@ func (s *ExportStream) readFragment() ([]byte, error) {
 	return fragment, nil
 }
 
-// GetRowCount returns the number of rows received so far.
+// readBinary looks for the error line only in a stream that has failed, since
+// crawled text in a Parquet file can contain anything.
+func (s *ExportStream) readBinary(buffer []byte) (byteCount int, err error) {
+	if s.err != nil {
+		return 0, s.err
+	}
+	byteCount, err = s.lines.Read(buffer)
+	s.tail = append(s.tail, buffer[max(0, byteCount-maxErrorLineBytes):byteCount]...)
+	s.tail = s.tail[max(0, len(s.tail)-maxErrorLineBytes):]
+	if errors.Is(err, io.EOF) {
+		if s.rowCount, err = strconv.ParseInt(s.response.Trailer.Get(TrailerRowCount), 10, 64); err == nil {
+			s.err = io.EOF
+		} else {
+			s.err = s.wrapError(fmt.Errorf("trailer %s: %w", TrailerRowCount, err))
+		}
+	} else if err != nil {
+		s.err = s.wrapError(err)
+		if start := bytes.LastIndex(s.tail, []byte("\n"+errorLinePrefix)); start >= 0 {
+			s.err = s.decodeErrorLine(s.tail[start:])
+		}
+	}
+	return byteCount, s.err
+}
+
+func (s *ExportStream) decodeErrorLine(line []byte) error {
+	var body ErrorResponse
+	if json.Unmarshal(line, &body) != nil || body.Error == nil {
+		return s.wrapError(fmt.Errorf("gateway reported %.200q", line))
+	}
+	body.Error.StatusCode = GetStatusCode(body.Error.Code)
+	return body.Error
+}
+
+// GetRowCount returns the number of rows received so far. For a Parquet file it is
+// zero until the end.
 func (s *ExportStream) GetRowCount() int64 { return s.rowCount }
 
 // Close releases the connection and the snapshot's pin.
