@@ -52,6 +52,7 @@ var scenarios = []Scenario{
 	{"hot-counter", "add to one counter in separate transactions, and read it", 40_000, 2000, "", runHotCounter},
 	{"contended-cell", "read, modify and write one cell from more and more clients", 0, 1000, "", runContendedCell},
 	{"small-transactions", "read and write two rows per transaction", 0, 1000, "", runSmallTransactions},
+	{"idle-shards", "split a table into many shards, leave them idle, and restart nodes", 0, 0, "", runIdleShards},
 	{"oracle", "allocate timestamps in batches and from separate clients", 0, 1000, "", runOracle},
 }
 
@@ -80,6 +81,8 @@ type Options struct {
 	ClientCount int `json:"clients,omitempty"`
 	// InlinkCount is the number of links to the target of the many-inlinks scenario.
 	InlinkCount int `json:"inlinks"`
+	// ShardCount is the number of shards of the idle-shards scenario. Zero selects 50 per store.
+	ShardCount int `json:"shards,omitempty"`
 	// Endpoint is the gateway of a running cluster with an empty index, whose
 	// resource usage is not measured. If it is empty, Run starts a cluster.
 	Endpoint string `json:"endpoint,omitempty"`

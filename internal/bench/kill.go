@@ -105,21 +105,27 @@ func (r *killRun) killNodes(ctx context.Context) (err error) {
 		}
 	}
 	r.Logf("Killed %v", r.killedNames)
+	err = waitUntilStable(ctx, r.storage)
+	r.unlockTime = time.Since(r.killTime)
+	return err
+}
+
+// waitUntilStable returns once the stable timestamp of every shard has passed the call.
+// A lock, or the lack of a leader, holds it below every later timestamp.
+func waitUntilStable(ctx context.Context, storage *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	// A lock holds the stable timestamp of its shard below every later timestamp.
-	afterKill, err := r.storage.AllocateTimestamp(ctx)
+	timestamp, err := storage.AllocateTimestamp(ctx)
 	for err == nil {
-		stable, stableErr := r.storage.GetStableTimestamp(ctx)
-		if stableErr == nil && stable >= afterKill {
-			r.unlockTime = time.Since(r.killTime)
+		stable, stableErr := storage.GetStableTimestamp(ctx)
+		if stableErr == nil && stable >= timestamp {
 			return nil
 		} else if stableErr != nil && !client.IsTransient(stableErr) {
 			return stableErr
 		}
 		err = sleepUntil(ctx, time.Now().Add(stablePollInterval))
 	}
-	return fmt.Errorf("wait until the locks from before the kill are resolved: %w", err)
+	return fmt.Errorf("wait until every shard is stable at timestamp %d: %w", timestamp, err)
 }
 
 func (r *killRun) addRecoveryMetrics(finalStatus *client.Status) {

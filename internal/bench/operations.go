@@ -122,6 +122,13 @@ func (s *session) getClusterStatus(ctx context.Context) (*client.Status, error) 
 	return status.Cluster, nil
 }
 
+func listCoordinatorAddresses(status *client.Status) (addresses []string) {
+	for _, coordinator := range status.Coordinators {
+		addresses = append(addresses, coordinator.Address)
+	}
+	return addresses
+}
+
 // openClients returns count clients of the transaction API, each with connections
 // of its own, and a function that closes them.
 func (s *session) openClients(ctx context.Context, count int) (clients []*client.Client, closeClients func(), err error) {
@@ -129,10 +136,7 @@ func (s *session) openClients(ctx context.Context, count int) (clients []*client
 	if err != nil {
 		return nil, nil, err
 	}
-	var config client.Config
-	for _, coordinator := range status.Coordinators {
-		config.Coordinators = append(config.Coordinators, coordinator.Address)
-	}
+	config := client.Config{Coordinators: listCoordinatorAddresses(status)}
 	opened := make([]*client.Client, 0, count)
 	closeClients = func() {
 		for _, current := range opened {

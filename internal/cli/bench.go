@@ -56,6 +56,7 @@ is the headline figure. A run that fails a check exits with 1.
 	addIntegerFlag(command, &options.Rate, 1, "rate", "scheduled page changes or operations per second; the default shown is that of crawl")
 	addIntegerFlag(command, &options.ClientCount, 1, "clients", "concurrent callers in a scenario that sends no changes (default depends on the scenario)")
 	addIntegerFlag(command, &options.InlinkCount, 1, "inlinks", "links to the target of many-inlinks")
+	addIntegerFlag(command, &options.ShardCount, 1, "shards", "shards of idle-shards (default 50 per store)")
 	flags.BoolVar(&isSaturating, "saturate", false, "send as fast as the cluster accepts, to find the peak throughput")
 	addDurationFlag(command, &options.Duration, "duration", "how long to send changes")
 	addIntegerFlag(command, &options.PreloadPages, 0, "preload", "live pages to index before the measurement")
