@@ -80,6 +80,10 @@ type Group struct {
 	snapshotSendCount int
 	// leaderlessTicks is how long the replica has known no leader.
 	leaderlessTicks int
+	// followed is, in a quiescent follower, the probe entry that Raft has last seen.
+	// skippedTickCount counts the ticks since it last arrived.
+	followed         pb.ProbeEntry
+	skippedTickCount int
 }
 
 type contact struct {
@@ -191,7 +195,9 @@ func (g *Group) post(action func()) {
 	})
 }
 
+// markChanged must accompany every input to Raft.
 func (g *Group) markChanged() {
+	g.endQuiescence()
 	if !g.isChanged {
 		g.isChanged = true
 		g.host.changedGroups = append(g.host.changedGroups, g)
@@ -256,9 +262,11 @@ func (g *Group) findNodeID(replicaID uint64) uint64 {
 	return g.contacts[replicaID].nodeID
 }
 
-func (g *Group) isActive(replicaID uint64) bool {
+func (g *Group) isActive(replicaID uint64) bool { return g.hasContactWithin(replicaID, activeTicks) }
+
+func (g *Group) hasContactWithin(replicaID, tickCount uint64) bool {
 	contact, isKnown := g.contacts[replicaID]
-	return replicaID == g.id.Replica || (isKnown && g.host.tickCount-contact.lastTick <= activeTicks)
+	return replicaID == g.id.Replica || (isKnown && g.host.tickCount-contact.lastTick <= tickCount)
 }
 
 func (g *Group) send(message *pb.RaftMessage) {
@@ -275,6 +283,9 @@ func (g *Group) process() {
 		// that leaves one voter, which then forgets it too, no quorum can commit it
 		// again. So with two voters, the commit index is synced before it is sent.
 		isCommitSynced := g.leadership != nil && g.membership.CountVoters() == 2
+		// Raft announces each new commit index with an empty append, which is answered.
+		// Unless a proposal is urgent, the next append or probe carries it instead.
+		omitsEmptyAppends := ready.HardState != nil && g.leadership != nil && !g.leadership.hasUrgentEntry()
 		var heldMessages []*raftpb.Message
 		for _, message := range ready.Messages {
 			switch message.GetType() {
@@ -287,7 +298,7 @@ func (g *Group) process() {
 			default:
 				if isCommitSynced {
 					heldMessages = append(heldMessages, message)
-				} else {
+				} else if !omitsEmptyAppends || message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 {
 					g.send(encodeMessage(message))
 				}
 			}

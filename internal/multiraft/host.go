@@ -3,7 +3,8 @@
 // One goroutine, the event loop, owns the protocol state of every group and
 // does no I/O. One goroutine writes the log that all groups share, with one
 // fsync for all pending appends. Each group applies committed entries on its
-// own goroutine. Messages to one peer are coalesced across groups.
+// own goroutine. Messages to one peer are coalesced across groups. An idle group
+// is quiescent: it costs one entry in the probes that its leader's node sends.
 //
 // A replica that starts from disk cannot know that the disk is current, so it
 // takes no part in its group until it has recovered: see Standing.
@@ -85,6 +86,7 @@ type Host struct {
 	changedGroups     []*Group
 	pendingWrites     []logWrite
 	tickCount         uint64
+	prober            prober
 	snapshotSendCount int
 	isTruncating      bool
 }
@@ -97,6 +99,7 @@ func NewHost(config Config) *Host {
 		writes:  queue.New[logWrite](),
 		closing: make(chan struct{}),
 		groups:  map[uint64]*Group{},
+		prober:  prober{peers: map[uint64]*probedPeer{}},
 	}
 	h.transport = newTransport(h)
 	h.loops.Go(h.runEventLoop)
@@ -123,7 +126,13 @@ func (h *Host) runEventLoop() {
 		case <-ticker.C:
 			h.tickCount++
 			for _, group := range h.groups {
-				group.tick()
+				if !group.skipTick() {
+					group.tick()
+				}
+			}
+			// Rounds for confirmations, if there are any, carry the heartbeats one tick earlier.
+			if h.tickCount-h.prober.heartbeatTick > heartbeatTicks {
+				h.startProbeRound()
 			}
 		case <-h.events.Ready():
 			for _, event := range h.events.Take() {
@@ -154,7 +163,11 @@ func (h *Host) call(action func()) {
 }
 
 func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
-	if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
+	if probe := message.Probe; probe.GetIsReply() {
+		h.receiveProbeReply(fromNodeID, probe)
+	} else if probe != nil {
+		h.answerProbe(fromNodeID, probe)
+	} else if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
 		group.receiveMessage(fromNodeID, message)
 	} else if reply := h.answerForAbsentReplica(message); reply != nil {
 		reply.GroupId, reply.From, reply.To = message.GroupId, message.To, message.From

@@ -34,11 +34,16 @@ const removedReplicaID = 99
 type commandRecorder struct {
 	StateMachine
 	leaderTerms chan uint64
+	// beforeApply may be nil.
+	beforeApply func()
 	mutex       sync.Mutex
 	commands    []string
 }
 
 func (r *commandRecorder) Apply(entries []Entry) error {
+	if r.beforeApply != nil {
+		r.beforeApply()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range entries {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,12 +21,20 @@ type leadership struct {
 	queuedReads, confirmingReads []func(error)
 	confirmedReads               []confirmedReads
 	readRoundID                  uint64
+	// probedReads wait for a quorum of probe replies instead.
+	probedReads probedReads
+
+	// followers and commitIndex are current while isQuiescent is set.
+	isQuiescent bool
+	followers   []follower
+	commitIndex uint64
 }
 
 type proposal struct {
 	entry      *raftpb.Entry
 	attachment any
 	result     chan error
+	isLazy     bool
 }
 
 type confirmedReads struct {
@@ -38,11 +47,17 @@ type confirmedReads struct {
 // term has ended, so a later proposal of the term never succeeds after an
 // earlier one was lost. The state machine finds attachment in the entry.
 func (g *Group) Propose(term uint64, command []byte, attachment any) error {
-	return g.proposeEntry(term, &raftpb.Entry{Data: command}, attachment)
+	return g.submitProposal(term, &proposal{entry: &raftpb.Entry{Data: command}, attachment: attachment})
 }
 
-func (g *Group) proposeEntry(term uint64, entry *raftpb.Entry, attachment any) error {
-	p := &proposal{entry: entry, attachment: attachment, result: make(chan error, 1)}
+// ProposeLazily is Propose with half the messages, for a command that followers may
+// apply a heartbeat interval later. It is just as durable.
+func (g *Group) ProposeLazily(term uint64, command []byte, attachment any) error {
+	return g.submitProposal(term, &proposal{entry: &raftpb.Entry{Data: command}, attachment: attachment, isLazy: true})
+}
+
+func (g *Group) submitProposal(term uint64, p *proposal) error {
+	p.result = make(chan error, 1)
 	g.host.events.Push(func() {
 		if g.leadership == nil || g.leadership.term != term {
 			p.result <- ErrNotLeader
@@ -54,34 +69,23 @@ func (g *Group) proposeEntry(term uint64, entry *raftpb.Entry, attachment any) e
 	return <-p.result
 }
 
-// Confirmation asks whether Group still leads in Term.
-type Confirmation struct {
-	Group *Group
-	Term  uint64
-	// Done is called on the event loop, and must not block. It gets nil once a
-	// quorum has confirmed the term after the request was made, and everything
-	// committed before the request has been applied.
-	Done func(error)
+// hasUrgentEntry reports whether followers must learn at once that an entry commits.
+func (l *leadership) hasUrgentEntry() bool {
+	return !l.hasCommittedInTerm || slices.ContainsFunc(l.appended, func(p *proposal) bool { return !p.isLazy })
 }
 
-// ConfirmAll starts the confirmations together, with one message to each peer.
-func (h *Host) ConfirmAll(confirmations ...Confirmation) {
-	h.events.Push(func() {
-		for _, confirmation := range confirmations {
-			if l := confirmation.Group.leadership; l != nil && l.term == confirmation.Term {
-				l.queuedReads = append(l.queuedReads, confirmation.Done)
-				confirmation.Group.markChanged()
-			} else {
-				confirmation.Done(ErrNotLeader)
-			}
-		}
-	})
-}
-
-// ConfirmLeadership waits for one Confirmation.
+// ConfirmLeadership returns nil once a quorum has confirmed the term after the call,
+// and everything committed before the call has been applied.
 func (g *Group) ConfirmLeadership(term uint64) error {
 	result := make(chan error, 1)
-	g.host.ConfirmAll(Confirmation{Group: g, Term: term, Done: func(err error) { result <- err }})
+	g.host.events.Push(func() {
+		if g.leadership == nil || g.leadership.term != term {
+			result <- ErrNotLeader
+			return
+		}
+		g.leadership.queuedReads = append(g.leadership.queuedReads, func(err error) { result <- err })
+		g.markChanged()
+	})
 	return <-result
 }
 
@@ -158,6 +162,7 @@ func (g *Group) endLeadership() {
 	}
 	callAll(l.queuedReads, ErrNotLeader)
 	callAll(l.confirmingReads, ErrNotLeader)
+	callAll(l.probedReads.callbacks, ErrNotLeader)
 	for _, reads := range l.confirmedReads {
 		callAll(reads.callbacks, ErrNotLeader)
 	}

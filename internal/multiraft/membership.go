@@ -52,7 +52,7 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 	if err != nil {
 		return false, err
 	}
-	err = g.proposeEntry(term, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}, nil)
+	err = g.submitProposal(term, &proposal{entry: &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}})
 	if errors.Is(err, ErrRejected) {
 		return false, nil
 	}

@@ -157,12 +157,18 @@ func (t *transport) runSender(nodeID uint64, l *lane) {
 func (t *transport) reportUnreachable(messages []*pb.RaftMessage) {
 	replicaIDs := map[uint64]uint64{}
 	for _, message := range messages {
-		replicaIDs[message.GroupId] = message.To
+		if message.Probe == nil {
+			replicaIDs[message.GroupId] = message.To
+		}
+	}
+	if len(replicaIDs) == 0 {
+		return
 	}
 	t.host.events.Push(func() {
 		for groupID, replicaID := range replicaIDs {
 			if group := t.host.groups[groupID]; group != nil {
 				group.node.ReportUnreachable(replicaID)
+				group.markChanged()
 			}
 		}
 	})
@@ -208,7 +214,7 @@ func (p *peerStream) closeConnection() {
 }
 
 func estimateMessageBytes(message *pb.RaftMessage) int {
-	byteCount := entryOverheadBytes
+	byteCount := entryOverheadBytes + 8*len(message.Probe.GetEntries())
 	for _, entry := range message.Entries {
 		byteCount += len(entry.Data) + entryOverheadBytes
 	}

@@ -94,7 +94,13 @@ func newLeader(r *replica, term uint64) (*leader, error) {
 // propose replicates a command, and returns once it is applied here.
 func (l *leader) propose(command *pb.Command, attachment any) error {
 	command.Epoch = l.shard.Epoch
-	return convertRaftError(l.replica.group.Propose(l.term, pb.MustMarshal(command), attachment))
+	switch command.Effect.(type) {
+	case *pb.Command_Split, *pb.Command_Merge, *pb.Command_Checksum:
+		// What follows these commands waits until the followers have applied them.
+		return convertRaftError(l.replica.group.Propose(l.term, pb.MustMarshal(command), attachment))
+	default:
+		return convertRaftError(l.replica.group.ProposeLazily(l.term, pb.MustMarshal(command), attachment))
+	}
 }
 
 func convertRaftError(err error) error {

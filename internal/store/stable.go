@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -12,7 +13,7 @@ import (
 const stableInterval = 100 * time.Millisecond
 
 // runStableRounds advances the stable timestamp of every shard that the store
-// leads, with one timestamp for the store and one message to each peer.
+// leads, with one timestamp for the store and at most one probe to each peer.
 //
 // The order is the proof. A transaction that commits at or below the timestamp
 // had all its locks applied before the timestamp was allocated. Leadership is
@@ -20,6 +21,9 @@ const stableInterval = 100 * time.Millisecond
 func (s *store) runStableRounds() {
 	ticker := time.NewTicker(stableInterval)
 	defer ticker.Stop()
+	// The Raft event loop must not wait for a leader's mutex.
+	advances := queue.New[stableAdvance]()
+	s.tasks.Go(func() { s.runStableAdvances(advances) })
 	for {
 		select {
 		case <-ticker.C:
@@ -35,17 +39,37 @@ func (s *store) runStableRounds() {
 		if err != nil {
 			return
 		}
-		var confirmations []multiraft.Confirmation
+		confirmations := make([]multiraft.Confirmation, 0, len(leaders))
 		for _, l := range leaders {
 			// A frozen shard's rows may already be written through its left neighbor.
 			if l.isFrozen || !l.isAdvancingStable.CompareAndSwap(false, true) {
 				continue
 			}
 			confirmations = append(confirmations, multiraft.Confirmation{Group: l.replica.group, Term: l.term, Done: func(err error) {
-				go l.advanceStable(timestamp, err == nil)
+				advances.Push(stableAdvance{leader: l, timestamp: timestamp, isConfirmed: err == nil})
 			}})
 		}
-		s.host.ConfirmAll(confirmations...)
+		s.host.ConfirmAll(confirmations)
+	}
+}
+
+// stableAdvance is the result of one shard's confirmation.
+type stableAdvance struct {
+	leader      *leader
+	timestamp   uint64
+	isConfirmed bool
+}
+
+func (s *store) runStableAdvances(advances *queue.Queue[stableAdvance]) {
+	for {
+		select {
+		case <-advances.Ready():
+		case <-s.ctx.Done():
+			return
+		}
+		for _, advance := range advances.Take() {
+			advance.leader.advanceStable(advance.timestamp, advance.isConfirmed)
+		}
 	}
 }
 

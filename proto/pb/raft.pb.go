@@ -249,7 +249,7 @@ func (*RaftReceipt) Descriptor() ([]byte, []int) {
 	return file_cutwater_raft_proto_rawDescGZIP(), []int{3}
 }
 
-// RaftMessage is a raftpb.Message with its group, or a recovery message.
+// RaftMessage is a raftpb.Message with its group, a recovery message or a probe.
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -266,6 +266,8 @@ type RaftMessage struct {
 	Entries       []*RaftEntry           `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
 	RecoveryQuery *RecoveryQuery         `protobuf:"bytes,13,opt,name=recovery_query,json=recoveryQuery,proto3" json:"recovery_query,omitempty"`
 	RecoveryReply *RecoveryReply         `protobuf:"bytes,14,opt,name=recovery_reply,json=recoveryReply,proto3" json:"recovery_reply,omitempty"`
+	// If set, no other field is.
+	Probe         *Probe `protobuf:"bytes,15,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,76 @@ func (x *RaftMessage) GetRecoveryReply() *RecoveryReply {
 	return nil
 }
 
+func (x *RaftMessage) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+// Probe is a heartbeat for many groups that its sender leads. The reply repeats
+// the entries whose replicas still follow that leader in that term.
+type Probe struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RoundId uint64                 `protobuf:"varint,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	IsReply bool                   `protobuf:"varint,2,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// Five values per group: see ProbeEntry in package pb.
+	Entries       []uint64 `protobuf:"varint,3,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_cutwater_raft_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_raft_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Probe) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
+	}
+	return 0
+}
+
+func (x *Probe) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *Probe) GetEntries() []uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -410,7 +482,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_cutwater_raft_proto_msgTypes[5]
+	mi := &file_cutwater_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +494,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[5]
+	mi := &file_cutwater_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +507,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -477,7 +549,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_cutwater_raft_proto_msgTypes[6]
+	mi := &file_cutwater_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +561,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[6]
+	mi := &file_cutwater_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +574,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -532,7 +604,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_cutwater_raft_proto_msgTypes[7]
+	mi := &file_cutwater_raft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +616,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[7]
+	mi := &file_cutwater_raft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +629,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -639,7 +711,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_cutwater_raft_proto_msgTypes[8]
+	mi := &file_cutwater_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +723,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[8]
+	mi := &file_cutwater_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +736,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotHeader) GetClusterId() uint64 {
@@ -727,7 +799,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cutwater_raft_proto_msgTypes[9]
+	mi := &file_cutwater_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +811,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[9]
+	mi := &file_cutwater_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +824,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -790,7 +862,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_cutwater_raft_proto_msgTypes[10]
+	mi := &file_cutwater_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +874,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[10]
+	mi := &file_cutwater_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +887,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -870,7 +942,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\n" +
 	"to_node_id\x18\x03 \x01(\x06R\btoNodeId\x121\n" +
 	"\bmessages\x18\x04 \x03(\v2\x15.cutwater.RaftMessageR\bmessages\"\r\n" +
-	"\vRaftReceipt\"\xbf\x03\n" +
+	"\vRaftReceipt\"\xe6\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -887,7 +959,12 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\acontext\x18\v \x01(\fR\acontext\x12-\n" +
 	"\aentries\x18\f \x03(\v2\x13.cutwater.RaftEntryR\aentries\x12>\n" +
 	"\x0erecovery_query\x18\r \x01(\v2\x17.cutwater.RecoveryQueryR\rrecoveryQuery\x12>\n" +
-	"\x0erecovery_reply\x18\x0e \x01(\v2\x17.cutwater.RecoveryReplyR\rrecoveryReply\"]\n" +
+	"\x0erecovery_reply\x18\x0e \x01(\v2\x17.cutwater.RecoveryReplyR\rrecoveryReply\x12%\n" +
+	"\x05probe\x18\x0f \x01(\v2\x0f.cutwater.ProbeR\x05probe\"W\n" +
+	"\x05Probe\x12\x19\n" +
+	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x19\n" +
+	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x18\n" +
+	"\aentries\x18\x03 \x03(\x04R\aentries\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -946,37 +1023,39 @@ func file_cutwater_raft_proto_rawDescGZIP() []byte {
 	return file_cutwater_raft_proto_rawDescData
 }
 
-var file_cutwater_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cutwater_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cutwater_raft_proto_goTypes = []any{
 	(*Member)(nil),         // 0: cutwater.Member
 	(*Membership)(nil),     // 1: cutwater.Membership
 	(*RaftBatch)(nil),      // 2: cutwater.RaftBatch
 	(*RaftReceipt)(nil),    // 3: cutwater.RaftReceipt
 	(*RaftMessage)(nil),    // 4: cutwater.RaftMessage
-	(*RaftEntry)(nil),      // 5: cutwater.RaftEntry
-	(*RecoveryQuery)(nil),  // 6: cutwater.RecoveryQuery
-	(*RecoveryReply)(nil),  // 7: cutwater.RecoveryReply
-	(*SnapshotHeader)(nil), // 8: cutwater.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 9: cutwater.SnapshotChunk
-	(*NodeIdentity)(nil),   // 10: cutwater.NodeIdentity
+	(*Probe)(nil),          // 5: cutwater.Probe
+	(*RaftEntry)(nil),      // 6: cutwater.RaftEntry
+	(*RecoveryQuery)(nil),  // 7: cutwater.RecoveryQuery
+	(*RecoveryReply)(nil),  // 8: cutwater.RecoveryReply
+	(*SnapshotHeader)(nil), // 9: cutwater.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 10: cutwater.SnapshotChunk
+	(*NodeIdentity)(nil),   // 11: cutwater.NodeIdentity
 }
 var file_cutwater_raft_proto_depIdxs = []int32{
-	0, // 0: cutwater.Membership.members:type_name -> cutwater.Member
-	4, // 1: cutwater.RaftBatch.messages:type_name -> cutwater.RaftMessage
-	5, // 2: cutwater.RaftMessage.entries:type_name -> cutwater.RaftEntry
-	6, // 3: cutwater.RaftMessage.recovery_query:type_name -> cutwater.RecoveryQuery
-	7, // 4: cutwater.RaftMessage.recovery_reply:type_name -> cutwater.RecoveryReply
-	1, // 5: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
-	8, // 6: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
-	2, // 7: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
-	9, // 8: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
-	3, // 9: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
-	3, // 10: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: cutwater.Membership.members:type_name -> cutwater.Member
+	4,  // 1: cutwater.RaftBatch.messages:type_name -> cutwater.RaftMessage
+	6,  // 2: cutwater.RaftMessage.entries:type_name -> cutwater.RaftEntry
+	7,  // 3: cutwater.RaftMessage.recovery_query:type_name -> cutwater.RecoveryQuery
+	8,  // 4: cutwater.RaftMessage.recovery_reply:type_name -> cutwater.RecoveryReply
+	5,  // 5: cutwater.RaftMessage.probe:type_name -> cutwater.Probe
+	1,  // 6: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
+	9,  // 7: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
+	2,  // 8: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
+	10, // 9: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
+	3,  // 10: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
+	3,  // 11: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_raft_proto_init() }
@@ -990,7 +1069,7 @@ func file_cutwater_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_raft_proto_rawDesc), len(file_cutwater_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

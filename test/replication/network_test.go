@@ -28,7 +28,9 @@ type message struct {
 	from, to string
 	raft     *pb.RaftMessage
 	// batch is the envelope of raft.
-	batch   *pb.RaftBatch
+	batch *pb.RaftBatch
+	// probe, if set, has one entry, and raft is the heartbeat or response that it stands for.
+	probe   *pb.Probe
 	request *pb.Request
 	chunk   *pb.SnapshotChunk
 }
@@ -51,7 +53,11 @@ func (m message) offersSnapshot(groupID uint64) bool {
 
 // copyAsBatch returns a Raft message in the form in which it can be delivered again.
 func (m message) copyAsBatch() *pb.RaftBatch {
-	return &pb.RaftBatch{ClusterId: m.batch.ClusterId, FromNodeId: m.batch.FromNodeId, ToNodeId: m.batch.ToNodeId, Messages: []*pb.RaftMessage{m.raft.CloneVT()}}
+	raft := m.raft
+	if m.probe != nil {
+		raft = &pb.RaftMessage{Probe: m.probe}
+	}
+	return &pb.RaftBatch{ClusterId: m.batch.ClusterId, FromNodeId: m.batch.FromNodeId, ToNodeId: m.batch.ToNodeId, Messages: []*pb.RaftMessage{raft.CloneVT()}}
 }
 
 // hasCommand reports whether a Raft message of a shard carries a matching command.
@@ -192,6 +198,30 @@ func (l link) shouldDrop(m message) (isDropped bool) {
 	return isDropped
 }
 
+// filterProbe shows the filters each entry as a heartbeat, or as a response that
+// confirms a read. One that a filter turns into a recovery message is delivered as such.
+func (l link) filterProbe(probe *pb.Probe, batch *pb.RaftBatch) []*pb.RaftMessage {
+	kept := &pb.Probe{RoundId: probe.RoundId, IsReply: probe.IsReply}
+	messages := []*pb.RaftMessage{{Probe: kept}}
+	for entry := range probe.ListEntries() {
+		m := message{batch: batch, probe: &pb.Probe{RoundId: probe.RoundId, IsReply: probe.IsReply}}
+		m.probe.AppendEntry(entry)
+		m.raft = &pb.RaftMessage{GroupId: entry.GroupID, From: entry.LeaderID, To: entry.FollowerID, Type: int32(raftpb.MsgHeartbeat), Term: entry.Term, Commit: entry.Commit}
+		if probe.IsReply {
+			m.raft.From, m.raft.To, m.raft.Type, m.raft.Context = entry.FollowerID, entry.LeaderID, int32(raftpb.MsgHeartbeatResp), []byte("probe")
+		}
+		switch {
+		case l.shouldDrop(m):
+		case m.isRecovery():
+			messages = append(messages, m.raft)
+		default:
+			entry.Commit = m.raft.Commit
+			kept.AppendEntry(entry)
+		}
+	}
+	return messages
+}
+
 type filteredStream struct {
 	grpc.ServerStream
 	link
@@ -213,7 +243,15 @@ func (s filteredStream) RecvMsg(value any) error {
 	}
 	switch value := value.(type) {
 	case *pb.RaftBatch:
-		value.Messages = slices.DeleteFunc(value.Messages, func(raft *pb.RaftMessage) bool { return s.shouldDrop(message{raft: raft, batch: value}) })
+		var messages []*pb.RaftMessage
+		for _, raft := range value.Messages {
+			if raft.Probe != nil {
+				messages = append(messages, s.filterProbe(raft.Probe, value)...)
+			} else if !s.shouldDrop(message{raft: raft, batch: value}) {
+				messages = append(messages, raft)
+			}
+		}
+		value.Messages = messages
 	case *pb.RequestBatch:
 		for _, request := range value.Requests {
 			if s.shouldDrop(message{request: request}) {

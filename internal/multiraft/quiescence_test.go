@@ -1,0 +1,172 @@
+package multiraft
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const heartbeatInterval = (heartbeatTicks + 1) * tickInterval
+
+func countMessages(messages []envelope, matches func(envelope) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(messages), func(e envelope) bool { return !matches(e) }))
+}
+
+func isProbeRequest(e envelope) bool { return e.Probe != nil && !e.Probe.IsReply }
+
+func isRaftMessage(e envelope) bool { return e.Probe == nil }
+
+func TestQuiescentGroupSendsOnlyProbesAndKeepsItsLeader(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		advanceClock(100 * heartbeatInterval)
+		delivered := c.takeDelivered()
+		require.Zero(t, countMessages(delivered, isRaftMessage))
+		require.Equal(t, 200, countMessages(delivered, isProbeRequest))
+		require.EqualValues(t, 1, c.groups[2].GetLeaderNodeID())
+		require.NoError(t, c.groups[1].Propose(c.term, []byte("command"), nil))
+	})
+}
+
+func TestConfirmationProbesOneFollowerAndLeavesGroupQuiescent(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		for range 30 {
+			require.NoError(t, <-c.startConfirmation())
+			advanceClock(tickInterval)
+		}
+		delivered := c.takeDelivered()
+		require.Zero(t, countMessages(delivered, isRaftMessage))
+		require.InDelta(t, 30+30/heartbeatTicks, countMessages(delivered, isProbeRequest), 1)
+	})
+}
+
+func TestConfirmationsAvoidSilentFollower(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		for _, silentNodeID := range []uint64{2, 3} {
+			c.setFilter(func(e envelope) bool { return e.involvesNode(silentNodeID) })
+			advanceClock(heartbeatInterval)
+			require.Len(t, c.startConfirmation(), 1)
+		}
+	})
+}
+
+// Failure: quiescent followers never tick, and so never replace a dead leader.
+func TestQuiescentGroupFailsOver(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
+		advanceClock(2 * electionTicks * tickInterval)
+		require.NotZero(t, countMessages(c.takeDelivered(), func(e envelope) bool { return e.Type == int32(raftpb.MsgVote) }))
+		select {
+		case <-c.recorders[2].leaderTerms:
+		case <-c.recorders[3].leaderTerms:
+		}
+	})
+}
+
+// Failure: an isolated leader stays quiescent, and its callers wait for ever.
+func TestQuiescentLeaderStepsDownWithoutQuorum(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
+		result := c.startConfirmation()
+		advanceClock(3 * time.Second)
+		require.Len(t, result, 1)
+		require.ErrorIs(t, <-result, ErrNotLeader)
+	})
+}
+
+// Failure: the leader became quiescent without a follower whose replies were lost,
+// and never sends it the entries that it lacks.
+func TestLaggingFollowerEndsQuiescenceWhenItAnswers(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		c.setFilter(func(e envelope) bool { return e.fromNodeID == 3 || (e.toNodeID == 3 && isRaftMessage(e)) })
+		require.NoError(t, c.groups[1].Propose(c.term, []byte("command"), nil))
+		advanceClock(3 * time.Second)
+		c.takeDelivered()
+		advanceClock(time.Second)
+		require.Zero(t, countMessages(c.takeDelivered(), isRaftMessage), "the silent follower keeps the leader awake")
+		c.setFilter(nil)
+		advanceClock(3 * heartbeatInterval)
+		require.Equal(t, []string{"command"}, c.recorders[3].commands)
+	})
+}
+
+// Failure: a reply from before the request confirms a leader that has been deposed since.
+func TestReplyToEarlierProbeConfirmsNothing(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		require.NoError(t, <-c.startConfirmation())
+		delivered := c.takeDelivered()
+		reply := delivered[slices.IndexFunc(delivered, func(e envelope) bool { return e.Probe.GetIsReply() })]
+		c.setFilter(func(envelope) bool { return true })
+		result := c.startConfirmation()
+		c.deliverMessage(reply)
+		require.Empty(t, result)
+
+		// An earlier process of the node may have reached any round, in an earlier term.
+		reply.Probe.RoundId += 100
+		const termOffset = 3
+		reply.Probe.Entries[termOffset]--
+		c.deliverMessage(reply)
+		require.Empty(t, result)
+		reply.Probe.Entries[termOffset]++
+		c.deliverMessage(reply)
+		require.Len(t, result, 1)
+	})
+}
+
+// Failure: a quiescent follower that has voted for a successor, or has restarted and
+// may have forgotten such a vote, still confirms the old leader.
+func TestFollowerThatMayHaveVotedConfirmsNoProbe(t *testing.T) {
+	for name, changeFollower := range map[string]func(*testCluster){
+		"later term": func(c *testCluster) {
+			c.hosts[2].call(func() {
+				c.groups[2].markChanged()
+				c.groups[2].raiseTerm(c.term + 1)
+			})
+		},
+		"not recovered": func(c *testCluster) {
+			c.groups[2].Stop()
+			c.startReplica(2, Standing{})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, c *testCluster) {
+				c.setFilter(func(e envelope) bool { return e.involvesNode(3) || isRaftMessage(e) })
+				changeFollower(c)
+				result := c.startConfirmation()
+				advanceClock(heartbeatInterval)
+				require.NotZero(t, countMessages(c.takeDelivered(), func(e envelope) bool { return e.Probe.GetIsReply() }))
+				require.Empty(t, result)
+			})
+		})
+	}
+}
+
+// Failure: a confirmation completes before a committed entry is applied.
+func TestConfirmationWaitsForCommittedEntries(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		resume := make(chan struct{})
+		c.recorders[1].beforeApply = func() { <-resume }
+		go func() { _ = c.groups[1].Propose(c.term, []byte("command"), nil) }()
+		advanceClock(time.Second)
+		result := c.startConfirmation()
+		pendingCount := len(result)
+		close(resume)
+		require.Zero(t, pendingCount)
+		require.NoError(t, <-result)
+	})
+}
+
+func TestLazyProposalSendsItsCommitIndexWithNextProbe(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		require.NoError(t, c.groups[1].ProposeLazily(c.term, []byte("lazy"), nil))
+		require.Len(t, c.takeDelivered(), 4, "an append to each follower, and its acknowledgement")
+		advanceClock(heartbeatInterval)
+		require.Equal(t, []string{"lazy"}, c.recorders[2].commands)
+
+		require.NoError(t, c.groups[1].Propose(c.term, []byte("urgent"), nil))
+		c.takeDelivered()
+		require.Equal(t, []string{"lazy", "urgent"}, c.recorders[2].commands)
+	})
+}
