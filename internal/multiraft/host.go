@@ -29,6 +29,10 @@ const (
 	heartbeatTicks = 3
 	// electionTicks makes a follower campaign after one to two seconds.
 	electionTicks = 10
+
+	// HeartbeatInterval is how often Host.ConfirmAll probes every follower, if it is
+	// called at least that often.
+	HeartbeatInterval = heartbeatTicks * tickInterval
 )
 
 var (

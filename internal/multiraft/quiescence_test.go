@@ -9,7 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const heartbeatInterval = (heartbeatTicks + 1) * tickInterval
+// unconfirmedProbeInterval separates the probes of a host that confirms nothing.
+const unconfirmedProbeInterval = HeartbeatInterval + tickInterval
 
 func countMessages(messages []envelope, matches func(envelope) bool) int {
 	return len(slices.DeleteFunc(slices.Clone(messages), func(e envelope) bool { return !matches(e) }))
@@ -21,7 +22,7 @@ func isRaftMessage(e envelope) bool { return e.Probe == nil }
 
 func TestQuiescentGroupSendsOnlyProbesAndKeepsItsLeader(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
-		advanceClock(100 * heartbeatInterval)
+		advanceClock(100 * unconfirmedProbeInterval)
 		delivered := c.takeDelivered()
 		require.Zero(t, countMessages(delivered, isRaftMessage))
 		require.Equal(t, 200, countMessages(delivered, isProbeRequest))
@@ -46,7 +47,7 @@ func TestConfirmationsAvoidSilentFollower(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
 		for _, silentNodeID := range []uint64{2, 3} {
 			c.setFilter(func(e envelope) bool { return e.involvesNode(silentNodeID) })
-			advanceClock(heartbeatInterval)
+			advanceClock(unconfirmedProbeInterval)
 			require.Len(t, c.startConfirmation(), 1)
 		}
 	})
@@ -87,7 +88,7 @@ func TestLaggingFollowerEndsQuiescenceWhenItAnswers(t *testing.T) {
 		advanceClock(time.Second)
 		require.Zero(t, countMessages(c.takeDelivered(), isRaftMessage), "the silent follower keeps the leader awake")
 		c.setFilter(nil)
-		advanceClock(3 * heartbeatInterval)
+		advanceClock(3 * unconfirmedProbeInterval)
 		require.Equal(t, []string{"command"}, c.recorders[3].commands)
 	})
 }
@@ -135,7 +136,7 @@ func TestFollowerThatMayHaveVotedConfirmsNoProbe(t *testing.T) {
 				c.setFilter(func(e envelope) bool { return e.involvesNode(3) || isRaftMessage(e) })
 				changeFollower(c)
 				result := c.startConfirmation()
-				advanceClock(heartbeatInterval)
+				advanceClock(unconfirmedProbeInterval)
 				require.NotZero(t, countMessages(c.takeDelivered(), func(e envelope) bool { return e.Probe.GetIsReply() }))
 				require.Empty(t, result)
 			})
@@ -162,7 +163,7 @@ func TestLazyProposalSendsItsCommitIndexWithNextProbe(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
 		require.NoError(t, c.groups[1].ProposeLazily(c.term, []byte("lazy"), nil))
 		require.Len(t, c.takeDelivered(), 4, "an append to each follower, and its acknowledgement")
-		advanceClock(heartbeatInterval)
+		advanceClock(unconfirmedProbeInterval)
 		require.Equal(t, []string{"lazy"}, c.recorders[2].commands)
 
 		require.NoError(t, c.groups[1].Propose(c.term, []byte("urgent"), nil))

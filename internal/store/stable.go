@@ -8,9 +8,34 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// stableInterval is how often stable timestamps advance. Default queries lag
-// commits by up to this much.
-const stableInterval = 100 * time.Millisecond
+const (
+	// stableInterval is how often stable timestamps advance. Default queries lag
+	// commits by up to this much.
+	stableInterval = 100 * time.Millisecond
+	// idleStableInterval applies from busyRoundCount rounds after the last request
+	// to a shard. Such rounds are the heartbeats, and so cost no message to a peer.
+	idleStableInterval = multiraft.HeartbeatInterval
+	busyRoundCount     = 20
+)
+
+// recordRequest keeps the rounds frequent, and starts one at once in an idle store.
+func (s *store) recordRequest() {
+	if s.busyRoundsLeft.Load() < busyRoundCount && s.busyRoundsLeft.Swap(busyRoundCount) <= 0 {
+		queue.Signal(s.stableSignal)
+	}
+}
+
+// getRoundDelay aligns the rounds of all stores by their wall clocks. A query of many
+// shards then finds them equally fresh, and the oracle confirms its leadership once for
+// many stores. Clocks that differ only lose that gain.
+func (s *store) getRoundDelay() time.Duration {
+	interval := idleStableInterval
+	if s.busyRoundsLeft.Load() > 0 {
+		s.busyRoundsLeft.Add(-1)
+		interval = stableInterval
+	}
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}
 
 // runStableRounds advances the stable timestamp of every shard that the store
 // leads, with one timestamp for the store and at most one probe to each peer.
@@ -19,14 +44,12 @@ const stableInterval = 100 * time.Millisecond
 // had all its locks applied before the timestamp was allocated. Leadership is
 // confirmed after that, so each such lock is in the index or has been released.
 func (s *store) runStableRounds() {
-	ticker := time.NewTicker(stableInterval)
-	defer ticker.Stop()
 	// The Raft event loop must not wait for a leader's mutex.
 	advances := queue.New[stableAdvance]()
 	s.tasks.Go(func() { s.runStableAdvances(advances) })
 	for {
 		select {
-		case <-ticker.C:
+		case <-time.After(s.getRoundDelay()):
 		case <-s.stableSignal:
 		case <-s.ctx.Done():
 			return

@@ -79,6 +79,7 @@ type store struct {
 	dispatchers, claims, checksums sync.Map
 	scanSlots, snapshotSlots       chan struct{}
 	heartbeatSignal, stableSignal  chan struct{}
+	busyRoundsLeft                 atomic.Int32
 	prewriteBytes                  atomic.Int64
 	isCompactionLagging            atomic.Bool
 }
