@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -50,15 +51,28 @@ func encodeJSON(value any) ([]byte, error) {
 	if err := encoder.Encode(value); err != nil {
 		return nil, err
 	}
-	encoded := make([]byte, 0, buffer.Len())
-	for _, character := range strings.TrimSuffix(buffer.String(), "\n") {
+	return appendEscapedJSON(make([]byte, 0, buffer.Len()), bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))), nil
+}
+
+// appendEscapedJSON appends compact JSON with the terminal controls escaped that JSON
+// allows in a string, all of which are above "~".
+func appendEscapedJSON(encoded, compact []byte) []byte {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	plainLength := 0
+	for ; plainLength+8 <= len(compact); plainLength += 8 {
+		if word := binary.LittleEndian.Uint64(compact[plainLength:]); (word|(word+ones))&highBits != 0 {
+			break
+		}
+	}
+	encoded = append(encoded, compact[:plainLength]...)
+	for _, character := range string(compact[plainLength:]) {
 		if isTerminalControl(character) {
 			encoded = fmt.Appendf(encoded, `\u%04x`, character)
 		} else {
 			encoded = utf8.AppendRune(encoded, character)
 		}
 	}
-	return encoded, nil
+	return encoded
 }
 
 func writeJSONLine(output io.Writer, value any) error {

@@ -86,7 +86,8 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	if err != nil {
 		return nil, fmt.Errorf("pin snapshot %s: %w", snapshot.Timestamp(), err)
 	}
-	defer release()
+	startTime, releaseDelay := time.Now(), time.Duration(0)
+	defer func() { s.releaseAfter(releaseDelay, release) }()
 
 	header, description := incoming.writer.Header(), describeSnapshot(snapshot.Timestamp())
 	output := &exportWriter{writer: incoming.writer, format: api.GetExportFormat(fileName)}
@@ -103,6 +104,8 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 		s.logger.Warn("export failed", "file", fileName, "snapshot", description.Timestamp, "error", err)
 		output.abortStream(classifyError(ctx, fmt.Errorf("export %s: %w", fileName, err)))
 	}
+	// A change feed can then start from the snapshot, even if the export outlasted the retention.
+	releaseDelay = time.Since(startTime)
 	header.Set(api.TrailerRowCount, strconv.FormatInt(rowCount, 10))
 	return nil, nil
 }

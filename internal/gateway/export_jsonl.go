@@ -69,9 +69,12 @@ func appendClusterLine(line []byte, cluster linkindex.Cluster) []byte {
 
 func appendDomainLine(line []byte, summary linkindex.DomainSummary) []byte {
 	line = appendStringField(line, `{"domain":`, summary.Domain)
-	line = appendNumberField(line, `,"pages":`, summary.Pages)
+	return append(appendDomainTotals(append(line, ','), summary), "}\n"...)
+}
+
+func appendDomainTotals(line []byte, summary linkindex.DomainSummary) []byte {
+	line = appendNumberField(line, `"pages":`, summary.Pages)
 	line = appendNumberField(line, `,"outlinks":`, summary.Outlinks)
 	line = appendNumberField(line, `,"inlinks":`, summary.Inlinks)
-	line = appendNumberField(line, `,"external_inlinks":`, summary.ExternalInlinks)
-	return append(line, "}\n"...)
+	return appendNumberField(line, `,"external_inlinks":`, summary.ExternalInlinks)
 }

@@ -98,7 +98,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 		} else if err != nil {
 			return fmt.Errorf("gateway: %w", err)
 		}
-		current.Store(newService(requestContext, cluster, index, floor, limits, logger))
+		current.Store(newService(requestContext, groupContext, cluster, index, floor, limits, logger))
 		logger.Info("gateway is ready")
 		return nil
 	})

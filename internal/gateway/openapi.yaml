@@ -252,6 +252,73 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/changes:
+    get:
+      operationId: streamChanges
+      tags: [queries]
+      summary: Stream the committed changes to the views
+      description: |
+        A batch is a `begin` line, at most one event for each row that changed, and a `checkpoint`
+        line. The views at `since`, plus the batch, equal the views at the checkpoint. Apply a
+        batch atomically with its checkpoint, and resume with that as `since`.
+
+        A `since` that is past the retention period gets 410. After a later failure the last
+        line is an ErrorResponse, and the connection closes without the final chunk.
+      parameters:
+        - name: since
+          in: query
+          description: A checkpoint, or the snapshot of an export. The default is now.
+          schema: {$ref: "#/components/schemas/Timestamp"}
+        - name: until
+          in: query
+          description: Send one batch, which ends at this timestamp or at `now`, and close the stream.
+          schema: {type: string, pattern: "^([0-9]{1,20}|now)$"}
+        - name: views
+          in: query
+          description: The default is all but `pages`, as far as the filter applies to them.
+          explode: false
+          schema:
+            type: array
+            items: {type: string, enum: [inlinks, inlink_counts, clusters, domains, pages]}
+        - name: domain
+          in: query
+          description: A host or URL. Selects the links to its registrable domain, and that domain's counts, summary and pages.
+          schema: {type: string}
+        - name: url_prefix
+          in: query
+          description: A URL, which is normalized. Selects the links to the URLs that start with it, and their counts and pages.
+          schema: {type: string}
+        - name: totals
+          in: query
+          description: Add the new totals to `count` and `domain` events. Each costs the stores one read.
+          schema: {type: boolean, default: false}
+        - name: interval
+          in: query
+          description: The time between batches, from 100ms to 1m.
+          schema: {type: string, default: 1s}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One event on each line.
+          content:
+            application/jsonl:
+              schema:
+                type: array
+                items:
+                  oneOf:
+                    - $ref: "#/components/schemas/BeginEvent"
+                    - $ref: "#/components/schemas/CheckpointEvent"
+                    - $ref: "#/components/schemas/LinkEvent"
+                    - $ref: "#/components/schemas/LinkRemovedEvent"
+                    - $ref: "#/components/schemas/CountEvent"
+                    - $ref: "#/components/schemas/ClusterEvent"
+                    - $ref: "#/components/schemas/DomainEvent"
+                    - $ref: "#/components/schemas/PageEvent"
+                    - $ref: "#/components/schemas/ErrorResponse"
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/verify:
     post:
       operationId: verifyViews
@@ -633,6 +700,69 @@ components:
                   domain: {$ref: "#/components/schemas/DomainSummary"}
                   page: {$ref: "#/components/schemas/PageSummary"}
         - $ref: "#/components/schemas/Snapshot"
+
+    BeginEvent:
+      type: object
+      required: [type, since, until]
+      properties:
+        type: {const: begin}
+        since: {$ref: "#/components/schemas/Timestamp"}
+        until: {$ref: "#/components/schemas/Timestamp", description: The batch's checkpoint.}
+    CheckpointEvent:
+      type: object
+      required: [type, checkpoint, events]
+      properties:
+        type: {const: checkpoint}
+        checkpoint: {$ref: "#/components/schemas/Timestamp"}
+        events: {$ref: "#/components/schemas/Count", description: The lines between `begin` and this one.}
+    LinkEvent:
+      allOf:
+        - {type: object, required: [type], properties: {type: {enum: [link_added, link_changed]}}}
+        - $ref: "#/components/schemas/InlinkRow"
+    LinkRemovedEvent:
+      type: object
+      required: [type, target, source]
+      properties:
+        type: {const: link_removed}
+        target: {type: string}
+        source: {type: string}
+    CountEvent:
+      type: object
+      required: [type, target, delta]
+      properties:
+        type: {const: count}
+        target: {type: string}
+        delta: {type: integer, format: int64}
+        count: {$ref: "#/components/schemas/Count", description: Only with `totals`.}
+    ClusterEvent:
+      description: The new state of a cluster. Its `size` is 0 if no member is left.
+      allOf:
+        - {type: object, required: [type], properties: {type: {const: cluster}}}
+        - $ref: "#/components/schemas/ClusterRow"
+    DomainEvent:
+      type: object
+      description: The four totals are present only with `totals`.
+      required: [type, domain, delta]
+      properties:
+        type: {const: domain}
+        domain: {type: string}
+        pages: {$ref: "#/components/schemas/Count"}
+        outlinks: {$ref: "#/components/schemas/Count"}
+        inlinks: {$ref: "#/components/schemas/Count"}
+        external_inlinks: {$ref: "#/components/schemas/Count"}
+        delta:
+          type: object
+          required: [pages, outlinks, inlinks, external_inlinks]
+          properties:
+            pages: {type: integer, format: int64}
+            outlinks: {type: integer, format: int64}
+            inlinks: {type: integer, format: int64}
+            external_inlinks: {type: integer, format: int64}
+    PageEvent:
+      description: The new indexed version of a page.
+      allOf:
+        - {type: object, required: [type], properties: {type: {const: page}}}
+        - $ref: "#/components/schemas/PageChange"
 
     VerifyResponse:
       allOf:

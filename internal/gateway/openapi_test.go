@@ -130,6 +130,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 		"/v1/duplicates?url=http://b.org/&limit=1&min_snapshot=" + timestamp,
 		"/v1/domain?name=a.com&snapshot=" + timestamp,
 		"/v1/page?url=http://www.a.com/",
+		"/v1/changes?until=now&views=inlinks,pages&interval=1s&since=" + timestamp,
 	} {
 		send(http.MethodGet, target, "", "")
 	}

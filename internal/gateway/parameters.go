@@ -50,14 +50,16 @@ func (r *request) getRequired(name string) (string, error) {
 }
 
 // getURL returns the parameter url, normalized.
-func (r *request) getURL() (string, error) {
-	rawURL, err := r.getRequired("url")
+func (r *request) getURL() (string, error) { return r.getNamedURL("url") }
+
+func (r *request) getNamedURL(name string) (string, error) {
+	rawURL, err := r.getRequired(name)
 	if err != nil {
 		return "", err
 	}
 	normalized, err := urlnorm.Normalize(urlnorm.EscapeInvalidUTF8(rawURL))
 	if err != nil {
-		return "", newInvalidRequestError("parameter url is %.200q: %v", rawURL, err)
+		return "", newInvalidRequestError("parameter %s is %.200q: %v", name, rawURL, err)
 	}
 	return normalized, nil
 }

@@ -28,6 +28,8 @@ type service struct {
 	cluster *client.Client
 	index   *linkindex.Index
 	logger  *slog.Logger
+	// running ends when the gateway starts to stop, before the contexts of its requests.
+	running context.Context
 
 	// floor is the lowest timestamp that a default query may read at.
 	floor monotonicTimestamp
@@ -41,11 +43,12 @@ type service struct {
 }
 
 // newService returns a service whose ingest transactions run until ctx ends.
-func newService(ctx context.Context, cluster *client.Client, index *linkindex.Index, floor client.Timestamp, limits ingestLimits, logger *slog.Logger) *service {
+func newService(ctx, running context.Context, cluster *client.Client, index *linkindex.Index, floor client.Timestamp, limits ingestLimits, logger *slog.Logger) *service {
 	s := &service{
 		cluster:          cluster,
 		index:            index,
 		logger:           logger,
+		running:          running,
 		batcher:          newBatcher(ctx, index, limits),
 		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
 		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
@@ -102,6 +105,7 @@ func listRoutes() []route {
 		{get, "/v1/page", (*service).handlePage, reading("url"), queryTimeout, queries},
 		{post, "/v1/lookup", (*service).handleLookup, reading(), queryTimeout, newConcurrencyLimit("lookups", 128)},
 		{get, "/v1/export/{file}", (*service).handleExport, reading(), 0, newConcurrencyLimit("export streams", 40)},
+		{get, "/v1/changes", (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
 		{post, "/v1/verify", (*service).handleVerify, []string{"replicas"}, 0, newConcurrencyLimit("verifications", 4)},
 		{get, "/v1/status", (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
 		{post, "/v1/drain", (*service).handleDrain, []string{"store"}, 0, waits},

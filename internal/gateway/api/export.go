@@ -202,7 +202,7 @@ func (s *ExportStream) Read(buffer []byte) (int, error) {
 func (s *ExportStream) readFragment() ([]byte, error) {
 	fragment, err := s.lines.ReadSlice('\n')
 	if s.isLineStart && bytes.HasPrefix(fragment, []byte(errorLinePrefix)) {
-		return nil, s.decodeErrorLine(fragment)
+		return nil, decodeErrorLine(fragment, s.wrapError)
 	}
 	switch {
 	case err == nil:
@@ -239,16 +239,17 @@ func (s *ExportStream) readBinary(buffer []byte) (byteCount int, err error) {
 	} else if err != nil {
 		s.err = s.wrapError(err)
 		if start := bytes.LastIndex(s.tail, []byte("\n"+errorLinePrefix)); start >= 0 {
-			s.err = s.decodeErrorLine(s.tail[start:])
+			s.err = decodeErrorLine(s.tail[start:], s.wrapError)
 		}
 	}
 	return byteCount, s.err
 }
 
-func (s *ExportStream) decodeErrorLine(line []byte) error {
+// decodeErrorLine passes a malformed line to wrapError.
+func decodeErrorLine(line []byte, wrapError func(error) error) error {
 	var body ErrorResponse
 	if json.Unmarshal(line, &body) != nil || body.Error == nil {
-		return s.wrapError(fmt.Errorf("gateway reported %.200q", line))
+		return wrapError(fmt.Errorf("gateway reported %.200q", line))
 	}
 	body.Error.StatusCode = GetStatusCode(body.Error.Code)
 	return body.Error

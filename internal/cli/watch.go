@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+const watchBufferBytes = 64 << 10
+
+func newWatchCommand() *cobra.Command {
+	options := api.ChangeOptions{Interval: api.DefaultChangeInterval}
+	var until string
+	command, _ := newClientCommand(&cobra.Command{
+		Use:   "watch",
+		Short: "Stream the committed changes to the views",
+		Long: `Print the changes to the views in batches, each of which ends with a checkpoint.
+An export, plus the batches since its snapshot, equals the views at the last
+checkpoint. A lost connection is resumed without losing or repeating a line.`,
+		Example: `  cutwater watch --domain example.org
+  cutwater watch --json --since "$(cutwater export --output-dir views --json | jq -r .snapshot)"`,
+		Args: requireNoArguments,
+	}, func(ctx context.Context, connection *connection, _ []string) error {
+		err := watchChanges(ctx, connection, options)
+		if hasErrorCode(err, api.CodeInvalidRequest) {
+			return usageError{err}
+		}
+		return err
+	})
+	flags := command.Flags()
+	flags.Var(parsedValue[client.Timestamp]{&options.Since, "timestamp", parseFeedTimestamp}, "since", "start after this checkpoint or export snapshot (default: now)")
+	flags.Var(parsedValue[string]{&until, "timestamp", func(text string) (_ string, err error) {
+		if options.IsUntilNow, options.Until = text == api.UntilNow, 0; !options.IsUntilNow {
+			options.Until, err = parseFeedTimestamp(text)
+		}
+		return text, err
+	}}, "until", `print one batch that ends at this timestamp or at "now", and exit`)
+	flags.StringSliceVar(&options.Views, "views", nil, "any of "+strings.Join(api.ListFeedViews(), ", ")+" (default: all but pages)")
+	for _, filter := range []struct {
+		target                *string
+		name, typeName, usage string
+	}{
+		{&options.Domain, "domain", "name", "only the links to this registrable domain, and its counts, summary and pages"},
+		{&options.URLPrefix, "url-prefix", "URL", "only the links to the URLs that start with this one, and their counts and pages"},
+	} {
+		flags.Var(parsedValue[string]{filter.target, filter.typeName, func(text string) (string, error) {
+			if text == "" {
+				return "", errors.New("expected a " + filter.typeName)
+			}
+			return text, nil
+		}}, filter.name, filter.usage)
+	}
+	flags.BoolVar(&options.HasTotals, "totals", false, "add the new totals to the deltas of counts and domains; costs the stores one read each")
+	addDurationFlag(command, &options.Interval, "interval", "time between batches")
+	return command
+}
+
+// parseFeedTimestamp refuses 0, which api.ChangeOptions would take for an absent timestamp.
+func parseFeedTimestamp(text string) (client.Timestamp, error) {
+	timestamp, err := client.ParseTimestamp(text)
+	if err == nil && timestamp == 0 {
+		err = errors.New("expected a checkpoint or the snapshot of an export")
+	}
+	return timestamp, err
+}
+
+func watchChanges(ctx context.Context, connection *connection, options api.ChangeOptions) (err error) {
+	output := bufio.NewWriterSize(connection.stdout, watchBufferBytes)
+	appendLine := (&eventFormatter{hasTotals: options.HasTotals}).appendText
+	if connection.isJSON {
+		appendLine = func(buffer, line []byte) ([]byte, error) {
+			return append(appendEscapedJSON(buffer, line[:len(line)-1]), '\n'), nil
+		}
+	}
+	watcher := connection.gateway.NewWatcher(options)
+	var buffer []byte
+	for isDone := false; !isDone && err == nil; {
+		// An attempt that delivers a line counts as a success, so --retry-timeout bounds each outage.
+		isDone, err = callGateway(ctx, connection, func(ctx context.Context) (bool, error) {
+			hasProgressed := false
+			err := watcher.ReadLines(ctx, func(line []byte, isCheckpoint bool) (err error) {
+				hasProgressed = true
+				if buffer, err = appendLine(buffer[:0], line); err == nil {
+					_, err = output.Write(buffer)
+				}
+				if err == nil && isCheckpoint {
+					err = output.Flush()
+				}
+				return err
+			})
+			if hasProgressed && api.IsRetryable(err) {
+				return false, nil
+			}
+			return true, err
+		})
+	}
+	// This completes the last line.
+	err = errors.Join(err, output.Flush())
+	if checkpoint := watcher.GetCheckpoint(); err != nil && checkpoint != options.Since && !hasErrorCode(err, api.CodeSnapshotTooOld) {
+		connection.stderr.printLine("to continue after the last checkpoint: --since %s", checkpoint)
+	}
+	return err
+}
+
+// watchEvent has the fields of all events that the text form shows.
+type watchEvent struct {
+	Type       string           `json:"type"`
+	Checkpoint client.Timestamp `json:"checkpoint"`
+	EventCount int64            `json:"events"`
+	Target     string           `json:"target"`
+	Count      int64            `json:"count"`
+	// Delta is a number for a count, and an object for a domain.
+	Delta json.RawMessage `json:"delta"`
+	api.Inlink
+	api.Cluster
+	api.DomainSummary
+	URL        string `json:"url"`
+	FetchedAt  string `json:"fetched_at"`
+	RedirectTo string `json:"redirect_to"`
+	IsDeleted  bool   `json:"deleted"`
+}
+
+// eventFormatter writes events as tab-separated text.
+type eventFormatter struct {
+	hasTotals, hasCheckpoint bool
+}
+
+// appendText omits the starts of batches, and the checkpoints of empty batches but the first.
+func (f *eventFormatter) appendText(buffer, line []byte) ([]byte, error) {
+	var event watchEvent
+	err := json.Unmarshal(line, &event)
+	cells := []any{event.Type}
+	switch event.Type {
+	case api.EventLinkAdded, api.EventLinkChanged:
+		cells = append(cells, event.Target, event.Source, event.Anchor, strings.Join(event.Rel, ","))
+	case api.EventLinkRemoved:
+		cells = append(cells, event.Target, event.Source)
+	case api.EventCount:
+		var delta int64
+		err = errors.Join(err, json.Unmarshal(event.Delta, &delta))
+		cells = append(cells, event.Target, f.formatDelta("", delta, event.Count))
+	case api.EventCluster:
+		cells = append(cells, event.ContentHash, event.Size, event.CanonicalURL)
+	case api.EventDomain:
+		var delta api.DomainSummary
+		err = errors.Join(err, json.Unmarshal(event.Delta, &delta))
+		cells = append(cells, event.Domain, f.formatDelta("pages ", delta.Pages, event.Pages), f.formatDelta("outlinks ", delta.Outlinks, event.Outlinks),
+			f.formatDelta("inlinks ", delta.Inlinks, event.Inlinks), f.formatDelta("external_inlinks ", delta.ExternalInlinks, event.ExternalInlinks))
+	case api.EventPage:
+		state := api.StateLive
+		if event.IsDeleted {
+			state = api.StateDeleted
+		} else if event.RedirectTo != "" {
+			state = api.StateRedirect
+		}
+		cells = append(cells, event.URL, state, event.FetchedAt)
+	case api.EventCheckpoint:
+		if event.EventCount == 0 && f.hasCheckpoint {
+			return buffer, err
+		}
+		cells, f.hasCheckpoint = append(cells, event.Checkpoint), true
+	default:
+		return buffer, err
+	}
+	return append(buffer, formatRow(cells...)...), err
+}
+
+func (f *eventFormatter) formatDelta(label string, delta, total int64) string {
+	if f.hasTotals {
+		return fmt.Sprintf("%s%+d = %d", label, delta, total)
+	}
+	return fmt.Sprintf("%s%+d", label, delta)
+}

@@ -1,0 +1,206 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// The values of ChangeOptions.Views, which are named after the export files.
+const (
+	FeedInlinks      = "inlinks"
+	FeedInlinkCounts = "inlink_counts"
+	FeedClusters     = "clusters"
+	FeedDomains      = "domains"
+	FeedPages        = "pages"
+)
+
+// The types of the lines of a change feed. docs/change-feed.md has their fields.
+const (
+	EventBegin       = "begin"
+	EventCheckpoint  = "checkpoint"
+	EventLinkAdded   = "link_added"
+	EventLinkChanged = "link_changed"
+	EventLinkRemoved = "link_removed"
+	EventCount       = "count"
+	EventCluster     = "cluster"
+	EventDomain      = "domain"
+	EventPage        = "page"
+)
+
+// The default and the limits of ChangeOptions.Interval.
+const (
+	DefaultChangeInterval = time.Second
+	MinChangeInterval     = 100 * time.Millisecond
+	MaxChangeInterval     = time.Minute
+)
+
+// UntilNow is the value of parameter until that ends a feed at a new timestamp.
+const UntilNow = "now"
+
+const (
+	changeBufferBytes = 256 << 10
+	// maxEventBytes holds the largest page, if JSON escapes every byte of it.
+	maxEventBytes = 128 << 20
+)
+
+// ListFeedViews returns the names of all views that a feed can follow.
+func ListFeedViews() []string {
+	return []string{FeedInlinks, FeedInlinkCounts, FeedClusters, FeedDomains, FeedPages}
+}
+
+// ChangeOptions selects a change feed.
+type ChangeOptions struct {
+	// Since is a checkpoint or the snapshot of an export. Zero means now.
+	Since client.Timestamp
+	// Until or IsUntilNow ends the feed after one batch.
+	Until      client.Timestamp
+	IsUntilNow bool
+	// Views is empty for all but FeedPages, as far as the filter applies to them.
+	Views []string
+	// Domain or URLPrefix filters links and counts by their target.
+	Domain, URLPrefix string
+	// HasTotals adds the new totals to the deltas of counts and domains.
+	HasTotals bool
+	// Interval is the time between batches. Zero means DefaultChangeInterval.
+	Interval time.Duration
+}
+
+// HasEnd reports whether the feed ends after one batch.
+func (o *ChangeOptions) HasEnd() bool { return o.Until != 0 || o.IsUntilNow }
+
+func (o *ChangeOptions) encodeQuery() url.Values {
+	query := url.Values{}
+	for name, value := range map[string]string{"views": strings.Join(o.Views, ","), "domain": o.Domain, "url_prefix": o.URLPrefix} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	if o.IsUntilNow {
+		query.Set("until", UntilNow)
+	}
+	setTimestamp(query, "since", o.Since)
+	setTimestamp(query, "until", o.Until)
+	if o.HasTotals {
+		query.Set("totals", "true")
+	}
+	if o.Interval != 0 {
+		query.Set("interval", o.Interval.String())
+	}
+	return query
+}
+
+// Watcher delivers each line of a change feed once, over any number of connections.
+// It is not safe for concurrent use.
+type Watcher struct {
+	client *Client
+	// options.Since is the last checkpoint.
+	options ChangeOptions
+	// batchEnd is zero between batches. Inside one, delivered describes its lines so far.
+	batchEnd  client.Timestamp
+	delivered lineDigest
+	isDone    bool
+}
+
+type lineDigest struct {
+	lineCount int64
+	checksum  uint32
+}
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+func (d *lineDigest) addLine(line []byte) {
+	d.lineCount, d.checksum = d.lineCount+1, crc32.Update(d.checksum, checksumTable, line)
+}
+
+// NewWatcher returns a Watcher that has not connected yet.
+func (c *Client) NewWatcher(options ChangeOptions) *Watcher {
+	return &Watcher{client: c, options: options}
+}
+
+// GetCheckpoint returns the end of the last batch that was delivered whole, or else the start of the feed.
+func (w *Watcher) GetCheckpoint() client.Timestamp { return w.options.Since }
+
+// ReadLines calls visit with each line, newline included, which is valid until visit
+// returns. It returns nil at the end of a feed that has one. After an error for which
+// IsRetryable holds, call it again: it continues with the next line.
+func (w *Watcher) ReadLines(ctx context.Context, visit func(line []byte, isCheckpoint bool) error) error {
+	for !w.isDone {
+		if err := w.readResponse(ctx, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readResponse requests an interrupted batch again, and skips the lines that it has delivered.
+func (w *Watcher) readResponse(ctx context.Context, visit func([]byte, bool) error) error {
+	options, skipCount := w.options, w.delivered.lineCount
+	options.Until = cmp.Or(w.batchEnd, options.Until)
+	response, err := w.client.sendRequest(ctx, http.MethodGet, "/v1/changes", options.encodeQuery(), nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	lines := bufio.NewScanner(response.Body)
+	lines.Buffer(make([]byte, changeBufferBytes), maxEventBytes)
+	lines.Split(splitWholeLine)
+	var skipped lineDigest
+	for lines.Scan() {
+		line := lines.Bytes()
+		if bytes.HasPrefix(line, []byte(errorLinePrefix)) {
+			return decodeErrorLine(line, func(err error) error { return w.newProtocolError("%v", err) })
+		}
+		isCheckpoint := bytes.HasPrefix(line, []byte(`{"type":"`+EventCheckpoint+`"`))
+		if skipped.lineCount < skipCount {
+			if skipped.addLine(line); isCheckpoint || (skipped.lineCount == skipCount && skipped != w.delivered) {
+				return w.newProtocolError("the repeated batch since %s differs from its first %d lines", options.Since, skipCount)
+			}
+			continue
+		}
+		if err := w.deliverLine(line, isCheckpoint, visit); err != nil || (isCheckpoint && options.HasEnd()) {
+			return err
+		}
+	}
+	return w.client.wrapConnectionError(ctx, fmt.Errorf("the change feed ended: %w", cmp.Or(lines.Err(), io.ErrUnexpectedEOF)))
+}
+
+func (w *Watcher) deliverLine(line []byte, isCheckpoint bool, visit func([]byte, bool) error) error {
+	if w.batchEnd == 0 {
+		var begin struct{ Since, Until client.Timestamp }
+		if json.Unmarshal(line, &begin) != nil || begin.Until == 0 {
+			return w.newProtocolError("expected the start of a batch, got %.200q", line)
+		}
+		w.options.Since, w.batchEnd = begin.Since, begin.Until
+	}
+	if err := visit(line, isCheckpoint); err != nil {
+		return err
+	}
+	if w.delivered.addLine(line); isCheckpoint {
+		w.options.Since, w.batchEnd, w.delivered, w.isDone = w.batchEnd, 0, lineDigest{}, w.options.HasEnd()
+	}
+	return nil
+}
+
+func (w *Watcher) newProtocolError(format string, arguments ...any) error {
+	return &Error{StatusCode: http.StatusOK, Code: CodeInternal, Message: "change feed of " + w.client.endpoint + ": " + fmt.Sprintf(format, arguments...)}
+}
+
+// splitWholeLine is a bufio.SplitFunc that drops a last line without a newline.
+func splitWholeLine(data []byte, _ bool) (advance int, line []byte, err error) {
+	if length := bytes.IndexByte(data, '\n') + 1; length > 0 {
+		return length, data[:length], nil
+	}
+	return 0, nil, nil
+}

@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// changeStream is one response of the change feed. It shares nothing with other
+// streams, and the stores know nothing of it between two reads.
+type changeStream struct {
+	*service
+	options api.ChangeOptions
+	query   linkindex.ChangeQuery
+	events  *eventEncoder
+
+	// checkpoint is where the next batch starts.
+	checkpoint client.Timestamp
+	// releasePin ends the pin of checkpoint.
+	releasePin func()
+}
+
+func (s *service) handleChanges(ctx context.Context, incoming *request) (any, error) {
+	options, err := s.getChangeOptions(incoming)
+	if err != nil {
+		return nil, err
+	}
+	events := &eventEncoder{output: &exportWriter{writer: incoming.writer}}
+	stream := &changeStream{service: s, options: options, events: events, query: events.buildQuery(options), releasePin: func() {}}
+	defer func() { stream.releasePin() }()
+	if err := stream.query.Validate(); err != nil {
+		return nil, newInvalidRequestError("parameters views, domain and url_prefix: %v", err)
+	}
+	// The stream has no end that a stopping gateway could wait for.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.running, func() { cancel(errShuttingDown) })()
+
+	until, err := s.openSnapshot(ctx, api.ReadOptions{Exact: options.Until})
+	if err == nil {
+		err = stream.pinCheckpoint(ctx, cmp.Or(options.Since, until.Timestamp()))
+	}
+	if err != nil {
+		return nil, stream.explainError(err)
+	}
+	if stream.checkpoint > until.Timestamp() {
+		return nil, newInvalidRequestError("parameter since is %s, which is above the end of the first batch, %s", stream.checkpoint, until.Timestamp())
+	}
+	incoming.writer.Header().Set("Content-Type", "application/jsonl")
+	if err := stream.sendBatches(ctx, until); err != nil {
+		failure := classifyError(ctx, stream.explainError(err))
+		if ctx.Err() == nil {
+			s.logger.Warn("change feed failed", "checkpoint", stream.checkpoint, "error", err)
+		}
+		events.output.abortStream(failure)
+	}
+	return nil, nil
+}
+
+// sendBatches sends the batch that ends at until, and further ones unless the request has an end.
+func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) error {
+	for {
+		nextBatchTime := time.Now().Add(c.options.Interval)
+		err := c.sendBatch(ctx, until)
+		if err != nil || c.options.HasEnd() {
+			return err
+		}
+		if err := c.pinCheckpoint(ctx, until.Timestamp()); err != nil {
+			return err
+		}
+		if err := rpc.Sleep(ctx, time.Until(nextBatchTime)); err != nil {
+			return err
+		}
+		if until, err = c.cluster.NewSnapshot(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) error {
+	// A consumer that needs longer for a batch than the cluster did is not catching up,
+	// and must not keep garbage collection waiting.
+	defer time.AfterFunc(until.Timestamp().Time().Sub(c.checkpoint.Time()), c.releasePin).Stop()
+	if err := c.events.beginBatch(c.checkpoint, until.Timestamp()); err != nil {
+		return err
+	}
+	if err := c.index.VisitChanges(ctx, until, c.checkpoint, c.query); err != nil {
+		return err
+	}
+	return c.events.endBatch(until.Timestamp())
+}
+
+// pinCheckpoint moves the checkpoint and its pin to timestamp.
+func (c *changeStream) pinCheckpoint(ctx context.Context, timestamp client.Timestamp) error {
+	c.checkpoint = timestamp
+	snapshot, err := c.cluster.NewSnapshotAt(ctx, timestamp)
+	if err != nil {
+		return err
+	}
+	release, err := snapshot.Pin(ctx)
+	if err != nil {
+		return err
+	}
+	c.releasePin()
+	c.releasePin = release
+	return nil
+}
+
+func (c *changeStream) explainError(err error) error {
+	if !errors.Is(err, client.ErrSnapshotTooOld) {
+		return fmt.Errorf("change feed: %w", err)
+	}
+	return newError(api.CodeSnapshotTooOld,
+		"the changes since %s (%s) are past the retention period, which --gc-retention sets; export the views again, and watch from the snapshot of that export",
+		c.checkpoint, c.checkpoint.Time().UTC().Format(time.RFC3339))
+}
+
+// releaseAfter calls release after delay, or when the gateway stops.
+func (s *service) releaseAfter(delay time.Duration, release func()) {
+	go func() {
+		_ = rpc.Sleep(s.running, delay)
+		release()
+	}()
+}
+
+func (s *service) getChangeOptions(incoming *request) (options api.ChangeOptions, err error) {
+	parameters := incoming.parameters
+	if options.Since, err = incoming.getTimestamp("since"); err != nil {
+		return options, err
+	}
+	if options.IsUntilNow = parameters.Get("until") == api.UntilNow; !options.IsUntilNow {
+		if options.Until, err = incoming.getTimestamp("until"); err != nil {
+			return options, err
+		}
+	}
+	switch {
+	case parameters.Has("since") && options.Since == 0:
+		return options, newInvalidRequestError("parameter since is 0, expected a checkpoint or the snapshot of an export")
+	case parameters.Has("until") && !options.IsUntilNow && (options.Until == 0 || options.Since == 0):
+		return options, newInvalidRequestError("parameter until is %s, expected now, or a timestamp at or above parameter since", options.Until)
+	}
+	if options.HasTotals, err = incoming.getBool("totals"); err != nil {
+		return options, err
+	}
+	options.Interval = api.DefaultChangeInterval
+	if text := parameters.Get("interval"); parameters.Has("interval") {
+		if options.Interval, err = time.ParseDuration(text); err != nil || options.Interval < api.MinChangeInterval || options.Interval > api.MaxChangeInterval {
+			return options, newInvalidRequestError("parameter interval is %.100q, expected a duration from %s to %s", text, api.MinChangeInterval, api.MaxChangeInterval)
+		}
+	}
+	return options, s.parseChangeFilter(incoming, &options)
+}
+
+// parseChangeFilter sets the views, and the normalized domain or URL prefix.
+func (s *service) parseChangeFilter(incoming *request, options *api.ChangeOptions) (err error) {
+	parameters := incoming.parameters
+	options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedClusters, api.FeedDomains}
+	if name := parameters.Get("domain"); parameters.Has("domain") {
+		host, err := domain.NormalizeName(name)
+		if err != nil {
+			return newInvalidRequestError("parameter domain is %.200q: %v", name, err)
+		}
+		options.Domain, options.Views = s.index.GetDomain(host), []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedDomains}
+	}
+	if parameters.Has("url_prefix") {
+		if options.URLPrefix, err = incoming.getNamedURL("url_prefix"); err != nil {
+			return err
+		}
+		options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts}
+	}
+	if parameters.Has("views") {
+		options.Views = strings.Split(parameters.Get("views"), ",")
+	}
+	for _, view := range options.Views {
+		if !slices.Contains(api.ListFeedViews(), view) {
+			return newInvalidRequestError("parameter views has %.100q, expected any of: %s", view, strings.Join(api.ListFeedViews(), ", "))
+		}
+	}
+	return nil
+}
