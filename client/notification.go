@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -47,6 +48,49 @@ func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error
 // StoreID identifies a store for the life of its disk.
 type StoreID uint64
 
+// StoreLoad is what a worker has measured of one store.
+type StoreLoad struct {
+	StoreID StoreID
+	// Load is the share of one worker that the store's rows need.
+	Load float64
+	// IsFailing reports that the worker cannot claim or commit the store's rows.
+	IsFailing bool
+}
+
+// WorkerReport describes a worker's part in one observer.
+type WorkerReport struct {
+	// WorkerID is random. Name is for status.
+	WorkerID       uint64
+	Name, Observer string
+	// Stores has the stores of the last assignment.
+	Stores           []StoreLoad
+	RepeatedRowCount uint64
+	// IsLeaving gives up the stores at once.
+	IsLeaving bool
+}
+
+// RequestAssignment returns the stores from which a worker is to claim rows, if
+// any, and the delay after which it must call again to keep them. An assignment
+// only avoids small batches: any worker may claim from any store.
+func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (storeIDs []StoreID, delay time.Duration, err error) {
+	request := &pb.AssignmentRequest{
+		WorkerId: report.WorkerID, WorkerName: report.Name, Observer: report.Observer, IsLeaving: report.IsLeaving,
+		DirectoryVersion: c.router.GetDirectory().Version, Usage: rpc.ReadUsage(), RepeatedRowCount: report.RepeatedRowCount,
+	}
+	for _, store := range report.Stores {
+		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, IsFailing: store.IsFailing})
+	}
+	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AssignStores, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	c.router.UpdateDirectory(response.Directory)
+	for _, nodeID := range response.StoreNodeIds {
+		storeIDs = append(storeIDs, StoreID(nodeID))
+	}
+	return storeIDs, time.Duration(response.DelayMilliseconds) * time.Millisecond, nil
+}
+
 // ListStores returns the stores that may have notifications to claim.
 func (c *Client) ListStores(ctx context.Context) ([]StoreID, error) {
 	if err := c.router.Refresh(ctx, mvcc.MaxRow); err != nil {
@@ -72,6 +116,10 @@ type NotifiedRow struct {
 type Claim struct {
 	// Rows is sorted.
 	Rows []NotifiedRow
+	// RemainingRowCount counts the store's rows that did not fit in the claim.
+	RemainingRowCount int
+	// IsRetry reports that the rows have failed before.
+	IsRetry bool
 
 	client       *Client
 	subscription Subscription
@@ -79,15 +127,18 @@ type Claim struct {
 	stopRenewal  context.CancelFunc
 }
 
-// ClaimRows waits about a second for a batch of notified rows on one store, and
-// returns nil if there is none. The claim is renewed while ctx lasts.
+// ClaimRows waits up to about a second for notified rows on one store, and returns
+// nil if there are none. The claim is renewed while ctx lasts.
 func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription Subscription, maxRowCount int) (*Claim, error) {
 	request := &pb.ClaimRequest{Observer: subscription.Observer, MaxRowCount: uint32(maxRowCount)}
 	response, err := c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_Claim{Claim: request}})
 	if err != nil || len(response.Claim.GetRows()) == 0 {
 		return nil, convertError(err)
 	}
-	claim := &Claim{client: c, subscription: subscription, id: response.Claim.ClaimId}
+	claim := &Claim{
+		RemainingRowCount: int(response.Claim.RemainingRowCount), IsRetry: response.Claim.IsRetry,
+		client: c, subscription: subscription, id: response.Claim.ClaimId,
+	}
 	tablePrefix := encodeRowKey(subscription.Table, "")
 	for _, row := range response.Claim.Rows {
 		// Shards of another table can have an observer of the same name.

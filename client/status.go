@@ -27,6 +27,7 @@ type Status struct {
 	Coordinators []CoordinatorStatus `json:"coordinators"`
 	Stores       []StoreStatus       `json:"stores"`
 	Shards       []ShardStatus       `json:"shards"`
+	Workers      []WorkerStatus      `json:"workers"`
 	// SafePoint is the oldest timestamp that can still be read.
 	SafePoint Timestamp `json:"safe_point"`
 	// Events sums the Events of the stores.
@@ -38,7 +39,8 @@ type CoordinatorStatus struct {
 	ID      string `json:"id"`
 	Address string `json:"address"`
 	// State is leader, follower, learner or down.
-	State string `json:"state"`
+	State string       `json:"state"`
+	Usage ProcessUsage `json:"usage"`
 }
 
 // StoreStatus describes one store.
@@ -54,7 +56,8 @@ type StoreStatus struct {
 	// Events counts conflicts, resolved locks, splits and so on since the store started.
 	Events map[string]uint64 `json:"events,omitempty"`
 	// UptimeMilliseconds is the store's age at its last heartbeat, which had Events.
-	UptimeMilliseconds int64 `json:"uptime_ms"`
+	UptimeMilliseconds int64        `json:"uptime_ms"`
+	Usage              ProcessUsage `json:"usage"`
 }
 
 // ShardStatus describes one shard.
@@ -127,11 +130,11 @@ func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
 
 func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
-		SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{},
+		SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
 		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)),
 	}
 	for _, coordinator := range cluster.Coordinators {
-		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State})
+		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, newProcessUsage(coordinator.Usage)})
 	}
 	slices.SortStableFunc(cluster.Stores, func(first, second *pb.StoreStatus) int {
 		return cmp.Compare(first.Store.Name, second.Store.Name)
@@ -141,7 +144,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 		record := store.Store
 		status.Stores[index] = StoreStatus{
 			ID: formatNodeID(record.NodeId), Name: record.Name, Address: record.Address, FailureDomain: record.FailureDomain,
-			State: store.State, Events: store.Events, UptimeMilliseconds: store.UptimeMs,
+			State: store.State, Events: store.Events, UptimeMilliseconds: store.UptimeMs, Usage: newProcessUsage(store.Usage),
 		}
 		stores[record.NodeId] = &status.Stores[index]
 		for name, count := range store.Events {

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 )
@@ -18,18 +21,26 @@ const (
 	maxConflictRetries = 2
 )
 
-// batchRunner processes the rows of one claim.
+// claimedRow is a notified row with the claim that holds it.
+type claimedRow struct {
+	client.NotifiedRow
+	claim *storeClaim
+}
+
+// batchRunner processes batches of one observer's rows.
 type batchRunner struct {
 	*worker
 	observer Observer
-	claim    *client.Claim
+	// repeatedRowCount counts the rows of the transactions that failed and were run again.
+	repeatedRowCount atomic.Uint64
 }
 
 // process reports a result for each row, bisecting until the rows that fail are
 // alone. Rows that succeed are reported at once.
-func (r batchRunner) process(ctx context.Context, rows []client.NotifiedRow) {
+func (r *batchRunner) process(ctx context.Context, rows []claimedRow) {
 	results, err := r.runTransaction(ctx, rows)
 	for retryCount := 0; retryCount < maxConflictRetries && isRetryable(err); retryCount++ {
+		r.repeatedRowCount.Add(uint64(len(rows)))
 		results, err = r.runTransaction(ctx, rows)
 	}
 	switch {
@@ -37,6 +48,7 @@ func (r batchRunner) process(ctx context.Context, rows []client.NotifiedRow) {
 		return
 	case err == nil:
 	case len(rows) > 1 && !errors.Is(err, client.ErrOverloaded):
+		r.repeatedRowCount.Add(uint64(len(rows)))
 		r.process(ctx, rows[:len(rows)/2])
 		r.process(ctx, rows[len(rows)/2:])
 		return
@@ -48,10 +60,26 @@ func (r batchRunner) process(ctx context.Context, rows []client.NotifiedRow) {
 		for _, row := range rows {
 			results = append(results, client.RowResult{Row: row.Row, Err: err})
 		}
+		if errors.Is(err, client.ErrUnavailable) {
+			rows[0].claim.source.recordFailure()
+		}
+	}
+	r.reportResults(ctx, rows, results)
+}
+
+// reportResults reports results[i] to the claim of rows[i], in parallel for all claims.
+func (r *batchRunner) reportResults(ctx context.Context, rows []claimedRow, results []client.RowResult) {
+	resultsByClaim := map[*storeClaim][]client.RowResult{}
+	for index, row := range rows {
+		resultsByClaim[row.claim] = append(resultsByClaim[row.claim], results[index])
 	}
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
-	if err := r.claim.Report(ctx, results); err != nil && ctx.Err() == nil {
+	var group errgroup.Group
+	for claim, claimResults := range resultsByClaim {
+		group.Go(func() error { return claim.Report(ctx, claimResults) })
+	}
+	if err := group.Wait(); err != nil && ctx.Err() == nil {
 		r.logger.Warn("results were not reported; the rows will be claimed again", "observer", r.observer.Name, "error", err)
 	}
 }
@@ -62,7 +90,7 @@ func isRetryable(err error) bool {
 	return errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrUndetermined)
 }
 
-func (r batchRunner) runTransaction(ctx context.Context, rows []client.NotifiedRow) ([]client.RowResult, error) {
+func (r *batchRunner) runTransaction(ctx context.Context, rows []claimedRow) ([]client.RowResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	transaction, err := r.client.Begin(ctx)
@@ -109,7 +137,7 @@ func classifyClusterError(err error) error {
 }
 
 // readAcks returns for each row the start timestamp of its last committed run.
-func (r batchRunner) readAcks(ctx context.Context, transaction client.Reader, rows []client.NotifiedRow) ([]client.Timestamp, error) {
+func (r *batchRunner) readAcks(ctx context.Context, transaction client.Reader, rows []claimedRow) ([]client.Timestamp, error) {
 	acks := make([]client.Timestamp, len(rows))
 	if r.observer.Weak {
 		return acks, nil
@@ -129,7 +157,7 @@ func (r batchRunner) readAcks(ctx context.Context, transaction client.Reader, ro
 
 // callObserver turns a panic into an error, so that one row cannot crash every
 // worker in turn.
-func (r batchRunner) callObserver(ctx context.Context, transaction client.ReadWriter, rows []string) (err error) {
+func (r *batchRunner) callObserver(ctx context.Context, transaction client.ReadWriter, rows []string) (err error) {
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			err = fmt.Errorf("observer panicked: %v", recovered)

@@ -5,19 +5,27 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
-const storeListInterval = time.Second
+const (
+	registrationRetryDelay = time.Second
+	// leaveTimeout bounds the call with which a stopping worker gives up its stores.
+	leaveTimeout = 250 * time.Millisecond
+)
 
 // Options configures a worker.
 type Options struct {
+	// Name identifies the worker in the cluster's status. The default is random.
+	Name string
 	// Concurrency limits the transactions in progress. The default is the number
 	// of cores, and at least 4.
 	Concurrency int
@@ -25,93 +33,87 @@ type Options struct {
 }
 
 type worker struct {
+	id     uint64
+	name   string
 	client *client.Client
 	logger *slog.Logger
 	// slots has an element for each batch in progress.
 	slots chan struct{}
-	tasks sync.WaitGroup
 }
 
-// Run registers the observers and processes their notifications until ctx ends,
-// when it returns nil. Any number of workers may run, and stop at any moment.
+// Run processes the notifications of the observers until ctx ends, when it returns
+// nil. Any number of workers may run, and stop at any moment. The coordinator
+// activates as many as the load needs, and each registers an observer when it
+// first becomes active for it.
 func Run(ctx context.Context, c *client.Client, options Options, observers ...Observer) error {
 	w := &worker{
+		id:     rand.Uint64(),
 		client: c,
 		logger: cmp.Or(options.Logger, slog.Default()),
 		slots:  make(chan struct{}, cmp.Or(options.Concurrency, max(runtime.GOMAXPROCS(0), 4))),
 	}
+	w.name = cmp.Or(options.Name, fmt.Sprintf("%016x", w.id))
 	if index := slices.IndexFunc(observers, func(o Observer) bool { return o.Observe == nil }); index >= 0 {
 		return fmt.Errorf("observer %q has no Observe function", observers[index].Name)
 	}
-	defer w.tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	pollers := map[client.StoreID]context.CancelFunc{}
-	for unregistered := observers; ; {
-		// An unavailable shard is registered later, and does not stop work on the others.
-		var err error
-		if unregistered, err = registerAvailable(ctx, c, unregistered); ctx.Err() != nil {
-			return nil
-		} else if err != nil {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, observer := range observers {
+		g := newGatherer(w, observer)
+		activated := make(chan struct{})
+		group.Go(func() error { return g.followAssignment(groupContext, activated) })
+		group.Go(func() error { g.gatherBatches(groupContext); return nil })
+		group.Go(func() error { return registerOnActivation(groupContext, c, observer, activated) })
+	}
+	<-groupContext.Done()
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// registerOnActivation waits because registration asks every shard of the table,
+// which a standby worker has no reason to connect to. An unavailable shard is
+// registered later, and does not stop work on the others.
+func registerOnActivation(ctx context.Context, c *client.Client, observer Observer, activated <-chan struct{}) error {
+	select {
+	case <-activated:
+	case <-ctx.Done():
+		return nil
+	}
+	for {
+		if err := Register(ctx, c, observer); !client.IsTransient(err) || rpc.Sleep(ctx, registrationRetryDelay) != nil {
 			return err
 		}
-		if storeIDs, err := c.ListStores(ctx); err == nil {
-			w.updatePollers(ctx, pollers, storeIDs, observers)
-		}
-		if rpc.Sleep(ctx, storeListInterval) != nil {
-			return nil
-		}
 	}
 }
 
-// registerAvailable returns the observers whose registration must be repeated.
-func registerAvailable(ctx context.Context, c *client.Client, observers []Observer) (unregistered []Observer, _ error) {
-	for _, observer := range observers {
-		if err := Register(ctx, c, observer); client.IsTransient(err) {
-			unregistered = append(unregistered, observer)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return unregistered, nil
-}
-
-func (w *worker) updatePollers(ctx context.Context, pollers map[client.StoreID]context.CancelFunc, storeIDs []client.StoreID, observers []Observer) {
-	for storeID, cancel := range pollers {
-		if !slices.Contains(storeIDs, storeID) {
-			cancel()
-			delete(pollers, storeID)
-		}
-	}
-	for _, storeID := range storeIDs {
-		if pollers[storeID] == nil {
-			var pollContext context.Context
-			pollContext, pollers[storeID] = context.WithCancel(ctx)
-			for _, observer := range observers {
-				w.tasks.Go(func() { w.pollStore(pollContext, storeID, observer) })
-			}
-		}
-	}
-}
-
-// pollStore claims batches from one store whenever the worker has a free slot.
-func (w *worker) pollStore(ctx context.Context, storeID client.StoreID, observer Observer) {
-	for ctx.Err() == nil {
-		// A long poll holds no slot, or idle stores would use them all up.
-		w.slots <- struct{}{}
-		<-w.slots
-		claim, err := w.client.ClaimRows(ctx, storeID, observer.getSubscription(), cmp.Or(observer.MaxBatchRows, defaultMaxBatchRows))
+// followAssignment reports the load and renews the assignment until ctx ends. It
+// closes activated when the first stores are assigned. While no coordinator
+// answers, the last assignment stays.
+func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct{}) error {
+	report := client.WorkerReport{WorkerID: g.id, Name: g.name, Observer: g.observer.Name}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+		defer cancel()
+		report.IsLeaving = true
+		_, _, _ = g.client.RequestAssignment(ctx, report)
+	}()
+	for {
+		report.Stores, report.RepeatedRowCount = g.measureLoads(time.Now()), g.repeatedRowCount.Load()
+		storeIDs, delay, err := g.client.RequestAssignment(ctx, report)
 		if err != nil {
-			_ = rpc.Sleep(ctx, 100*time.Millisecond)
+			return fmt.Errorf("request the stores of observer %q: %w", g.observer.Name, err)
 		}
-		if claim == nil {
-			continue
+		if len(storeIDs) != len(report.Stores) {
+			g.logger.Info("assignment changed", "observer", g.observer.Name, "store_count", len(storeIDs))
 		}
-		w.slots <- struct{}{}
-		w.tasks.Go(func() {
-			defer func() { <-w.slots }()
-			defer claim.Finish()
-			batchRunner{worker: w, observer: observer, claim: claim}.process(ctx, claim.Rows)
-		})
+		if g.setStores(storeIDs); len(storeIDs) > 0 && activated != nil {
+			close(activated)
+			activated = nil
+		}
+		// The jitter spreads out the calls of workers that started together.
+		if err := rpc.Sleep(ctx, delay-rand.N(delay/2+1)); err != nil {
+			return err
+		}
 	}
 }

@@ -96,7 +96,7 @@ func newWorkerCommand() *cobra.Command {
 			return err
 		}
 		options.logger.Info("worker is ready")
-		observerOptions.Logger = options.logger
+		observerOptions.Name, observerOptions.Logger = options.name, options.logger
 		return observer.Run(ctx, storage, observerOptions, index.Observer())
 	})
 	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)

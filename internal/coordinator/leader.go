@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/coordinator/assignment"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -20,6 +21,7 @@ type leader struct {
 	cancel    context.CancelFunc
 	oracle    *oracle
 	collector *collector
+	workers   assignment.Table
 
 	// directoryMutex is held from reading the directory until its change is applied.
 	directoryMutex sync.Mutex

@@ -99,7 +99,9 @@ func (c *coordinator) IsLost(nodeID uint64) bool {
 
 // Identify implements pb.CoordinatorServer.
 func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
-	return c.identity.Load(), nil
+	identity := c.identity.Load().CloneVT()
+	identity.Usage = rpc.ReadUsage()
+	return identity, nil
 }
 
 func (c *coordinator) publishIdentity(state *pb.CoordinatorState) {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -64,7 +65,7 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 	if err := l.confirm(); err != nil {
 		return nil, err
 	}
-	cluster := &pb.ClusterStatus{Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load()}
+	cluster := &pb.ClusterStatus{Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Workers: l.workers.ListWorkers(time.Now())}
 	hasReplicas := map[uint64]bool{}
 	for _, shard := range cluster.Shards {
 		for _, member := range shard.Report.Shard.Membership.Members {
@@ -81,11 +82,12 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 		l.mutex.Lock()
 		status.Events = l.heartbeats[store.NodeId].events
 		status.UptimeMs = l.heartbeats[store.NodeId].uptimeMilliseconds
+		status.Usage = l.heartbeats[store.NodeId].usage
 		l.mutex.Unlock()
 		cluster.Stores = append(cluster.Stores, status)
 	}
 	for _, p := range c.peers.listPeers() {
-		status := &pb.CoordinatorStatus{NodeId: p.identity.GetNodeId(), Address: p.address, State: "follower"}
+		status := &pb.CoordinatorStatus{NodeId: p.identity.GetNodeId(), Address: p.address, State: "follower", Usage: p.identity.GetUsage()}
 		switch member := l.replica.getMembership().FindNode(status.NodeId); {
 		case status.NodeId == c.GetID():
 			status.State = "leader"

@@ -20,6 +20,7 @@ type heartbeat struct {
 	time               time.Time
 	events             map[string]uint64
 	uptimeMilliseconds int64
+	usage              *pb.ProcessUsage
 }
 
 // Heartbeat implements pb.CoordinatorServer.
@@ -96,7 +97,7 @@ func (l *leader) registerStore(store *pb.StoreRecord) error {
 func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) error {
 	command := &pb.CoordinatorCommand{}
 	l.mutex.Lock()
-	l.heartbeats[nodeID] = heartbeat{time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs}
+	l.heartbeats[nodeID] = heartbeat{time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage}
 	for _, report := range request.Reports {
 		if previous := l.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {
 			report.IsUnderused = report.IsUnderused || isStillUnderused(previous, report)

@@ -16,7 +16,7 @@ import (
 
 // batchDelayPerPage is how long an idle lane waits for more pages, per page of
 // its previous batch. A lone page is not delayed noticeably, and above one page
-// per batchDelayPerPage batches grow until they span maxBatchDelay.
+// per batchDelayPerPage batches grow until they span getBatchDelay.
 const batchDelayPerPage = time.Millisecond
 
 // pageStore is the part of *linkindex.Index that the batcher uses.
@@ -44,7 +44,7 @@ type batcher struct {
 	batchByRow                map[string]*batch
 	queuedBytes, blockedBytes int64
 	// meanLatency is a moving average over the committed transactions.
-	meanLatency time.Duration
+	meanLatency, lastLatency time.Duration
 	// counters has Committed, Unchanged and Transactions.
 	counters api.IngestStatus
 }
@@ -187,10 +187,20 @@ func (b *batcher) getDueTime(lane *lane) time.Time {
 	case len(lane.pages) >= b.limits.maxBatchPages || lane.byteCount >= b.limits.maxBatchBytes:
 		return time.Time{}
 	case lane.runningCount > 0:
-		return lane.lastStart.Add(b.limits.maxBatchDelay)
+		return lane.lastStart.Add(b.getBatchDelay())
 	default:
-		return lane.lastStart.Add(min(b.limits.maxBatchDelay, time.Duration(lane.lastPageCount-1)*batchDelayPerPage))
+		return lane.lastStart.Add(min(b.getBatchDelay(), time.Duration(lane.lastPageCount-1)*batchDelayPerPage))
 	}
+}
+
+// getBatchDelay returns the longest wait for more pages to join a transaction. The
+// latency grows with the load and with the number of stores that a transaction
+// touches, and so does what a larger transaction saves.
+func (b *batcher) getBatchDelay() time.Duration {
+	const delayLatencyRatio = 2
+	// The mean alone would keep the delay of a burst for seconds after its end.
+	latency := min(b.meanLatency, 2*b.lastLatency)
+	return min(max(delayLatencyRatio*latency, b.limits.minBatchDelay), b.limits.maxBatchDelay)
 }
 
 func (b *batcher) armTimer(lane *lane, deadline time.Time) {

@@ -41,8 +41,8 @@ type ingestLimits struct {
 	maxBatchBytes int64
 	// maxTransactions bounds the concurrent transactions of the shared lane.
 	maxTransactions int
-	// maxBatchDelay bounds the wait for more pages to join a transaction.
-	maxBatchDelay time.Duration
+	// minBatchDelay and maxBatchDelay bound the result of batcher.getBatchDelay.
+	minBatchDelay, maxBatchDelay time.Duration
 	// minTransactionTimeout and maxTransactionTimeout bound batcher.getTimeout.
 	minTransactionTimeout, maxTransactionTimeout time.Duration
 	// retryDelay separates the attempts on a failing shard.
@@ -66,7 +66,8 @@ var defaultIngestLimits = ingestLimits{
 	maxBatchPages:   1024,
 	maxBatchBytes:   4 << 20,
 	maxTransactions: 8,
-	maxBatchDelay:   60 * time.Millisecond,
+	minBatchDelay:   60 * time.Millisecond,
+	maxBatchDelay:   300 * time.Millisecond,
 
 	minTransactionTimeout: time.Second,
 	maxTransactionTimeout: 10 * time.Second,

@@ -37,6 +37,7 @@ func (b *batcher) getTimeout(lane *lane) time.Duration {
 
 func (b *batcher) recordLatency(latency time.Duration) {
 	b.meanLatency += (latency - b.meanLatency) / latencyWindow
+	b.lastLatency = latency
 }
 
 // listRanges returns the shard ranges of the page table, in order. If they cannot

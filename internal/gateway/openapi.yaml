@@ -803,14 +803,15 @@ components:
         - $ref: "#/components/schemas/Snapshot"
     CoordinatorStatus:
       type: object
-      required: [id, address, state]
+      required: [id, address, state, usage]
       properties:
         id: {type: string}
         address: {type: string}
         state: {type: string, enum: [leader, follower, learner, down]}
+        usage: {$ref: "#/components/schemas/ProcessUsage"}
     StoreStatus:
       type: object
-      required: [id, name, address, failure_domain, state, replica_count, leader_count, uptime_ms]
+      required: [id, name, address, failure_domain, state, replica_count, leader_count, uptime_ms, usage]
       properties:
         id: {type: string}
         name: {type: string}
@@ -821,6 +822,29 @@ components:
         leader_count: {$ref: "#/components/schemas/Count"}
         events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
         uptime_ms: {$ref: "#/components/schemas/Count", description: "The store's age at its last heartbeat, which had `events`."}
+        usage: {$ref: "#/components/schemas/ProcessUsage"}
+    WorkerStatus:
+      type: object
+      description: A worker's part in one observer.
+      required: [name, observer, store_count, load, repeated_rows, usage]
+      properties:
+        name: {type: string}
+        observer: {type: string}
+        store_count: {$ref: "#/components/schemas/Count", description: The stores from which it claims rows. Zero if it stands by.}
+        load: {type: number, description: 1 if the rows of those stores fill its batches.}
+        repeated_rows: {$ref: "#/components/schemas/Count", description: The rows that it has run again after a failed transaction.}
+        usage: {$ref: "#/components/schemas/ProcessUsage"}
+    ProcessUsage:
+      type: object
+      description: The totals of a process since it started, as it last reported them.
+      required: [process_id, cpu_us, disk_bytes_written, sent_messages, sent_bytes, peak_resident_bytes]
+      properties:
+        process_id: {type: string, description: "Random, and different after each restart. All zeros until the process has reported."}
+        cpu_us: {$ref: "#/components/schemas/Count"}
+        disk_bytes_written: {$ref: "#/components/schemas/Count"}
+        sent_messages: {$ref: "#/components/schemas/Count", description: gRPC messages to other nodes.}
+        sent_bytes: {$ref: "#/components/schemas/Count"}
+        peak_resident_bytes: {$ref: "#/components/schemas/Count"}
     ShardStatus:
       type: object
       required: [id, start, end, leader, replicas, size_bytes, rows_per_second, available, lock_count, stable_timestamp]
@@ -846,21 +870,23 @@ components:
         blocked_rows: {type: array, items: {$ref: "#/components/schemas/BlockedRow"}, description: The oldest 20 of each shard.}
     StatusResponse:
       type: object
-      required: [cluster, index, ingest]
+      required: [cluster, index, ingest, usage]
       properties:
         cluster:
           type: object
-          required: [coordinators, stores, shards, safe_point, events]
+          required: [coordinators, stores, shards, workers, safe_point, events]
           properties:
             coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
             stores: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}}
             shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
+            workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}}
             safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}
             events: {$ref: "#/components/schemas/CountByName", description: The sum of the stores' events.}
         index:
           description: Null, with `index_error`, if a shard of the pages does not answer in 2 s.
           oneOf: [{$ref: "#/components/schemas/IndexStatus"}, {type: "null"}]
         index_error: {type: string}
+        usage: {$ref: "#/components/schemas/ProcessUsage", description: That of this gateway.}
         ingest:
           type: object
           description: The counters of this gateway since it started.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -22,7 +23,7 @@ func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read cluster status: %w", err)
 	}
-	response := api.StatusResponse{Cluster: cluster, Ingest: s.getIngestStatus()}
+	response := api.StatusResponse{Cluster: cluster, Ingest: s.getIngestStatus(), Usage: client.ReadProcessUsage()}
 	if response.Index, err = s.getIndexStatus(ctx); err != nil {
 		response.IndexError = fmt.Sprintf("read watermark: %v", err)
 	}

@@ -82,6 +82,7 @@ func (codec) Name() string { return "proto" }
 func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	source := value.(message)
 	size := source.SizeVT()
+	recordSentMessage(size)
 	pool := mem.DefaultBufferPool()
 	buffer := pool.Get(size)
 	if _, err := source.MarshalToSizedBufferVT((*buffer)[:size]); err != nil {

@@ -18,6 +18,7 @@ const (
 	eventRollForward
 	eventRollBack
 	eventClaimedRow
+	eventProcessedRow
 	eventRollup
 	eventCollection
 	eventCollectedKey
@@ -36,6 +37,7 @@ var eventNames = [eventCount]string{
 	eventRollForward:  "resolver_roll_forwards",
 	eventRollBack:     "resolver_rollbacks",
 	eventClaimedRow:   "claimed_rows",
+	eventProcessedRow: "processed_rows",
 	eventRollup:       "rollups",
 	eventCollection:   "collections",
 	eventCollectedKey: "collected_keys",

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -70,6 +71,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		LeaderlessRows:   h.listLeaderlessRows(),
 		Events:           h.events.getTotals(),
 		UptimeMs:         time.Since(h.startTime).Milliseconds(),
+		Usage:            rpc.ReadUsage(),
 	}
 	reported := map[uint64]*pb.ShardReport{}
 	for _, l := range h.listLeaders() {

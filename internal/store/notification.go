@@ -99,8 +99,9 @@ func (q *notificationQueue) isFull(maxBacklog int) bool {
 
 // take leases up to maxCount rows from the front of a list, and returns the rest.
 func (q *notificationQueue) take(list []*notifiedRow, c *claim, maxCount int, response *pb.ClaimResponse) []*notifiedRow {
-	count := min(len(list), maxCount)
-	for _, row := range list[:count] {
+	count := 0
+	for endLength := len(response.Rows) + maxCount; count < len(list) && len(response.Rows) < endLength; count++ {
+		row := list[count]
 		if q.rows[row.row] != row {
 			continue
 		}
@@ -227,6 +228,9 @@ func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
 	defer l.mutex.Unlock()
 	for index, result := range request.Rows {
 		q.finish(request.ClaimId, result, cleared[index], now)
+		if len(cleared[index]) > 0 {
+			l.store.events.record(eventProcessedRow, 1)
+		}
 	}
 	return nil
 }

@@ -61,8 +61,9 @@ type IdentifyResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Zero if the node has not joined a cluster.
-	ClusterId      uint64   `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	FounderNodeIds []uint64 `protobuf:"fixed64,3,rep,packed,name=founder_node_ids,json=founderNodeIds,proto3" json:"founder_node_ids,omitempty"`
+	ClusterId      uint64        `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	FounderNodeIds []uint64      `protobuf:"fixed64,3,rep,packed,name=founder_node_ids,json=founderNodeIds,proto3" json:"founder_node_ids,omitempty"`
+	Usage          *ProcessUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -118,6 +119,100 @@ func (x *IdentifyResponse) GetFounderNodeIds() []uint64 {
 	return nil
 }
 
+func (x *IdentifyResponse) GetUsage() *ProcessUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// ProcessUsage has the totals of a process since it started.
+type ProcessUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and different after each restart.
+	ProcessId        uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	CpuMicroseconds  int64  `protobuf:"varint,2,opt,name=cpu_microseconds,json=cpuMicroseconds,proto3" json:"cpu_microseconds,omitempty"`
+	DiskBytesWritten int64  `protobuf:"varint,3,opt,name=disk_bytes_written,json=diskBytesWritten,proto3" json:"disk_bytes_written,omitempty"`
+	// The gRPC messages that the process has sent, and their payload.
+	SentMessageCount  int64 `protobuf:"varint,4,opt,name=sent_message_count,json=sentMessageCount,proto3" json:"sent_message_count,omitempty"`
+	SentBytes         int64 `protobuf:"varint,5,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	PeakResidentBytes int64 `protobuf:"varint,6,opt,name=peak_resident_bytes,json=peakResidentBytes,proto3" json:"peak_resident_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ProcessUsage) Reset() {
+	*x = ProcessUsage{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessUsage) ProtoMessage() {}
+
+func (x *ProcessUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessUsage.ProtoReflect.Descriptor instead.
+func (*ProcessUsage) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProcessUsage) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetCpuMicroseconds() int64 {
+	if x != nil {
+		return x.CpuMicroseconds
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetDiskBytesWritten() int64 {
+	if x != nil {
+		return x.DiskBytesWritten
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetSentMessageCount() int64 {
+	if x != nil {
+		return x.SentMessageCount
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetSentBytes() int64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetPeakResidentBytes() int64 {
+	if x != nil {
+		return x.PeakResidentBytes
+	}
+	return 0
+}
+
 type TimestampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
@@ -127,7 +222,7 @@ type TimestampRequest struct {
 
 func (x *TimestampRequest) Reset() {
 	*x = TimestampRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[2]
+	mi := &file_cutwater_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +234,7 @@ func (x *TimestampRequest) String() string {
 func (*TimestampRequest) ProtoMessage() {}
 
 func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[2]
+	mi := &file_cutwater_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +247,7 @@ func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampRequest.ProtoReflect.Descriptor instead.
 func (*TimestampRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TimestampRequest) GetCount() uint32 {
@@ -172,7 +267,7 @@ type TimestampResponse struct {
 
 func (x *TimestampResponse) Reset() {
 	*x = TimestampResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[3]
+	mi := &file_cutwater_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +279,7 @@ func (x *TimestampResponse) String() string {
 func (*TimestampResponse) ProtoMessage() {}
 
 func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[3]
+	mi := &file_cutwater_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +292,7 @@ func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimestampResponse.ProtoReflect.Descriptor instead.
 func (*TimestampResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TimestampResponse) GetFirst() uint64 {
@@ -223,7 +318,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[4]
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +330,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[4]
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +343,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreRecord) GetNodeId() uint64 {
@@ -303,7 +398,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +410,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +423,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Directory) GetVersion() uint64 {
@@ -357,7 +452,7 @@ type LocateShardsRequest struct {
 
 func (x *LocateShardsRequest) Reset() {
 	*x = LocateShardsRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +464,7 @@ func (x *LocateShardsRequest) String() string {
 func (*LocateShardsRequest) ProtoMessage() {}
 
 func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +477,7 @@ func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsRequest.ProtoReflect.Descriptor instead.
 func (*LocateShardsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateShardsRequest) GetStart() []byte {
@@ -417,7 +512,7 @@ type LocateShardsResponse struct {
 
 func (x *LocateShardsResponse) Reset() {
 	*x = LocateShardsResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +524,7 @@ func (x *LocateShardsResponse) String() string {
 func (*LocateShardsResponse) ProtoMessage() {}
 
 func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +537,7 @@ func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsResponse.ProtoReflect.Descriptor instead.
 func (*LocateShardsResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LocateShardsResponse) GetLocations() []*ShardLocation {
@@ -468,7 +563,7 @@ type AllocateShardIDResponse struct {
 
 func (x *AllocateShardIDResponse) Reset() {
 	*x = AllocateShardIDResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +575,7 @@ func (x *AllocateShardIDResponse) String() string {
 func (*AllocateShardIDResponse) ProtoMessage() {}
 
 func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +588,7 @@ func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateShardIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateShardIDResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AllocateShardIDResponse) GetShardId() uint64 {
@@ -518,7 +613,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +625,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +638,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardReport) GetShard() *ShardDescriptor {
@@ -595,14 +690,15 @@ type HeartbeatRequest struct {
 	// Event counts since the store started.
 	Events map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The store's age when it read events, so that rates need no other clock.
-	UptimeMs      int64 `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UptimeMs      int64         `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Usage         *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +710,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +723,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -679,6 +775,13 @@ func (x *HeartbeatRequest) GetUptimeMs() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetUsage() *ProcessUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -695,7 +798,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +810,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +823,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -758,6 +861,236 @@ func (x *HeartbeatResponse) GetFirstShard() *ShardDescriptor {
 	return nil
 }
 
+// AssignmentRequest asks from which stores a worker is to claim the rows of one
+// observer, and renews its lease on them.
+type AssignmentRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	WorkerId   uint64                 `protobuf:"fixed64,1,opt,name=worker_id,json=workerId,proto3" json:"worker_id,omitempty"`
+	WorkerName string                 `protobuf:"bytes,2,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
+	Observer   string                 `protobuf:"bytes,3,opt,name=observer,proto3" json:"observer,omitempty"`
+	// The stores of the last response.
+	Stores []*StoreLoad `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	// The worker is stopping, and gives up its stores.
+	IsLeaving        bool          `protobuf:"varint,5,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	DirectoryVersion uint64        `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	Usage            *ProcessUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The rows that the worker has run again after a failed transaction.
+	RepeatedRowCount uint64 `protobuf:"varint,8,opt,name=repeated_row_count,json=repeatedRowCount,proto3" json:"repeated_row_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AssignmentRequest) Reset() {
+	*x = AssignmentRequest{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignmentRequest) ProtoMessage() {}
+
+func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignmentRequest.ProtoReflect.Descriptor instead.
+func (*AssignmentRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AssignmentRequest) GetWorkerId() uint64 {
+	if x != nil {
+		return x.WorkerId
+	}
+	return 0
+}
+
+func (x *AssignmentRequest) GetWorkerName() string {
+	if x != nil {
+		return x.WorkerName
+	}
+	return ""
+}
+
+func (x *AssignmentRequest) GetObserver() string {
+	if x != nil {
+		return x.Observer
+	}
+	return ""
+}
+
+func (x *AssignmentRequest) GetStores() []*StoreLoad {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *AssignmentRequest) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
+}
+
+func (x *AssignmentRequest) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *AssignmentRequest) GetUsage() *ProcessUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *AssignmentRequest) GetRepeatedRowCount() uint64 {
+	if x != nil {
+		return x.RepeatedRowCount
+	}
+	return 0
+}
+
+type StoreLoad struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The share of one worker that the store's rows need.
+	Load float64 `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
+	// The worker cannot claim or commit the store's rows.
+	IsFailing     bool `protobuf:"varint,3,opt,name=is_failing,json=isFailing,proto3" json:"is_failing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreLoad) Reset() {
+	*x = StoreLoad{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLoad) ProtoMessage() {}
+
+func (x *StoreLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
+func (*StoreLoad) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StoreLoad) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *StoreLoad) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *StoreLoad) GetIsFailing() bool {
+	if x != nil {
+		return x.IsFailing
+	}
+	return false
+}
+
+type AssignmentResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for a worker that stands by.
+	StoreNodeIds []uint64 `protobuf:"fixed64,1,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
+	// When to ask again.
+	DelayMilliseconds uint32 `protobuf:"varint,2,opt,name=delay_milliseconds,json=delayMilliseconds,proto3" json:"delay_milliseconds,omitempty"`
+	// Set if the caller's version is not current.
+	Directory     *Directory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignmentResponse) Reset() {
+	*x = AssignmentResponse{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignmentResponse) ProtoMessage() {}
+
+func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignmentResponse.ProtoReflect.Descriptor instead.
+func (*AssignmentResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AssignmentResponse) GetStoreNodeIds() []uint64 {
+	if x != nil {
+		return x.StoreNodeIds
+	}
+	return nil
+}
+
+func (x *AssignmentResponse) GetDelayMilliseconds() uint32 {
+	if x != nil {
+		return x.DelayMilliseconds
+	}
+	return 0
+}
+
+func (x *AssignmentResponse) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
 type PinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	PinId uint64                 `protobuf:"fixed64,1,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
@@ -769,7 +1102,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1114,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1127,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PinRequest) GetPinId() uint64 {
@@ -822,7 +1155,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1167,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1180,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -870,13 +1203,14 @@ type ClusterStatus struct {
 	Stores        []*StoreStatus         `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	Shards        []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	SafePoint     uint64                 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	Workers       []*WorkerStatus        `protobuf:"bytes,10,rep,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1222,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1235,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -932,18 +1266,110 @@ func (x *ClusterStatus) GetSafePoint() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetWorkers() []*WorkerStatus {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+type WorkerStatus struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Observer         string                 `protobuf:"bytes,2,opt,name=observer,proto3" json:"observer,omitempty"`
+	StoreCount       uint32                 `protobuf:"varint,3,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	Load             float64                `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`
+	Usage            *ProcessUsage          `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	RepeatedRowCount uint64                 `protobuf:"varint,6,opt,name=repeated_row_count,json=repeatedRowCount,proto3" json:"repeated_row_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *WorkerStatus) Reset() {
+	*x = WorkerStatus{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerStatus) ProtoMessage() {}
+
+func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
+func (*WorkerStatus) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WorkerStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WorkerStatus) GetObserver() string {
+	if x != nil {
+		return x.Observer
+	}
+	return ""
+}
+
+func (x *WorkerStatus) GetStoreCount() uint32 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
+}
+
+func (x *WorkerStatus) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *WorkerStatus) GetUsage() *ProcessUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *WorkerStatus) GetRepeatedRowCount() uint64 {
+	if x != nil {
+		return x.RepeatedRowCount
+	}
+	return 0
+}
+
 type CoordinatorStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Usage         *ProcessUsage          `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1381,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1394,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -992,19 +1418,27 @@ func (x *CoordinatorStatus) GetState() string {
 	return ""
 }
 
+func (x *CoordinatorStatus) GetUsage() *ProcessUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 type StoreStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         *StoreRecord           `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Events        map[string]uint64      `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	UptimeMs      int64                  `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Usage         *ProcessUsage          `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1450,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1463,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -1060,6 +1494,13 @@ func (x *StoreStatus) GetUptimeMs() int64 {
 	return 0
 }
 
+func (x *StoreStatus) GetUsage() *ProcessUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 type ShardStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Report        *ShardReport           `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
@@ -1070,7 +1511,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1523,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1536,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -1131,7 +1572,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1584,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1597,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -1236,7 +1677,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1689,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1702,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -1304,12 +1745,23 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\"\a\n" +
-	"\x05Empty\"t\n" +
+	"\x05Empty\"\xa2\x01\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12(\n" +
-	"\x10founder_node_ids\x18\x03 \x03(\x06R\x0efounderNodeIds\"(\n" +
+	"\x10founder_node_ids\x18\x03 \x03(\x06R\x0efounderNodeIds\x12,\n" +
+	"\x05usage\x18\n" +
+	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\"\x83\x02\n" +
+	"\fProcessUsage\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
+	"\x10cpu_microseconds\x18\x02 \x01(\x03R\x0fcpuMicroseconds\x12,\n" +
+	"\x12disk_bytes_written\x18\x03 \x01(\x03R\x10diskBytesWritten\x12,\n" +
+	"\x12sent_message_count\x18\x04 \x01(\x03R\x10sentMessageCount\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
+	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\"(\n" +
 	"\x10TimestampRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\")\n" +
 	"\x11TimestampResponse\x12\x14\n" +
@@ -1340,7 +1792,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
-	"\fis_underused\x18\x05 \x01(\bR\visUnderused\"\xfd\x02\n" +
+	"\fis_underused\x18\x05 \x01(\bR\visUnderused\"\xab\x03\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -1349,7 +1801,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\areports\x18\x04 \x03(\v2\x15.cutwater.ShardReportR\areports\x12'\n" +
 	"\x0fleaderless_rows\x18\x05 \x03(\fR\x0eleaderlessRows\x12>\n" +
 	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\x1b\n" +
-	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x1a9\n" +
+	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
+	"\x05usage\x18\x14 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +
@@ -1360,29 +1813,63 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12@\n" +
 	"\x0ecurrent_shards\x18\x04 \x03(\v2\x19.cutwater.ShardDescriptorR\rcurrentShards\x12:\n" +
 	"\vfirst_shard\x18\x05 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
-	"firstShard\"A\n" +
+	"firstShard\"\xc2\x02\n" +
+	"\x11AssignmentRequest\x12\x1b\n" +
+	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
+	"\vworker_name\x18\x02 \x01(\tR\n" +
+	"workerName\x12\x1a\n" +
+	"\bobserver\x18\x03 \x01(\tR\bobserver\x12+\n" +
+	"\x06stores\x18\x04 \x03(\v2\x13.cutwater.StoreLoadR\x06stores\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12+\n" +
+	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12,\n" +
+	"\x05usage\x18\a \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
+	"\x12repeated_row_count\x18\b \x01(\x04R\x10repeatedRowCount\"W\n" +
+	"\tStoreLoad\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
+	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
+	"\n" +
+	"is_failing\x18\x03 \x01(\bR\tisFailing\"\x9c\x01\n" +
+	"\x12AssignmentResponse\x12$\n" +
+	"\x0estore_node_ids\x18\x01 \x03(\x06R\fstoreNodeIds\x12-\n" +
+	"\x12delay_milliseconds\x18\x02 \x01(\rR\x11delayMilliseconds\x121\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\"A\n" +
 	"\n" +
 	"PinRequest\x12\x15\n" +
 	"\x06pin_id\x18\x01 \x01(\x06R\x05pinId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"A\n" +
 	"\x12RetireStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"\xcd\x01\n" +
+	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"\xff\x01\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
 	"\x06shards\x18\x03 \x03(\v2\x15.cutwater.ShardStatusR\x06shards\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x04 \x01(\x04R\tsafePoint\"\\\n" +
+	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x120\n" +
+	"\aworkers\x18\n" +
+	" \x03(\v2\x16.cutwater.WorkerStatusR\aworkers\"\xcf\x01\n" +
+	"\fWorkerStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bobserver\x18\x02 \x01(\tR\bobserver\x12\x1f\n" +
+	"\vstore_count\x18\x03 \x01(\rR\n" +
+	"storeCount\x12\x12\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\x12,\n" +
+	"\x05usage\x18\x05 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
+	"\x12repeated_row_count\x18\x06 \x01(\x04R\x10repeatedRowCount\"\x8a\x01\n" +
 	"\x11CoordinatorStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\tR\x05state\"\xe3\x01\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12,\n" +
+	"\x05usage\x18\n" +
+	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\"\x91\x02\n" +
 	"\vStoreStatus\x12+\n" +
 	"\x05store\x18\x01 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x129\n" +
 	"\x06events\x18\x03 \x03(\v2!.cutwater.StoreStatus.EventsEntryR\x06events\x12\x1b\n" +
-	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x1a9\n" +
+	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
+	"\x05usage\x18\n" +
+	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
@@ -1408,13 +1895,14 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\x12:\n" +
 	"\vfirst_shard\x18\x04 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x121\n" +
-	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards2\xa0\x04\n" +
+	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards2\xeb\x04\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
 	"\fLocateShards\x12\x1d.cutwater.LocateShardsRequest\x1a\x1e.cutwater.LocateShardsResponse\x12E\n" +
 	"\x0fAllocateShardID\x12\x0f.cutwater.Empty\x1a!.cutwater.AllocateShardIDResponse\x12D\n" +
-	"\tHeartbeat\x12\x1a.cutwater.HeartbeatRequest\x1a\x1b.cutwater.HeartbeatResponse\x124\n" +
+	"\tHeartbeat\x12\x1a.cutwater.HeartbeatRequest\x1a\x1b.cutwater.HeartbeatResponse\x12I\n" +
+	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
 	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12<\n" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x125\n" +
 	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
@@ -1431,79 +1919,95 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
-	(*TimestampRequest)(nil),        // 2: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),       // 3: cutwater.TimestampResponse
-	(*StoreRecord)(nil),             // 4: cutwater.StoreRecord
-	(*Directory)(nil),               // 5: cutwater.Directory
-	(*LocateShardsRequest)(nil),     // 6: cutwater.LocateShardsRequest
-	(*LocateShardsResponse)(nil),    // 7: cutwater.LocateShardsResponse
-	(*AllocateShardIDResponse)(nil), // 8: cutwater.AllocateShardIDResponse
-	(*ShardReport)(nil),             // 9: cutwater.ShardReport
-	(*HeartbeatRequest)(nil),        // 10: cutwater.HeartbeatRequest
-	(*HeartbeatResponse)(nil),       // 11: cutwater.HeartbeatResponse
-	(*PinRequest)(nil),              // 12: cutwater.PinRequest
-	(*RetireStoreRequest)(nil),      // 13: cutwater.RetireStoreRequest
-	(*ClusterStatus)(nil),           // 14: cutwater.ClusterStatus
-	(*CoordinatorStatus)(nil),       // 15: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 16: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 17: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 18: cutwater.CoordinatorState
-	(*CoordinatorCommand)(nil),      // 19: cutwater.CoordinatorCommand
-	nil,                             // 20: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 21: cutwater.StoreStatus.EventsEntry
-	(*ShardLocation)(nil),           // 22: cutwater.ShardLocation
-	(*ShardDescriptor)(nil),         // 23: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 24: cutwater.Membership
+	(*ProcessUsage)(nil),            // 2: cutwater.ProcessUsage
+	(*TimestampRequest)(nil),        // 3: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),       // 4: cutwater.TimestampResponse
+	(*StoreRecord)(nil),             // 5: cutwater.StoreRecord
+	(*Directory)(nil),               // 6: cutwater.Directory
+	(*LocateShardsRequest)(nil),     // 7: cutwater.LocateShardsRequest
+	(*LocateShardsResponse)(nil),    // 8: cutwater.LocateShardsResponse
+	(*AllocateShardIDResponse)(nil), // 9: cutwater.AllocateShardIDResponse
+	(*ShardReport)(nil),             // 10: cutwater.ShardReport
+	(*HeartbeatRequest)(nil),        // 11: cutwater.HeartbeatRequest
+	(*HeartbeatResponse)(nil),       // 12: cutwater.HeartbeatResponse
+	(*AssignmentRequest)(nil),       // 13: cutwater.AssignmentRequest
+	(*StoreLoad)(nil),               // 14: cutwater.StoreLoad
+	(*AssignmentResponse)(nil),      // 15: cutwater.AssignmentResponse
+	(*PinRequest)(nil),              // 16: cutwater.PinRequest
+	(*RetireStoreRequest)(nil),      // 17: cutwater.RetireStoreRequest
+	(*ClusterStatus)(nil),           // 18: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 19: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 20: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 21: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 22: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 23: cutwater.CoordinatorState
+	(*CoordinatorCommand)(nil),      // 24: cutwater.CoordinatorCommand
+	nil,                             // 25: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 26: cutwater.StoreStatus.EventsEntry
+	(*ShardLocation)(nil),           // 27: cutwater.ShardLocation
+	(*ShardDescriptor)(nil),         // 28: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 29: cutwater.Membership
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
-	4,  // 0: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	22, // 1: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	5,  // 2: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	23, // 3: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	4,  // 4: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	9,  // 5: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	20, // 6: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	5,  // 7: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	23, // 8: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	23, // 9: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	15, // 10: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	16, // 11: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	17, // 12: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	4,  // 13: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	21, // 14: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	9,  // 15: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	24, // 16: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	5,  // 17: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	23, // 18: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	23, // 19: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	4,  // 20: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	23, // 21: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	23, // 22: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	0,  // 23: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	2,  // 24: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 25: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	0,  // 26: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	10, // 27: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	12, // 28: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	13, // 29: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	0,  // 30: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,  // 31: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	3,  // 32: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	7,  // 33: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	8,  // 34: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	11, // 35: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	0,  // 36: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	0,  // 37: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	14, // 38: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	31, // [31:39] is the sub-list for method output_type
-	23, // [23:31] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
+	5,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	27, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	6,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	28, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	5,  // 5: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	10, // 6: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	25, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	2,  // 8: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	6,  // 9: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	28, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	28, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	14, // 12: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	2,  // 13: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	6,  // 14: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	20, // 15: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	21, // 16: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	22, // 17: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	19, // 18: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	2,  // 19: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	2,  // 20: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	5,  // 21: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	26, // 22: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	2,  // 23: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	10, // 24: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	29, // 25: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	6,  // 26: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	28, // 27: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	28, // 28: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	5,  // 29: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	28, // 30: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	28, // 31: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	0,  // 32: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	3,  // 33: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	7,  // 34: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	0,  // 35: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	11, // 36: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	13, // 37: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	16, // 38: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	17, // 39: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	0,  // 40: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,  // 41: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	4,  // 42: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	8,  // 43: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	9,  // 44: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	12, // 45: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	15, // 46: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	0,  // 47: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	0,  // 48: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	18, // 49: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	41, // [41:50] is the sub-list for method output_type
+	32, // [32:41] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -1520,7 +2024,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

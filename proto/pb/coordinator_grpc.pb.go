@@ -24,6 +24,7 @@ const (
 	Coordinator_LocateShards_FullMethodName       = "/cutwater.Coordinator/LocateShards"
 	Coordinator_AllocateShardID_FullMethodName    = "/cutwater.Coordinator/AllocateShardID"
 	Coordinator_Heartbeat_FullMethodName          = "/cutwater.Coordinator/Heartbeat"
+	Coordinator_AssignStores_FullMethodName       = "/cutwater.Coordinator/AssignStores"
 	Coordinator_PinSnapshot_FullMethodName        = "/cutwater.Coordinator/PinSnapshot"
 	Coordinator_RetireStore_FullMethodName        = "/cutwater.Coordinator/RetireStore"
 	Coordinator_GetStatus_FullMethodName          = "/cutwater.Coordinator/GetStatus"
@@ -42,6 +43,7 @@ type CoordinatorClient interface {
 	LocateShards(ctx context.Context, in *LocateShardsRequest, opts ...grpc.CallOption) (*LocateShardsResponse, error)
 	AllocateShardID(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*AllocateShardIDResponse, error)
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
+	AssignStores(ctx context.Context, in *AssignmentRequest, opts ...grpc.CallOption) (*AssignmentResponse, error)
 	PinSnapshot(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
@@ -108,6 +110,16 @@ func (c *coordinatorClient) Heartbeat(ctx context.Context, in *HeartbeatRequest,
 	return out, nil
 }
 
+func (c *coordinatorClient) AssignStores(ctx context.Context, in *AssignmentRequest, opts ...grpc.CallOption) (*AssignmentResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AssignmentResponse)
+	err := c.cc.Invoke(ctx, Coordinator_AssignStores_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) PinSnapshot(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -151,6 +163,7 @@ type CoordinatorServer interface {
 	LocateShards(context.Context, *LocateShardsRequest) (*LocateShardsResponse, error)
 	AllocateShardID(context.Context, *Empty) (*AllocateShardIDResponse, error)
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
+	AssignStores(context.Context, *AssignmentRequest) (*AssignmentResponse, error)
 	PinSnapshot(context.Context, *PinRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
 	GetStatus(context.Context, *Empty) (*ClusterStatus, error)
@@ -178,6 +191,9 @@ func (UnimplementedCoordinatorServer) AllocateShardID(context.Context, *Empty) (
 }
 func (UnimplementedCoordinatorServer) Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Heartbeat not implemented")
+}
+func (UnimplementedCoordinatorServer) AssignStores(context.Context, *AssignmentRequest) (*AssignmentResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AssignStores not implemented")
 }
 func (UnimplementedCoordinatorServer) PinSnapshot(context.Context, *PinRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PinSnapshot not implemented")
@@ -288,6 +304,24 @@ func _Coordinator_Heartbeat_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_AssignStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AssignmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).AssignStores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_AssignStores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).AssignStores(ctx, req.(*AssignmentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_PinSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PinRequest)
 	if err := dec(in); err != nil {
@@ -364,6 +398,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Heartbeat",
 			Handler:    _Coordinator_Heartbeat_Handler,
+		},
+		{
+			MethodName: "AssignStores",
+			Handler:    _Coordinator_AssignStores_Handler,
 		},
 		{
 			MethodName: "PinSnapshot",

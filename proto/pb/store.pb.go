@@ -1449,9 +1449,13 @@ func (x *ClaimRequest) GetMaxRowCount() uint32 {
 }
 
 type ClaimResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClaimId       uint64                 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
-	Rows          []*NotifiedRow         `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ClaimId uint64                 `protobuf:"fixed64,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	Rows    []*NotifiedRow         `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The rows that did not fit in the claim.
+	RemainingRowCount uint32 `protobuf:"varint,3,opt,name=remaining_row_count,json=remainingRowCount,proto3" json:"remaining_row_count,omitempty"`
+	// The rows have failed before, and must not share a transaction with others.
+	IsRetry       bool `protobuf:"varint,4,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1502,20 @@ func (x *ClaimResponse) GetRows() []*NotifiedRow {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *ClaimResponse) GetRemainingRowCount() uint32 {
+	if x != nil {
+		return x.RemainingRowCount
+	}
+	return 0
+}
+
+func (x *ClaimResponse) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
 }
 
 type NotifiedRow struct {
@@ -2192,10 +2210,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"N\n" +
 	"\fClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\"\n" +
-	"\rmax_row_count\x18\x02 \x01(\rR\vmaxRowCount\"U\n" +
+	"\rmax_row_count\x18\x02 \x01(\rR\vmaxRowCount\"\xa0\x01\n" +
 	"\rClaimResponse\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12)\n" +
-	"\x04rows\x18\x02 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"r\n" +
+	"\x04rows\x18\x02 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\x12.\n" +
+	"\x13remaining_row_count\x18\x03 \x01(\rR\x11remainingRowCount\x12\x19\n" +
+	"\bis_retry\x18\x04 \x01(\bR\aisRetry\"r\n" +
 	"\vNotifiedRow\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x14\n" +

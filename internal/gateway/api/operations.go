@@ -87,4 +87,6 @@ type StatusResponse struct {
 	Index      *IndexStatus `json:"index"`
 	IndexError string       `json:"index_error,omitempty"`
 	Ingest     IngestStatus `json:"ingest"`
+	// Usage is that of the gateway that answered.
+	Usage client.ProcessUsage `json:"usage"`
 }

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// ProcessUsage has the totals of a process since it started, as it last reported them.
+type ProcessUsage struct {
+	// ProcessID is random and changes with each restart. All fields are zero if the
+	// process has not reported.
+	ProcessID        string `json:"process_id"`
+	CPUMicroseconds  int64  `json:"cpu_us"`
+	DiskBytesWritten int64  `json:"disk_bytes_written"`
+	// SentMessageCount and SentBytes cover the messages to other nodes.
+	SentMessageCount  int64 `json:"sent_messages"`
+	SentBytes         int64 `json:"sent_bytes"`
+	PeakResidentBytes int64 `json:"peak_resident_bytes"`
+}
+
+// ReadProcessUsage returns the usage of the calling process.
+func ReadProcessUsage() ProcessUsage { return newProcessUsage(rpc.ReadUsage()) }
+
+func newProcessUsage(usage *pb.ProcessUsage) ProcessUsage {
+	return ProcessUsage{
+		ProcessID: formatNodeID(usage.GetProcessId()), CPUMicroseconds: usage.GetCpuMicroseconds(), DiskBytesWritten: usage.GetDiskBytesWritten(),
+		SentMessageCount: usage.GetSentMessageCount(), SentBytes: usage.GetSentBytes(), PeakResidentBytes: usage.GetPeakResidentBytes(),
+	}
+}
+
+// WorkerStatus describes a worker's part in one observer.
+type WorkerStatus struct {
+	Name     string `json:"name"`
+	Observer string `json:"observer"`
+	// StoreCount is the number of stores from which it claims rows, and zero if it stands by.
+	StoreCount int `json:"store_count"`
+	// Load is 1 if the rows of those stores fill its batches.
+	Load float64 `json:"load"`
+	// RepeatedRowCount counts the rows that it has run again after a failed transaction.
+	RepeatedRowCount uint64       `json:"repeated_rows"`
+	Usage            ProcessUsage `json:"usage"`
+}
+
+func convertWorkers(workers []*pb.WorkerStatus) []WorkerStatus {
+	converted := make([]WorkerStatus, len(workers))
+	for index, worker := range workers {
+		converted[index] = WorkerStatus{worker.Name, worker.Observer, int(worker.StoreCount), worker.Load, worker.RepeatedRowCount, newProcessUsage(worker.Usage)}
+	}
+	return converted
+}

@@ -1,0 +1,162 @@
+// Package assignment decides from which stores each worker claims notified rows.
+//
+// A transaction costs messages in every store that it touches, so the rows of all
+// stores go to as few workers as can fill their batches. The other workers stand
+// by: they talk to no store, and ask for work often enough that one of them
+// arrives every few milliseconds.
+//
+// A call only ever adds stores to the caller, which learns of them before their
+// previous worker learns of the loss. So a change leaves no store unserved. All
+// state is soft, and no safety property depends on it. journal/finding-work.md has
+// the alternatives.
+package assignment
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// renewalInterval separates the calls of an active worker, whose stores go to
+	// others after leaseTimeout without one.
+	renewalInterval = 250 * time.Millisecond
+	leaseTimeout    = 5 * renewalInterval
+	// standbyCallInterval separates the calls of all standby workers together, unless
+	// that leaves one silent for more than maxStandbyDelay.
+	standbyCallInterval = 10 * time.Millisecond
+	maxStandbyDelay     = 5 * time.Second
+)
+
+// Stores describes the stores of the cluster.
+type Stores struct {
+	Directory *pb.Directory
+	// IsLive reports whether a store is sending heartbeats.
+	IsLive func(nodeID uint64) bool
+}
+
+// Table holds the assignments of all observers. The zero value is empty. It is
+// safe for concurrent use.
+type Table struct {
+	mutex sync.Mutex
+	pools map[string]*pool
+}
+
+// pool is the workers of one observer.
+type pool struct {
+	workers map[uint64]*worker
+	// active has the workers with stores.
+	active map[uint64]*worker
+	// orphanLoads has the last load of the stores whose worker is gone.
+	orphanLoads map[uint64]float64
+}
+
+type worker struct {
+	id     uint64
+	status *pb.WorkerStatus
+	// expiry is when the worker counts as gone.
+	expiry time.Time
+	// loads has the load of each assigned store, and failing those that the worker cannot serve.
+	loads   map[uint64]float64
+	failing map[uint64]bool
+}
+
+// Assign records a worker's report, and returns its stores and the delay until its next call.
+func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Time) (nodeIDs []uint64, delay time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.getPool(request.Observer)
+	p.removeExpired(p.active, now)
+	caller := p.recordReport(request)
+	if request.IsLeaving {
+		p.removeWorker(caller)
+		return nil, 0
+	}
+	caller.expiry = now.Add(leaseTimeout)
+	p.rebalance(caller, stores)
+	if len(caller.loads) > 0 {
+		p.active[caller.id] = caller
+		return slices.Sorted(maps.Keys(caller.loads)), renewalInterval
+	}
+	delete(p.active, caller.id)
+	p.removeExpired(p.workers, now)
+	delay = min(max(time.Duration(p.countStandby())*standbyCallInterval, renewalInterval), maxStandbyDelay)
+	caller.expiry = now.Add(delay + leaseTimeout)
+	return nil, delay
+}
+
+// ListWorkers returns the workers that are not overdue, by name and observer.
+func (t *Table) ListWorkers(now time.Time) (statuses []*pb.WorkerStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, p := range t.pools {
+		p.removeExpired(p.workers, now)
+		for _, w := range p.workers {
+			status := w.status.CloneVT()
+			status.StoreCount, status.Load = uint32(len(w.loads)), w.sumLoads()
+			statuses = append(statuses, status)
+		}
+	}
+	slices.SortFunc(statuses, func(first, second *pb.WorkerStatus) int {
+		return cmp.Or(cmp.Compare(first.Name, second.Name), cmp.Compare(first.Observer, second.Observer))
+	})
+	return statuses
+}
+
+func (t *Table) getPool(observer string) *pool {
+	if t.pools == nil {
+		t.pools = map[string]*pool{}
+	}
+	if t.pools[observer] == nil {
+		t.pools[strings.Clone(observer)] = &pool{workers: map[uint64]*worker{}, active: map[uint64]*worker{}, orphanLoads: map[uint64]float64{}}
+	}
+	return t.pools[observer]
+}
+
+func (p *pool) countStandby() int { return len(p.workers) - len(p.active) }
+
+func (p *pool) removeExpired(candidates map[uint64]*worker, now time.Time) {
+	for _, w := range candidates {
+		if now.After(w.expiry) {
+			p.removeWorker(w)
+		}
+	}
+}
+
+func (p *pool) removeWorker(w *worker) {
+	maps.Copy(p.orphanLoads, w.loads)
+	delete(p.workers, w.id)
+	delete(p.active, w.id)
+}
+
+// recordReport returns the calling worker, which is in p.workers but not always in p.active.
+func (p *pool) recordReport(request *pb.AssignmentRequest) *worker {
+	w := p.workers[request.WorkerId]
+	if w == nil {
+		w = &worker{id: request.WorkerId, loads: map[uint64]float64{}, failing: map[uint64]bool{}}
+		p.workers[w.id] = w
+		// A worker keeps its stores through a change of the coordinators' leader.
+		for _, store := range request.Stores {
+			for _, other := range p.active {
+				p.takeStore(w, other, store.NodeId)
+			}
+			w.loads[store.NodeId] = store.Load
+		}
+	}
+	w.status = &pb.WorkerStatus{Name: request.WorkerName, Observer: request.Observer, Usage: request.Usage, RepeatedRowCount: request.RepeatedRowCount}
+	clear(w.failing)
+	for _, store := range request.Stores {
+		if previous, isAssigned := w.loads[store.NodeId]; isAssigned {
+			w.loads[store.NodeId] = smoothLoad(previous, store.Load)
+			if store.IsFailing {
+				w.failing[store.NodeId] = true
+			}
+		}
+	}
+	return w
+}

@@ -1,0 +1,23 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/coordinator/assignment"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// AssignStores implements pb.CoordinatorServer.
+func (c *coordinator) AssignStores(_ context.Context, request *pb.AssignmentRequest) (*pb.AssignmentResponse, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	stores := assignment.Stores{
+		Directory: l.replica.getDirectory(),
+		IsLive:    func(nodeID uint64) bool { return l.getSilence(nodeID) < suspectTimeout },
+	}
+	nodeIDs, delay := l.workers.Assign(request, stores, time.Now())
+	return &pb.AssignmentResponse{StoreNodeIds: nodeIDs, DelayMilliseconds: uint32(delay.Milliseconds()), Directory: l.getNewerDirectory(request.DirectoryVersion)}, nil
+}

@@ -1,0 +1,42 @@
+package rpc
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// diskBlockBytes is the unit of ru_oublock in getrusage(2).
+const diskBlockBytes = 512
+
+var (
+	processID                       = rand.Uint64()
+	sentMessageCount, sentByteCount atomic.Int64
+)
+
+func recordSentMessage(byteCount int) {
+	sentMessageCount.Add(1)
+	sentByteCount.Add(int64(byteCount))
+}
+
+// ReadUsage returns the totals of this process since it started.
+func ReadUsage() *pb.ProcessUsage {
+	var usage syscall.Rusage
+	// The call fails only for an invalid argument.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	if runtime.GOOS != "darwin" {
+		usage.Maxrss <<= 10
+	}
+	return &pb.ProcessUsage{
+		ProcessId:         processID,
+		CpuMicroseconds:   time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds(),
+		DiskBytesWritten:  usage.Oublock * diskBlockBytes,
+		SentMessageCount:  sentMessageCount.Load(),
+		SentBytes:         sentByteCount.Load(),
+		PeakResidentBytes: usage.Maxrss,
+	}
+}

@@ -1,0 +1,102 @@
+package protocol_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// startNamedWorker runs a worker with one slot until stop is called or the test ends.
+func (f *fixture) startNamedWorker(c *client.Client, name string, o observer.Observer) (stop func()) {
+	ctx, stop := context.WithCancel(f.ctx)
+	result := make(chan error, 1)
+	go func() {
+		result <- observer.Run(ctx, c, observer.Options{Name: name, Concurrency: 1, Logger: slog.New(slog.DiscardHandler)}, o)
+	}()
+	f.t.Cleanup(func() { require.NoError(f.t, <-result) })
+	f.waitUntil("the worker is listed", func() bool {
+		status, err := f.client.GetStatus(f.ctx)
+		return err == nil && slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.Name == name })
+	})
+	return stop
+}
+
+// A transaction per store would multiply the messages by the number of stores.
+func TestRowsOfSeveralStoresShareTransaction(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{StoreCount: 2})
+	f.splitAt("t:m")
+	var isShared atomic.Bool
+	recording := newRunCounter()
+	recording.Observe = func(_ context.Context, _ client.ReadWriter, rows []string) error {
+		isShared.CompareAndSwap(false, slices.Equal(rows, []string{"a", "z"}))
+		return nil
+	}
+	f.startWorker(f.client, recording)
+	f.subscribe()
+	members := f.findShard("t:a").Membership.Members
+	f.waitUntil("a batch has the rows of both stores", func() bool {
+		for index, row := range []string{"t:a", "t:z"} {
+			transfer := &pb.TransferLeaderRequest{ToNodeId: members[index].NodeId}
+			if _, err := f.router.CallRow(f.ctx, []byte(row), &pb.Request{Body: &pb.Request_TransferLeader{TransferLeader: transfer}}); err != nil {
+				return false
+			}
+		}
+		isShared.Store(false)
+		for range 3 {
+			f.setCells("x", "t:a", "t:z")
+		}
+		f.waitForObserver(recording)
+		return isShared.Load()
+	})
+}
+
+// Otherwise the stores' connections and polls would grow with the number of workers.
+func TestStandbyWorkerSendsNoRequestUntilItTakesOver(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	f.subscribe()
+	stopActive := f.startNamedWorker(f.client, "active", newRunCounter())
+	var requestCount atomic.Int64
+	f.startNamedWorker(f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
+		requestCount.Add(1)
+		return nil
+	})), "standby", newRunCounter())
+	f.setCells("1", "t:m")
+	f.waitForObserver(newRunCounter())
+	require.Zero(t, requestCount.Load())
+
+	stopActive()
+	f.setCells("2", "t:m")
+	f.waitForObserver(newRunCounter())
+	require.EqualValues(t, 2, f.getSum("runs:m"))
+}
+
+// The first worker renews its assignment while its only slot is stuck.
+func TestSaturatedWorkerIsRelieved(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	f.subscribe()
+	stuck := newRunCounter()
+	stuck.MaxBatchRows = 1
+	stuck.Observe = func(ctx context.Context, _ client.ReadWriter, _ []string) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	f.startNamedWorker(f.client, "stuck", stuck)
+	f.startNamedWorker(f.client, "standby", newRunCounter())
+	for index := range 5 {
+		f.setCells("x", fmt.Sprintf("t:%d", index))
+	}
+	f.waitUntil("only the stuck row is left", func() bool { return f.getObserverProgress().Backlog == 1 })
+}
