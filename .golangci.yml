@@ -75,7 +75,7 @@ linters:
     #   internal/coordinator, internal/store
     #   internal/routing, internal/node
     #   internal/mvcc, internal/multiraft
-    #   internal/rpc, internal/queue, internal/shardmap, internal/writebuffer
+    #   internal/rpc, internal/queue, internal/shardmap, internal/lsm
     #   proto
     depguard:
       rules:
@@ -126,7 +126,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
-            - github.com/cutwater/cutwater/internal/writebuffer
+            - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -144,7 +144,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
-            - github.com/cutwater/cutwater/internal/writebuffer
+            - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -161,7 +161,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
-            - github.com/cutwater/cutwater/internal/writebuffer
+            - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -176,7 +176,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
-            - github.com/cutwater/cutwater/internal/writebuffer
+            - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -189,7 +189,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
-            - github.com/cutwater/cutwater/internal/writebuffer
+            - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -200,7 +200,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
-            - github.com/cutwater/cutwater/internal/writebuffer
+            - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}

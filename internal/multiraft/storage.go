@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -127,15 +126,6 @@ func (h *Host) HasPosition(id raftlog.ID, position raftlog.Position) bool {
 	}
 	term, err := h.config.Log.GetTerm(id, position.Index)
 	return err == nil && (term == position.Term || position.Term == 0)
-}
-
-// ReadCommand returns the command at an index of a replica's log.
-func (h *Host) ReadCommand(id raftlog.ID, index uint64) ([]byte, error) {
-	entries, err := h.config.Log.GetEntries(id, index, index+1, math.MaxUint64)
-	if err != nil {
-		return nil, fmt.Errorf("read entry %d of group %d: %w", index, id.Group, err)
-	}
-	return entries[0].Data, nil
 }
 
 // RemoveLog deletes the log of a replica that is not running.

@@ -2,7 +2,10 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"math"
+
+	"github.com/cutwater/cutwater/internal/lsm"
 )
 
 // ChangeOptions selects the versions that ScanChanges reads.
@@ -23,7 +26,8 @@ type ChangeOptions struct {
 // for its first if those are two versions. A reference is a set of the value that it
 // refers to. A counter has one add with the sum of its deltas, unless that is zero.
 //
-// Except to follow a reference, it needs no key at or below options.Since.
+// Except to follow a reference, it reads only the runs that have a key above
+// options.Since. It must be the last read of r.
 func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []byte) {
 	var column, rowPrefix, row []byte
 	if len(options.Column) > 0 {
@@ -36,9 +40,11 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 			changes, scan.mutations = changes.Append(row, scan.mutations), scan.mutations[:0]
 		}
 	}
+	r.err = cmp.Or(r.err, r.iterator.Close())
+	r.iterator = r.view.NewIterator(lsm.IteratorOptions{Lower: r.span.Lower, Upper: r.span.Upper, AfterTimestamp: options.Since})
 	r.isInGroup = r.isOneGroup
-	r.seek(r.lowerBound)
-	for columnCount := 0; r.iterator.Valid(); columnCount++ {
+	r.seek(r.span.Lower)
+	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)
 		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {

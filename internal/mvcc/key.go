@@ -1,13 +1,13 @@
-// Package mvcc maps versioned cells, counters, locks and notifications onto a
-// Pebble engine. It knows nothing of replication or the network.
+// Package mvcc maps versioned cells and counters onto the keys of an lsm.Tree, and
+// keeps a shard's locks and notifications. It knows nothing of replication or the
+// network.
 //
-// Every engine key of a row starts with a keyspace byte and the escaped row
-// key, so a shard is one span in each keyspace:
+// A key starts with a keyspace byte and the escaped row key, so a shard is one span
+// in each keyspace. Only the data keyspace is in the tree.
 //
 //	'd' row 0 'c' column 0 ^timestamp kind   a version of a cell
 //	'd' row 0 'n' column 0 ^timestamp kind   a delta or rollup of a counter
 //	'd' row 0 'o' 0 ^start kind              the outcome of a transaction
-//	'l' row 0 start                          a lock record, under its first row
 //	'n' row 0 observer 0 timestamp           a notification
 //
 // Timestamps are big-endian; inverted ones sort newest first. Escaping replaces
@@ -18,7 +18,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cutwater/cutwater/internal/lsm"
 )
 
 // MaxRow is above every row key, because table names are ASCII.
@@ -33,12 +33,8 @@ type Keyspace byte
 // The keyspaces that are partitioned by row.
 const (
 	KeyspaceData          Keyspace = 'd'
-	KeyspaceLocks         Keyspace = 'l'
 	KeyspaceNotifications Keyspace = 'n'
 )
-
-// RowKeyspaces lists in engine order the keyspaces that are partitioned by row.
-var RowKeyspaces = []Keyspace{KeyspaceData, KeyspaceLocks, KeyspaceNotifications}
 
 // Family separates the cells, counters and transaction outcomes of a row.
 type Family byte
@@ -62,21 +58,23 @@ const (
 	kindReference
 )
 
+func (k kind) isCounter() bool { return k <= kindDelta }
+
 const (
 	timestampLength = 8
 	// versionLength is the length of the timestamp and kind that end a data key.
 	versionLength = timestampLength + 1
 )
 
-// Comparer orders keys bytewise. Its prefix is the row key up to its first byte 0
-// or 1. So a Bloom filter tells whether a table holds any key of a row, and also
-// serves scans of the rows that an application groups under such a separator.
-var Comparer = func() *pebble.Comparer {
-	comparer := *pebble.DefaultComparer
-	comparer.Name = "cutwater.rows.v1"
-	comparer.Split = getGroupPrefixLength
-	return &comparer
-}()
+// Schema describes the data keys to a tree. A key's group is its row key up to the
+// first byte 0 or 1. So a Bloom filter tells whether a run holds any key of a row,
+// and also serves scans of the rows that an application groups under such a separator.
+var Schema = lsm.Schema{
+	GetGroupLength: getGroupPrefixLength,
+	Describe: func(key []byte) (uint64, bool) {
+		return dataKey(key).getTimestamp(), dataKey(key).getKind() == kindTombstone
+	},
+}
 
 func getGroupPrefixLength(key []byte) int {
 	if index := bytes.IndexByte(key, 1); index >= 0 {
@@ -106,9 +104,9 @@ func (k Keyspace) GetBound(row []byte) []byte {
 	return k.appendRow(make([]byte, 0, len(row)+8), row)
 }
 
-// GetSpan returns iterator options that cover the rows [start, end).
-func (k Keyspace) GetSpan(start, end []byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: k.GetBound(start), UpperBound: k.GetBound(end)}
+// GetSpan returns the bounds of the keys of the rows [start, end).
+func (k Keyspace) GetSpan(start, end []byte) (lower, upper []byte) {
+	return k.GetBound(start), k.GetBound(end)
 }
 
 func (k Keyspace) appendRow(key, row []byte) []byte {
@@ -149,7 +147,7 @@ func appendUnescaped(text, escaped []byte) []byte {
 	}
 }
 
-// DecodeRow returns the row key of an engine key in one of the RowKeyspaces.
+// DecodeRow returns the row key of an engine key.
 func DecodeRow(key []byte) []byte {
 	row, _ := cutEscaped(key[1:])
 	return row

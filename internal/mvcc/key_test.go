@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
@@ -46,7 +45,7 @@ func TestDataKeysSortByPartsWithNewestFirst(t *testing.T) {
 			for _, b := range keys {
 				expected := cmp.Or(bytes.Compare(a.row, b.row), cmp.Compare(a.family, b.family), bytes.Compare(a.column, b.column),
 					cmp.Compare(b.timestamp, a.timestamp), cmp.Compare(a.kind, b.kind))
-				if actual := Comparer.Compare(a.encode(), b.encode()); actual != expected {
+				if actual := bytes.Compare(a.encode(), b.encode()); actual != expected {
 					t.Fatalf("keys %v and %v compare as %d, expected %d", a, b, actual, expected)
 				}
 				if isBelow := bytes.Compare(a.encode(), KeyspaceData.GetBound(b.row)) < 0; isBelow != (bytes.Compare(a.row, b.row) < 0) {
@@ -69,24 +68,11 @@ func TestKeysRoundTrip(t *testing.T) {
 		if index := slices.IndexFunc(group, func(character byte) bool { return character <= 1 }); index >= 0 {
 			group = group[:index]
 		}
-		require.Equal(t, 1+len(group)+1, Comparer.Split(key))
+		require.Equal(t, 1+len(group)+1, Schema.GetGroupLength(key))
 
 		notification := Notification{Observer: string(parts.column), Row: parts.row, Timestamp: parts.timestamp}
 		require.Equal(t, notification, decodeNotificationKey(EncodeNotificationKey(notification)))
 	})
-}
-
-func TestComparerMeetsPebbleContract(t *testing.T) {
-	var prefixes, suffixes [][]byte
-	for _, text := range []string{"", "\x00", "\x00\x00", "\x01", "\x02", "a", "a\x00", "a\xff", "\xff"} {
-		prefix := KeyspaceData.GetBound([]byte(text))
-		prefixLength := Comparer.Split(prefix)
-		prefixes = append(prefixes, prefix[:prefixLength])
-		for _, timestamp := range []uint64{0, 1, math.MaxUint64} {
-			suffixes = append(suffixes, appendVersion(appendColumn(bytes.Clone(prefix[prefixLength:]), FamilyCell, []byte(text)), timestamp, kindValue))
-		}
-	}
-	require.NoError(t, pebble.CheckComparer(Comparer, prefixes, suffixes))
 }
 
 func TestGetSuccessorLeavesItsArgumentIntact(t *testing.T) {

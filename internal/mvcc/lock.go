@@ -2,12 +2,7 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
-	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -78,56 +73,16 @@ func (l *Lock) Partition(start, end []byte) (inside, outside *Lock) {
 	return l.WithRows(within), l.WithRows(slices.Concat(below, above))
 }
 
-// EncodeKey returns the engine key of the lock record.
-func (l *Lock) EncodeKey() []byte {
-	return binary.BigEndian.AppendUint64(KeyspaceLocks.GetBound(l.FirstRow), l.StartTimestamp)
-}
-
-// LockTable holds the locks of one shard by start timestamp. It mirrors the
-// lock records in the engine, so that a commit is applied without a read.
+// LockTable holds the locks of one shard by start timestamp.
 type LockTable map[uint64][]*Lock
 
-// LoadLocks reads the lock records of the rows [start, end).
-func LoadLocks(reader pebble.Reader, start, end []byte) (LockTable, error) {
-	table := LockTable{}
-	err := VisitKeys(reader, KeyspaceLocks.GetSpan(start, end), func(key, value []byte) error {
-		var record pb.LockRecord
-		if err := record.UnmarshalVT(value); err != nil {
-			return fmt.Errorf("decode lock record %q: %w", key, err)
-		}
-		table[record.StartTimestamp] = append(table[record.StartTimestamp], NewLock(&record))
-		return nil
-	})
-	return table, err
-}
+// Add adds a lock, whose rows the transaction must not hold already.
+func (t LockTable) Add(lock *Lock) { t[lock.StartTimestamp] = append(t[lock.StartTimestamp], lock) }
 
-// VisitKeys calls visit for each engine key in span, in order, until it fails.
-// The arguments of visit are valid only during the call.
-func VisitKeys(reader pebble.Reader, span *pebble.IterOptions, visit func(key, value []byte) error) error {
-	return visitPositions(reader, span, func(iterator *pebble.Iterator) error {
-		value, err := iterator.ValueAndErr()
-		if err != nil {
-			return err
-		}
-		return visit(iterator.Key(), value)
-	})
-}
-
-// getValueLength does not fetch a value that is stored apart from its key.
-func getValueLength(iterator *pebble.Iterator) int {
-	value := iterator.LazyValue()
-	return value.Len()
-}
-
-func visitPositions(reader pebble.Reader, span *pebble.IterOptions, visit func(*pebble.Iterator) error) error {
-	iterator, err := reader.NewIter(span)
-	if err != nil {
-		return err
+func (t LockTable) set(startTimestamp uint64, locks []*Lock) {
+	if len(locks) == 0 {
+		delete(t, startTimestamp)
+	} else {
+		t[startTimestamp] = locks
 	}
-	for valid := iterator.First(); valid; valid = iterator.Next() {
-		if err := visit(iterator); err != nil {
-			return errors.Join(err, iterator.Close())
-		}
-	}
-	return iterator.Close()
 }

@@ -3,16 +3,17 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -34,32 +35,31 @@ type version struct {
 // modelledEngine applies each commit to an engine and to a list of all versions.
 type modelledEngine struct {
 	t        testingT
-	engine   *pebble.DB
-	locks    LockTable
+	tree     *lsm.Tree
+	writer   *Writer
 	versions map[address][]version
 	// lastTimestamp is that of the last commit. Start timestamps are odd.
-	lastTimestamp   uint64
-	written         *pb.Usage
-	spareDeltaCount int
+	lastTimestamp uint64
 }
 
 func newModelledEngine(t testingT) *modelledEngine {
-	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: Comparer, DisableWAL: true, Logger: silentLogger{pebble.DefaultLogger}})
+	directory, err := lsm.OpenDirectory(lsm.Options{FS: vfs.NewMem(), Path: "runs", Schema: Schema, BlockBytes: 100, SectionBytes: 400})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	return &modelledEngine{t: t, engine: engine, locks: LockTable{}, versions: map[address][]version{}}
+	t.Cleanup(func() { require.NoError(t, directory.Close()) })
+	tree := directory.NewTree(nil)
+	return &modelledEngine{t: t, tree: tree, writer: NewWriter(tree, nil), versions: map[address][]version{}}
 }
 
-type silentLogger struct{ pebble.Logger }
-
-func (silentLogger) Infof(string, ...any) {}
-
 func (m *modelledEngine) write(write func(*Writer)) {
-	writer := &Writer{Batch: m.engine.NewBatch(), Locks: m.locks}
-	write(writer)
-	require.NoError(m.t, writer.Batch.Commit(pebble.NoSync))
-	require.NoError(m.t, writer.Batch.Close())
-	m.written = m.written.Add(&writer.Written)
+	write(m.writer)
+	m.tree.Publish()
+}
+
+func commitNothing(lsm.Runs) error { return nil }
+
+func (m *modelledEngine) flush() {
+	lower, upper := KeyspaceData.GetSpan(nil, MaxRow)
+	require.NoError(m.t, m.tree.Flush(context.Background(), m.tree.Freeze(), lower, upper, commitNothing))
 }
 
 // commitMutation runs a transaction of one mutation.
@@ -67,7 +67,7 @@ func (m *modelledEngine) commitMutation(row string, mutation Mutation) {
 	m.lastTimestamp += 2
 	m.write(func(writer *Writer) {
 		rows := Batch(nil).Append([]byte(row), Mutations(nil).Append(mutation))
-		writer.AddLock(NewLock(&pb.LockRecord{StartTimestamp: m.lastTimestamp - 1, PrimaryRow: []byte(row), Rows: rows}))
+		writer.Locks.Add(NewLock(&pb.LockRecord{StartTimestamp: m.lastTimestamp - 1, PrimaryRow: []byte(row), Rows: rows}))
 		writer.ReleaseLocks(&pb.ReleaseCommand{
 			StartTimestamp: m.lastTimestamp - 1, CommitTimestamp: m.lastTimestamp, Start: []byte(row), End: GetSuccessor([]byte(row)), IsDecision: true,
 		}, nil)
@@ -83,20 +83,10 @@ func (m *modelledEngine) addDelta(row, column string, delta ...int64) {
 	m.commitMutation(row, Mutation{Operation: OperationAdd, Column: []byte(column), Value: Vector(delta).AppendEncoded(nil)})
 }
 
-func (m *modelledEngine) applyCommand(command *pb.MaintenanceCommand) {
-	m.write(func(writer *Writer) {
-		for _, entry := range command.Sets {
-			writer.Set(entry.Key, entry.Value)
-		}
-		for _, key := range command.Deletes {
-			writer.Delete(key)
-		}
-	})
-}
-
 func (m *modelledEngine) read(start []byte, read func(*Reader)) {
-	reader, err := NewReader(m.engine, start, MaxRow)
-	require.NoError(m.t, err)
+	view := m.tree.OpenView()
+	defer view.Close()
+	reader := NewReader(view, start, MaxRow)
 	defer func() { require.NoError(m.t, reader.Close()) }()
 	read(reader)
 }
@@ -104,17 +94,11 @@ func (m *modelledEngine) read(start []byte, read func(*Reader)) {
 func (m *modelledEngine) writeRollup(row, column string, timestamp uint64) (isWritten bool) {
 	m.read(nil, func(reader *Reader) {
 		if rollup := reader.ComputeRollup([]byte(row), []byte(column), timestamp); rollup != nil {
-			m.applyCommand(&pb.MaintenanceCommand{Sets: []*pb.KeyValue{rollup}})
+			m.write(func(writer *Writer) { writer.Maintain(&pb.MaintenanceCommand{Rollups: []*pb.KeyValue{rollup}}) })
 			isWritten = true
 		}
 	})
 	return isWritten
-}
-
-func (m *modelledEngine) measureUsage() *pb.Usage {
-	_, usage, err := FindMiddleRow(m.engine, nil, MaxRow, math.MaxInt64)
-	require.NoError(m.t, err)
-	return usage
 }
 
 var (
@@ -141,7 +125,7 @@ func (m *modelledEngine) commitRandomHistory(t *rapid.T) {
 			}
 			m.writeRollup(row, column, m.lastTimestamp-rapid.Uint64Range(0, 4).Draw(t, "rollup lag"))
 		case "flush":
-			require.NoError(t, m.engine.Flush())
+			m.flush()
 		}
 	}
 }

@@ -2,13 +2,13 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -21,7 +21,7 @@ const LongSumLength = 32
 
 const (
 	// stepsBeforeSeek is how many keys a scan steps over before a seek is cheaper.
-	stepsBeforeSeek = 8
+	stepsBeforeSeek = 16
 	// maxScannedColumns bounds the work of one scan that returns few cells.
 	maxScannedColumns = 100_000
 )
@@ -33,10 +33,11 @@ type Reader struct {
 	// OnLongSum, if set, is called for each counter whose read was a long sum.
 	OnLongSum func(row, column []byte)
 
-	iterator *pebble.Iterator
+	iterator *lsm.Iterator
 	// referenceIterator follows references without moving iterator.
-	referenceIterator *pebble.Iterator
-	lowerBound        []byte
+	referenceIterator *lsm.Iterator
+	view              *lsm.View
+	span              lsm.IteratorOptions
 	// isOneGroup is set if all the rows share a Bloom filter prefix.
 	isOneGroup bool
 	// isInGroup is set while iterator ends with the group of its last seek.
@@ -47,35 +48,21 @@ type Reader struct {
 	sum          Vector
 }
 
-// Source is an engine, or a view of one.
-type Source interface {
-	NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
-}
-
 // NewReader returns a reader of the rows [start, end).
-func NewReader(source Source, start, end []byte) (*Reader, error) {
-	options := KeyspaceData.GetSpan(start, end)
-	options.UseL6Filters = true
-	iterator, err := source.NewIter(options)
-	if err != nil {
-		return nil, err
-	}
-	return &Reader{iterator: iterator, lowerBound: options.LowerBound, isOneGroup: isSameGroup(options.LowerBound, options.UpperBound)}, nil
+func NewReader(view *lsm.View, start, end []byte) *Reader {
+	r := &Reader{view: view}
+	r.span.Lower, r.span.Upper = KeyspaceData.GetSpan(start, end)
+	r.iterator, r.isOneGroup = view.NewIterator(r.span), isSameGroup(r.span.Lower, r.span.Upper)
+	return r
 }
 
-// Close releases the view and returns the first engine error, if any.
+// Close returns the first error, if any. It does not close the view.
 func (r *Reader) Close() error {
-	r.recordError(r.iterator.Close())
+	err := r.iterator.Close()
 	if r.referenceIterator != nil {
-		r.recordError(r.referenceIterator.Close())
+		err = cmp.Or(err, r.referenceIterator.Close())
 	}
-	return r.err
-}
-
-func (r *Reader) recordError(err error) {
-	if r.err == nil {
-		r.err = err
-	}
+	return cmp.Or(err, r.err)
 }
 
 // Get returns the value of a cell or the encoded sum of a counter at timestamp.
@@ -104,11 +91,7 @@ func (r *Reader) GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTim
 	if !r.seekVersion(familyOutcome, primaryRow, nil, startTimestamp) || r.getKey().getTimestamp() != startTimestamp {
 		return 0, false
 	}
-	value := r.getValue()
-	if r.err != nil {
-		return 0, false
-	}
-	return binary.BigEndian.Uint64(value), true
+	return binary.BigEndian.Uint64(r.getValue()), true
 }
 
 // ComputeRollup returns the engine entry that records the sum of a counter at
@@ -145,8 +128,8 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 	var rowPrefix []byte
 	byteCount := 0
 	r.isInGroup, r.seekKey = r.isOneGroup, r.seekKey[:0]
-	r.seek(r.lowerBound)
-	for columnCount := 0; r.iterator.Valid(); columnCount++ {
+	r.seek(r.span.Lower)
+	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)
 		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
@@ -175,7 +158,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 // whether that key is in the current column.
 func (r *Reader) advanceTo(target []byte) bool {
 	r.seekKey = target
-	for stepCount := 0; r.iterator.Valid() && bytes.Compare(r.iterator.Key(), target) < 0; stepCount++ {
+	for stepCount := 0; r.iterator.IsValid() && bytes.Compare(r.iterator.GetKey(), target) < 0; stepCount++ {
 		if stepCount < stepsBeforeSeek {
 			r.iterator.Next()
 		} else {
@@ -187,9 +170,9 @@ func (r *Reader) advanceTo(target []byte) bool {
 
 func (r *Reader) seek(target []byte) {
 	if r.isInGroup {
-		r.iterator.SeekPrefixGE(target)
+		r.iterator.SeekInGroup(target)
 	} else {
-		r.iterator.SeekGE(target)
+		r.iterator.Seek(target)
 	}
 }
 
@@ -207,12 +190,7 @@ func (r *Reader) seekVersion(family Family, row, column []byte, timestamp uint64
 }
 
 func (r *Reader) isInColumn() bool {
-	if !r.iterator.Valid() {
-		// The next seek would clear the error.
-		r.recordError(r.iterator.Error())
-		return false
-	}
-	return bytes.HasPrefix(r.iterator.Key(), r.columnPrefix)
+	return r.iterator.IsValid() && bytes.HasPrefix(r.iterator.GetKey(), r.columnPrefix)
 }
 
 // readColumn reads from the current version. It returns nil for a deleted cell or
@@ -244,22 +222,15 @@ func (r *Reader) readColumn(family Family) *pb.Cell {
 
 // followReference returns a copy of the value that the current version refers to.
 func (r *Reader) followReference() []byte {
-	reference := Reference(r.getValue())
-	if r.referenceIterator == nil && r.err == nil {
-		r.referenceIterator, r.err = r.iterator.Clone(pebble.CloneOptions{})
+	if r.referenceIterator == nil {
+		r.referenceIterator = r.view.NewIterator(r.span)
 	}
-	if r.err != nil {
+	key := Reference(r.getValue()).encodeKey(r.getKey())
+	if !r.referenceIterator.SeekInGroup(key) || !bytes.Equal(r.referenceIterator.GetKey(), key) {
+		r.err = cmp.Or(r.err, fmt.Errorf("%w: %q", ErrDanglingReference, r.getKey()))
 		return nil
 	}
-	key := reference.encodeKey(r.getKey())
-	if !r.referenceIterator.SeekPrefixGE(key) || !bytes.Equal(r.referenceIterator.Key(), key) {
-		r.recordError(r.referenceIterator.Error())
-		r.recordError(fmt.Errorf("%w: %q", ErrDanglingReference, r.getKey()))
-		return nil
-	}
-	value, err := r.referenceIterator.ValueAndErr()
-	r.recordError(err)
-	return bytes.Clone(value)
+	return bytes.Clone(r.referenceIterator.GetValue())
 }
 
 // sumDeltas sets r.sum to the current and older entries down to the first
@@ -269,7 +240,7 @@ func (r *Reader) sumDeltas() (entryCount int) {
 	for {
 		r.sum = r.sum.AddEncoded(r.getValue())
 		entryCount++
-		if r.err != nil || r.getKey().getKind() == kindRollup {
+		if r.getKey().getKind() == kindRollup {
 			return entryCount
 		}
 		r.iterator.Next()
@@ -279,10 +250,6 @@ func (r *Reader) sumDeltas() (entryCount int) {
 	}
 }
 
-func (r *Reader) getKey() dataKey { return r.iterator.Key() }
+func (r *Reader) getKey() dataKey { return r.iterator.GetKey() }
 
-func (r *Reader) getValue() []byte {
-	value, err := r.iterator.ValueAndErr()
-	r.recordError(err)
-	return value
-}
+func (r *Reader) getValue() []byte { return r.iterator.GetValue() }

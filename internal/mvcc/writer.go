@@ -2,11 +2,11 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
-	"math"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -26,57 +26,74 @@ type Release struct {
 	Notifications []Notification
 }
 
-// Writer adds the effects of commands to an engine batch, and keeps the lock
-// table in step with it. It never reads the engine.
+// Writer applies the effects of commands to the rows of one shard, without reading
+// the tree. Locks and notifications are few and brief, so they stay in memory, and
+// a checkpoint stores them whole.
 type Writer struct {
-	// Batch must not be indexed: only an indexed batch can refuse a write.
-	Batch *pebble.Batch
+	Tree  *lsm.Tree
 	Locks LockTable
-	// Deferred has those of Locks whose record is only in the log, with its index.
-	Deferred map[*Lock]uint64
-	// Written counts the data keys added to Batch.
-	Written pb.Usage
-	// TombstoneCount counts those of them that delete a cell.
-	TombstoneCount int64
 
-	key []byte
+	notificationKeys map[string]struct{}
+	key              []byte
 }
 
-// Set writes an engine key.
-func (w *Writer) Set(key, value []byte) { _ = w.Batch.Set(key, value, nil) }
-
-// Delete removes an engine key.
-func (w *Writer) Delete(key []byte) { _ = w.Batch.Delete(key, nil) }
-
-// AddLock stores a lock, whose rows the transaction must not hold already.
-func (w *Writer) AddLock(lock *Lock) {
-	w.putLockRecord(lock)
-	w.Locks[lock.StartTimestamp] = append(w.Locks[lock.StartTimestamp], lock)
+// NewWriter returns a writer with the locks and notifications of a checkpoint.
+func NewWriter(tree *lsm.Tree, checkpoint *pb.Checkpoint) *Writer {
+	w := &Writer{Tree: tree, Locks: LockTable{}, notificationKeys: map[string]struct{}{}}
+	w.Absorb(checkpoint)
+	return w
 }
 
-// AddDeferredLock is AddLock for a record that can be read again from the log.
-// Most locks are released within milliseconds, and so never reach the engine.
-func (w *Writer) AddDeferredLock(lock *Lock, logIndex uint64) {
-	w.Locks[lock.StartTimestamp] = append(w.Locks[lock.StartTimestamp], lock)
-	w.Deferred[lock] = logIndex
-}
-
-// WriteDeferredLocks stores the deferred records with a log index below logIndex.
-func (w *Writer) WriteDeferredLocks(logIndex uint64) {
-	for lock, index := range w.Deferred {
-		if index < logIndex {
-			w.putLockRecord(lock)
-			delete(w.Deferred, lock)
-		}
+// Absorb adds the locks and notifications of a checkpoint of other rows.
+func (w *Writer) Absorb(checkpoint *pb.Checkpoint) {
+	for _, record := range checkpoint.GetLocks() {
+		w.Locks.Add(NewLock(record))
+	}
+	for _, key := range checkpoint.GetNotificationKeys() {
+		w.notificationKeys[string(key)] = struct{}{}
 	}
 }
 
-func (w *Writer) putLockRecord(lock *Lock) {
-	key, record := lock.EncodeKey(), lock.GetRecord()
-	operation := w.Batch.SetDeferred(len(key), record.SizeVT())
-	copy(operation.Key, key)
-	_, _ = record.MarshalToSizedBufferVT(operation.Value)
-	_ = operation.Finish()
+// GetCheckpoint returns the locks and notifications of the rows in state's shard,
+// in no particular order. A lock record that has other rows too is cut.
+func (w *Writer) GetCheckpoint(state *pb.ShardState) *pb.Checkpoint {
+	checkpoint, start, end := &pb.Checkpoint{State: state}, state.Shard.Start, state.Shard.End
+	for _, locks := range w.Locks {
+		for _, lock := range locks {
+			if inside, _ := lock.Partition(start, end); inside != nil {
+				checkpoint.Locks = append(checkpoint.Locks, inside.GetRecord())
+			}
+		}
+	}
+	lower, upper := KeyspaceNotifications.GetSpan(start, end)
+	for key := range w.notificationKeys {
+		if key >= string(lower) && key < string(upper) {
+			checkpoint.NotificationKeys = append(checkpoint.NotificationKeys, []byte(key))
+		}
+	}
+	return checkpoint
+}
+
+// ListNotifications returns all notifications, the oldest first.
+func (w *Writer) ListNotifications() []Notification {
+	notifications := make([]Notification, 0, len(w.notificationKeys))
+	for key := range w.notificationKeys {
+		notifications = append(notifications, decodeNotificationKey([]byte(key)))
+	}
+	slices.SortFunc(notifications, func(first, second Notification) int {
+		return cmp.Or(cmp.Compare(first.Timestamp, second.Timestamp), bytes.Compare(first.Row, second.Row))
+	})
+	return notifications
+}
+
+// Maintain adds the rollups of a command, and removes its notifications.
+func (w *Writer) Maintain(command *pb.MaintenanceCommand) {
+	for _, rollup := range command.Rollups {
+		w.Tree.Add(rollup.Key, rollup.Value)
+	}
+	for _, key := range command.ClearedNotificationKeys {
+		delete(w.notificationKeys, string(key))
+	}
 }
 
 // ReleaseLocks commits or rolls back the rows of one transaction in the range
@@ -91,13 +108,7 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 			kept = append(kept, lock)
 			continue
 		}
-		if _, isDeferred := w.Deferred[lock]; isDeferred {
-			delete(w.Deferred, lock)
-		} else {
-			w.Delete(lock.EncodeKey())
-		}
 		if remaining != nil {
-			w.putLockRecord(remaining)
 			kept = append(kept, remaining)
 		}
 		release := Release{Original: lock, Released: released, Remaining: remaining}
@@ -106,19 +117,11 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 		}
 		releases = append(releases, release)
 	}
-	w.setLocks(command.StartTimestamp, kept)
+	w.Locks.set(command.StartTimestamp, kept)
 	if command.IsDecision {
-		w.setData(encodeOutcomeKey(command.Start, command.StartTimestamp), binary.BigEndian.AppendUint64(nil, command.CommitTimestamp))
+		w.Tree.Add(encodeOutcomeKey(command.Start, command.StartTimestamp), binary.BigEndian.AppendUint64(nil, command.CommitTimestamp))
 	}
 	return releases
-}
-
-func (w *Writer) setLocks(startTimestamp uint64, locks []*Lock) {
-	if len(locks) == 0 {
-		delete(w.Locks, startTimestamp)
-	} else {
-		w.Locks[startTimestamp] = locks
-	}
 }
 
 func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.ObservedColumn) []Notification {
@@ -133,7 +136,6 @@ func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.Observe
 				w.setVersion(FamilyCell, mutation, timestamp, kindValue)
 			case OperationDelete:
 				w.setVersion(FamilyCell, mutation, timestamp, kindTombstone)
-				w.TombstoneCount++
 			case OperationCopy:
 				w.setVersion(FamilyCell, mutation, timestamp, kindReference)
 			case OperationAdd:
@@ -143,7 +145,7 @@ func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.Observe
 			for _, column := range observed {
 				if IsObserved(column, row, mutation) {
 					notification := Notification{Observer: column.Observer, Row: row, Timestamp: timestamp}
-					w.Set(EncodeNotificationKey(notification), nil)
+					w.notificationKeys[string(EncodeNotificationKey(notification))] = struct{}{}
 					notifications = append(notifications, notification)
 				}
 			}
@@ -154,47 +156,10 @@ func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.Observe
 
 func (w *Writer) setVersion(family Family, mutation Mutation, timestamp uint64, versionKind kind) {
 	w.key = appendVersion(appendColumn(w.key, family, mutation.Column), timestamp, versionKind)
-	w.setData(w.key, mutation.Value)
-}
-
-func (w *Writer) setData(key, value []byte) {
-	w.Set(key, value)
-	w.Written.Record(len(key), len(value))
+	w.Tree.Add(w.key, mutation.Value)
 }
 
 // IsObserved reports whether committing the mutation notifies column's observer.
 func IsObserved(column *pb.ObservedColumn, row []byte, mutation Mutation) bool {
 	return mutation.Operation != OperationAdd && bytes.Equal(mutation.Column, column.Column) && bytes.HasPrefix(row, column.TablePrefix)
-}
-
-// SplitLocks partitions the records that straddle boundary, and removes the
-// locks at or above it from the table, but not from the engine.
-func (w *Writer) SplitLocks(boundary []byte) {
-	w.WriteDeferredLocks(math.MaxUint64)
-	for startTimestamp, locks := range w.Locks {
-		var kept []*Lock
-		for _, lock := range locks {
-			left, right := lock.Partition(nil, boundary)
-			if left == nil {
-				continue
-			}
-			kept = append(kept, left)
-			if right != nil {
-				w.putLockRecord(left)
-				w.putLockRecord(right)
-			}
-		}
-		w.setLocks(startTimestamp, kept)
-	}
-}
-
-// LoadNotifications reads the notifications of the rows [start, end), ordered
-// by row, observer and timestamp.
-func LoadNotifications(reader pebble.Reader, start, end []byte) ([]Notification, error) {
-	var notifications []Notification
-	err := VisitKeys(reader, KeyspaceNotifications.GetSpan(start, end), func(key, _ []byte) error {
-		notifications = append(notifications, decodeNotificationKey(key))
-		return nil
-	})
-	return notifications, err
 }

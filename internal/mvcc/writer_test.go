@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -23,7 +24,7 @@ func listLockedRows(table LockTable) []string {
 	return rows
 }
 
-// After any partial releases and a split, the stored records of each side hold
+// After any partial releases and a split, the checkpoints of each side hold
 // exactly its rows that are still locked, and each released row has its effects.
 func TestLockRecordsFollowPartialReleasesAndSplit(t *testing.T) {
 	t.Parallel()
@@ -33,7 +34,7 @@ func TestLockRecordsFollowPartialReleasesAndSplit(t *testing.T) {
 		m := newModelledEngine(t)
 		rows := rowsGenerator.Filter(func(rows []string) bool { return len(rows) > 0 }).Draw(t, "rows")
 		m.write(func(writer *Writer) {
-			writer.AddLock(NewLock(&pb.LockRecord{StartTimestamp: 1, PrimaryRow: []byte("primary"), Rows: newBatch(rows...)}))
+			writer.Locks.Add(NewLock(&pb.LockRecord{StartTimestamp: 1, PrimaryRow: []byte("primary"), Rows: newBatch(rows...)}))
 		})
 		locked := rows
 		for range rapid.IntRange(0, 3).Draw(t, "release count") {
@@ -42,20 +43,16 @@ func TestLockRecordsFollowPartialReleasesAndSplit(t *testing.T) {
 			locked = filterRows(locked, func(row string) bool { return row < string(command.Start) || row >= string(command.End) })
 		}
 		boundary := generateText(0).Draw(t, "boundary")
-		m.write(func(writer *Writer) { writer.SplitLocks(boundary) })
-
+		left := NewWriter(m.tree, m.writer.GetCheckpoint(&pb.ShardState{Shard: &pb.ShardDescriptor{End: boundary}}))
+		right := NewWriter(m.tree, m.writer.GetCheckpoint(&pb.ShardState{Shard: &pb.ShardDescriptor{Start: boundary, End: end}}))
 		index, _ := slices.BinarySearch(locked, string(boundary))
-		left, err := LoadLocks(m.engine, nil, boundary)
-		require.NoError(t, err)
-		right, err := LoadLocks(m.engine, boundary, end)
-		require.NoError(t, err)
-		require.Equal(t, locked[:index], listLockedRows(m.locks))
-		require.Equal(t, locked[:index], listLockedRows(left))
-		require.Equal(t, locked[index:], listLockedRows(right))
+		require.Equal(t, locked[:index], listLockedRows(left.Locks))
+		require.Equal(t, locked[index:], listLockedRows(right.Locks))
 
-		var expectedNotifications []Notification
-		reader, err := NewReader(m.engine, nil, end)
-		require.NoError(t, err)
+		expectedNotifications := []Notification{}
+		view := m.tree.OpenView()
+		defer view.Close()
+		reader := NewReader(view, nil, end)
 		for _, row := range rows {
 			expected := &pb.Cell{}
 			if !slices.Contains(locked, row) {
@@ -65,9 +62,9 @@ func TestLockRecordsFollowPartialReleasesAndSplit(t *testing.T) {
 			require.True(t, expected.EqualVT(reader.Get(FamilyCell, []byte(row), []byte("c"), 2)), "row %q", row)
 		}
 		require.NoError(t, reader.Close())
-		notifications, err := LoadNotifications(m.engine, nil, end)
-		require.NoError(t, err)
-		require.Equal(t, expectedNotifications, notifications)
+		index, _ = slices.BinarySearchFunc(expectedNotifications, boundary, func(n Notification, row []byte) int { return bytes.Compare(n.Row, row) })
+		require.Equal(t, expectedNotifications[:index], left.ListNotifications())
+		require.Equal(t, expectedNotifications[index:], right.ListNotifications())
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 // FormatVersion is the version of everything in a data directory.
-const FormatVersion = 2
+const FormatVersion = 3
 
 const (
 	identityFileName = "IDENTITY"
@@ -46,7 +46,7 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 		var random [8]byte
 		_, _ = rand.Read(random[:])
 		n.identity = &pb.NodeIdentity{FormatVersion: FormatVersion, Role: role, NodeId: binary.BigEndian.Uint64(random[:]) | 1}
-		err = errors.Join(n.writeIdentity(), n.syncDirectory(n.FS.PathDir(n.DataDirectory)))
+		err = errors.Join(n.writeIdentity(), n.SyncDirectory(n.FS.PathDir(n.DataDirectory)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, directoryLock.Close())
@@ -127,10 +127,11 @@ func (n *Node) WriteFile(name string, data []byte) error {
 	if err := n.FS.Rename(path+temporarySuffix, path); err != nil {
 		return err
 	}
-	return n.syncDirectory(n.DataDirectory)
+	return n.SyncDirectory(n.DataDirectory)
 }
 
-func (n *Node) syncDirectory(path string) error {
+// SyncDirectory makes the names in a directory durable.
+func (n *Node) SyncDirectory(path string) error {
 	directory, err := n.FS.OpenDir(path)
 	if err != nil {
 		return err

@@ -2,8 +2,6 @@ package store
 
 import (
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -12,23 +10,24 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxDeferredLockAge is how many entries a lock may hold the log back by.
-const maxDeferredLockAge = 1024
-
 // applier applies a run of entries to a replica. Its results depend only on the
-// entries and the replicated state, so all replicas stay identical.
+// entries and the replicated state, so all replicas give the same answers.
 type applier struct {
 	*replica
-	// state and writer hold what has not been committed to the engine yet.
-	state  *pb.ShardState
-	writer mvcc.Writer
-	// leaderUpdates wait for the commit: a lock must not leave the leader's index
+	// state has not been published yet.
+	state *pb.ShardState
+	// leaderUpdates wait for the publication: a lock must not leave the leader's index
 	// before its data can be read.
 	leaderUpdates []func(*leader)
 }
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(entries []multiraft.Entry) error {
+	if err := r.awaitMemory(); err != nil {
+		return err
+	}
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
 	a := &applier{replica: r}
 	a.begin()
 	for index := range entries {
@@ -41,10 +40,12 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 			err = a.applyCommand(entry)
 		}
 		if err != nil {
+			r.isAbandoned = true
 			return err
 		}
 	}
-	return a.commit()
+	a.publish()
+	return nil
 }
 
 // begin copies the state shallowly: a field that changes is replaced, not modified.
@@ -53,22 +54,15 @@ func (a *applier) begin() {
 	a.state = &pb.ShardState{
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp,
-		Usage: old.Usage, Uncollected: old.Uncollected, Merge: old.Merge, Freeze: old.Freeze,
+		Merge: old.Merge, Freeze: old.Freeze,
 	}
-	a.writer = mvcc.Writer{Batch: a.buffer.NewBatch(), Locks: a.locks, Deferred: a.deferredLocks}
 }
 
-// commit writes the batch together with the applied position, and publishes both.
-func (a *applier) commit() error {
-	a.foldUsage()
-	a.writer.WriteDeferredLocks((max(a.state.AppliedIndex, maxDeferredLockAge) - maxDeferredLockAge) * maxChangesPerEntry)
-	a.state.DeferredLockIndexes = slices.Sorted(maps.Values(a.deferredLocks))
-	// Splits, merges and snapshots read a new descriptor from the engine.
-	mayDelay := a.state.Shard == a.getShard()
-	if err := a.buffer.Commit(a.writer.Batch, encodeShardKey(keyspaceState, a.id.Group), pb.MustMarshal(a.state), mayDelay); err != nil {
-		return err
-	}
+// publish makes the writes so far readable, together with the state.
+func (a *applier) publish() {
+	a.tree.Publish()
 	a.replica.state.Store(a.state)
+	queue.Signal(a.store.storageSignal)
 	if l := a.leader.Load(); l != nil && len(a.leaderUpdates) > 0 {
 		l.mutex.Lock()
 		for _, update := range a.leaderUpdates {
@@ -77,21 +71,6 @@ func (a *applier) commit() error {
 		l.mutex.Unlock()
 	}
 	a.leaderUpdates = nil
-	return nil
-}
-
-func (a *applier) commitAndContinue() error {
-	err := a.commit()
-	a.begin()
-	return err
-}
-
-func (a *applier) foldUsage() {
-	a.state.Usage, a.state.Uncollected = a.state.Usage.Add(&a.writer.Written), a.state.Uncollected.Add(&a.writer.Written)
-	// A tombstone also makes garbage of an older version, which may have been examined.
-	a.state.Uncollected.KeyCount += a.writer.TombstoneCount
-	a.writer.Written.Reset()
-	a.writer.TombstoneCount = 0
 }
 
 func (a *applier) updateLeader(update func(*leader)) {
@@ -145,18 +124,15 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 		a.state.ObservedColumns = addObservedColumn(a.state.ObservedColumns, effect.Observe.CloneVT())
 	case *pb.Command_SafePoint:
 		a.state.Fence, a.state.SafePoint = max(a.state.Fence, effect.SafePoint.Fence), max(a.state.SafePoint, effect.SafePoint.SafePoint)
-		// Readers must learn of a safe point before any deletion that it allows.
-		return a.commitAndContinue()
 	case *pb.Command_Split:
 		return a.applySplit(effect.Split.CloneVT(), entry)
 	case *pb.Command_Merge:
 		return a.applyMerge(effect.Merge.CloneVT(), entry)
 	case *pb.Command_Checksum:
-		if err := a.commitAndContinue(); err != nil {
-			return err
-		}
+		a.publish()
+		a.begin()
 		if entry.IsFirstApplication {
-			return a.startChecksum(effect.Checksum.ChecksumId)
+			a.startChecksum(effect.Checksum.ChecksumId)
 		}
 	default:
 		return fmt.Errorf("entry %d has an effect that this release does not know", entry.Position.Index)
@@ -167,16 +143,15 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) {
 	proposed, isProposer := entry.Attachment.([]*heldLock)
 	for index, record := range command.Locks {
-		lockIndex := entry.Position.Index*maxChangesPerEntry + uint64(index)
 		switch err := checkFence(a.state, record.StartTimestamp); {
 		case isProposer && err != nil:
 			proposed[index].refusal = err
 		case isProposer:
 			held := proposed[index]
-			a.writer.AddDeferredLock(held.Lock, lockIndex)
+			a.writer.Locks.Add(held.Lock)
 			a.updateLeader(func(*leader) { held.markApplied() })
 		case err == nil:
-			a.writer.AddDeferredLock(mvcc.NewLock(record), lockIndex)
+			a.writer.Locks.Add(mvcc.NewLock(record))
 		}
 	}
 	for _, release := range command.Releases {
@@ -195,15 +170,9 @@ func (a *applier) applyMaintenance(command *pb.MaintenanceCommand) error {
 	if command.ReadTimestamp != 0 && command.ReadTimestamp < a.state.SafePoint {
 		return pb.NewFailure(pb.Failure_TOO_OLD, "rollup at %d is below the safe point %d", command.ReadTimestamp, a.state.SafePoint)
 	}
-	for _, entry := range command.Sets {
-		a.writer.Set(entry.Key, entry.Value)
-	}
-	for _, key := range command.Deletes {
-		a.writer.Delete(key)
-	}
-	a.state.Usage, a.state.Uncollected = a.state.Usage.Add(command.UsageChange), a.state.Uncollected.Add(command.UncollectedChange)
-	if command.Compacts {
-		a.store.startCompaction(a.state.Shard)
+	a.writer.Maintain(command)
+	if command.StartsCheckpoint {
+		a.requestCheckpoint()
 	}
 	return nil
 }
@@ -224,19 +193,15 @@ func addObservedColumn(columns []*pb.ObservedColumn, column *pb.ObservedColumn) 
 	return append(slices.Clone(columns), column)
 }
 
-// changeEpoch commits a state with a new epoch. Commands that were evaluated
+// changeEpoch publishes a state with a new epoch. Commands that were evaluated
 // before it fail, so a leader can rebuild its memory from the applied state alone.
-// afterCommit runs while the shard has no leader here.
-func (a *applier) changeEpoch(afterCommit func(wasLeader bool) error) error {
+// change runs while the shard has no leader here.
+func (a *applier) changeEpoch(change func(wasLeader bool) error) error {
 	l := a.leader.Load()
 	a.StepDown()
-	// Another shard may take over these locks, and cannot read this shard's log.
-	a.writer.WriteDeferredLocks(math.MaxUint64)
-	if err := a.commit(); err != nil {
-		return err
-	}
-	if afterCommit != nil {
-		if err := afterCommit(l != nil); err != nil {
+	a.publish()
+	if change != nil {
+		if err := change(l != nil); err != nil {
 			return err
 		}
 	}

@@ -29,25 +29,22 @@ func (s *store) getChecksumJob(checksumID uint64) *checksumJob {
 	return value.(*checksumJob)
 }
 
-// startChecksum must be called between two of the shard's batches.
-func (r *replica) startChecksum(checksumID uint64) error {
+// startChecksum must be called with applyMutex held, and everything published.
+func (r *replica) startChecksum(checksumID uint64) {
 	s := r.store
 	job := s.getChecksumJob(checksumID)
 	select {
 	case <-job.started:
 		// The request was repeated. The replica keeps its first result.
-		return nil
+		return
 	default:
 	}
-	view, err := r.openView()
-	if err != nil {
-		return err
-	}
-	job.index = view.state.AppliedIndex
+	view := r.openViewLocked()
+	job.index = view.State.AppliedIndex
 	close(job.started)
 	s.tasks.Go(func() {
 		defer close(job.finished)
-		defer func() { _ = view.Close() }()
+		defer view.Close()
 		hash := sha256.New()
 		var entry []byte
 		job.err = view.visitEntries(func(key, value []byte) error {
@@ -57,7 +54,6 @@ func (r *replica) startChecksum(checksumID uint64) error {
 		})
 		job.checksum = hash.Sum(nil)
 	})
-	return nil
 }
 
 func (s *store) awaitChecksum(c call, request *pb.ChecksumCommand) (checksum []byte, index uint64, err error) {

@@ -17,18 +17,19 @@ func newOutcome(commitTimestamp uint64) *pb.DecideResponse {
 }
 
 // findOutcome returns the outcome record of a transaction, or nil. The caller
-// holds the transaction's latch.
+// holds the transaction's latch. A record below the safe point counts as collected,
+// so that the answer does not depend on which replica leads.
 func (l *leader) findOutcome(c call, primaryRow []byte, startTimestamp uint64) (outcome *pb.DecideResponse, err error) {
 	l.mutex.Lock()
 	isAbsent := l.history.isComplete(startTimestamp) && l.history.findSince(hashOutcome(startTimestamp), startTimestamp) == 0
 	l.mutex.Unlock()
-	if isAbsent {
+	if isAbsent || startTimestamp < l.replica.state.Load().SafePoint {
 		return nil, nil
 	}
 	if c.isShared {
 		return nil, errMustWait
 	}
-	err = l.readEngine(primaryRow, mvcc.GetSuccessor(primaryRow), nil, 0, func(reader *mvcc.Reader) {
+	err = l.readEngine(primaryRow, mvcc.GetSuccessor(primaryRow), 0, func(reader *mvcc.Reader) {
 		if commitTimestamp, found := reader.GetOutcome(primaryRow, startTimestamp); found {
 			outcome = newOutcome(commitTimestamp)
 		}

@@ -120,7 +120,7 @@ func (l *leader) newReport() *pb.ShardReport {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return &pb.ShardReport{
-		Shard: state.Shard, Term: l.term, ByteCount: max(state.Usage.GetByteCount(), 0), Load: l.load.rowsPerSecond,
+		Shard: state.Shard, Term: l.term, ByteCount: l.replica.tree.GetStatus().Total.ByteCount, Load: l.load.rowsPerSecond,
 		IsUnderused: l.load.windowStart.Sub(l.load.underusedSince) >= l.store.config.MergeDelay,
 	}
 }

@@ -1,18 +1,15 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/writebuffer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -56,10 +53,9 @@ type leader struct {
 	notifications map[string]*notificationQueue
 	rollups       map[counterAddress]struct{}
 	load          loadMeter
-	collection    *plannedCollection
 }
 
-func newLeader(r *replica, term uint64) (*leader, error) {
+func newLeader(r *replica, term uint64) *leader {
 	state := r.state.Load()
 	l := &leader{
 		store: r.store, replica: r, term: term, shard: state.Shard, isFrozen: state.Freeze != nil,
@@ -72,23 +68,16 @@ func newLeader(r *replica, term uint64) (*leader, error) {
 		rollups:       map[counterAddress]struct{}{},
 		load:          newLoadMeter(),
 	}
-	for _, locks := range r.locks {
+	for _, locks := range r.writer.Locks {
 		for _, lock := range locks {
 			held := newHeldLock(lock)
 			l.locks.add(held)
 			held.markApplied()
 		}
 	}
-	if err := r.buffer.Drain(0); err != nil {
-		return nil, err
-	}
-	notifications, err := mvcc.LoadNotifications(r.store.engine, l.shard.Start, l.shard.End)
-	if err != nil {
-		return nil, err
-	}
-	l.addNotifications(notifications)
+	l.addNotifications(r.writer.ListNotifications())
 	l.ctx, l.cancel = context.WithCancel(r.store.ctx)
-	return l, nil
+	return l
 }
 
 // propose replicates a command, and returns once it is applied here.
@@ -145,14 +134,11 @@ func (l *leader) await(c call, done <-chan struct{}) error {
 
 // readEngine runs read on a view of the rows [start, end) that is valid at
 // timestamp, which may be zero for a read that garbage collection cannot affect.
-// If rows is not nil, only those rows are read.
-func (l *leader) readEngine(start, end []byte, rows iter.Seq[[]byte], timestamp uint64, read func(*mvcc.Reader)) error {
-	view := &writebuffer.View{Buffer: l.replica.buffer, Spans: listDataSpans(start, end, rows)}
+func (l *leader) readEngine(start, end []byte, timestamp uint64, read func(*mvcc.Reader)) error {
+	view := l.replica.tree.OpenView()
 	defer view.Close()
-	reader, err := mvcc.NewReader(view, start, end)
-	if err != nil {
-		return l.store.checkEngineError(err)
-	}
+	reader := mvcc.NewReader(view, start, end)
+	var err error
 	// Both checks follow the opening of the view, since the deletions that they
 	// guard against follow the changes that they look for.
 	if safePoint := l.replica.state.Load().SafePoint; l.ctx.Err() != nil {
@@ -167,36 +153,6 @@ func (l *leader) readEngine(start, end []byte, rows iter.Seq[[]byte], timestamp 
 		return closeError
 	}
 	return cmp.Or(l.store.checkEngineError(closeError), err)
-}
-
-func listDataSpans(start, end []byte, rows iter.Seq[[]byte]) iter.Seq[writebuffer.Span] {
-	return func(yield func(writebuffer.Span) bool) {
-		if rows == nil {
-			yield(writebuffer.Span{Start: mvcc.KeyspaceData.GetBound(start), End: mvcc.KeyspaceData.GetBound(end)})
-			return
-		}
-		var previous []byte
-		for row := range rows {
-			if !bytes.Equal(row, previous) && !yield(writebuffer.Span{Start: mvcc.KeyspaceData.GetBound(row), End: mvcc.KeyspaceData.GetBound(mvcc.GetSuccessor(row))}) {
-				return
-			}
-			previous = row
-		}
-	}
-}
-
-// listCellRows returns nil if there are no cells.
-func listCellRows(cells []*pb.Cell) iter.Seq[[]byte] {
-	if len(cells) == 0 {
-		return nil
-	}
-	return func(yield func([]byte) bool) {
-		for _, cell := range cells {
-			if !yield(cell.Row) {
-				return
-			}
-		}
-	}
 }
 
 // startJob runs job in the background, unless isRunning shows that it is running.

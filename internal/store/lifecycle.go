@@ -1,18 +1,14 @@
 package store
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
+	"context"
 	"math"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/writebuffer"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -32,21 +28,20 @@ func (s *store) withLifecycle(cancelled <-chan struct{}, change func() error) er
 // openReplicas starts the replicas that are on disk. None can apply a split or
 // a merge until all are open.
 func (s *store) openReplicas() error {
-	s.tombstones, s.removals = map[uint64]uint64{}, map[uint64]*pb.Membership{}
+	s.tombstones = map[uint64]*pb.Tombstone{}
 	err := s.withLifecycle(nil, func() error {
-		return errors.Join(
-			s.FS.RemoveAll(s.GetPath(stagingDirectoryName)),
-			s.visitShardKeys(keyspaceTombstone, func(shardID uint64, value []byte) error {
-				if s.tombstones[shardID] = binary.BigEndian.Uint64(value); len(value) == 8 {
-					return nil
-				}
-				s.removals[shardID] = &pb.Membership{}
-				return s.removals[shardID].UnmarshalVT(value[8:])
-			}),
-			s.visitShardKeys(keyspaceState, func(shardID uint64, _ []byte) error {
-				return s.startReplica(shardID, multiraft.Standing{}, false)
-			}),
-		)
+		for _, shardID := range s.catalog.listShards(recordTombstone) {
+			s.tombstones[shardID] = &pb.Tombstone{}
+			if err := s.catalog.readRecord(shardID, recordTombstone, s.tombstones[shardID]); err != nil {
+				return err
+			}
+		}
+		for _, shardID := range s.catalog.listShards(recordCheckpoint) {
+			if err := s.startReplica(shardID, multiraft.Standing{}, false); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err == nil {
 		s.tasks.Go(s.finishReplay)
@@ -55,7 +50,7 @@ func (s *store) openReplicas() error {
 }
 
 // finishReplay waits until replayed splits have recreated the replicas that the
-// engine had not flushed. A log that still has no replica then belongs to one
+// catalog lacks. A log that still has no replica then belongs to one
 // whose destruction was interrupted.
 func (s *store) finishReplay() {
 	defer close(s.replayed)
@@ -77,26 +72,21 @@ func (s *store) finishReplay() {
 	}))
 }
 
-// startReplica runs the replica whose state is in the engine. The caller holds
+// startReplica runs the replica whose checkpoint is in the catalog. The caller holds
 // the lifecycle lock.
 func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campaignsAtOnce bool) error {
-	state, err := readShardState(s.engine, shardID, false)
+	var stored pb.Checkpoint
+	err := s.catalog.readRecord(shardID, recordCheckpoint, &stored)
 	if err != nil {
-		return fmt.Errorf("read the state of shard %d: %w", shardID, err)
-	}
-	r := &replica{store: s, buffer: writebuffer.New(s.engine), id: raftlog.ID{Group: shardID, Replica: state.Shard.Membership.FindNode(s.GetID()).GetReplicaId()}}
-	r.state.Store(state)
-	// With the other replicas intact, this is one more way for a disk to be old.
-	if len(state.DeferredLockIndexes) > 0 && !s.host.HasPosition(r.id, getAppliedPosition(state)) {
-		if state.Shard.Membership.CountVoters() < 3 {
-			return fmt.Errorf("the log of shard %d ends before its applied index %d, and so lacks lock records", shardID, state.AppliedIndex)
-		}
-		s.Logger.Warn("log has lost entries that hold lock records; rebuilding from a snapshot", "shard", shardID)
-		return s.deleteReplica(r, 0, nil)
-	}
-	if err := r.loadLocks(); err != nil {
 		return err
 	}
+	state := stored.State
+	r := &replica{store: s, id: raftlog.ID{Group: shardID, Replica: state.Shard.Membership.FindNode(s.GetID()).GetReplicaId()}}
+	r.tree = s.directory.NewTree(s.catalog.getRuns(shardID))
+	r.writer = mvcc.NewWriter(r.tree, &stored)
+	r.rangeContext, r.endRange = context.WithCancel(s.ctx)
+	r.state.Store(state)
+	r.storedState.Store(state)
 	r.group, err = s.host.NewGroup(multiraft.GroupConfig{
 		GroupID: shardID, Membership: state.Shard.Membership, Applied: getAppliedPosition(state),
 		StateMachine: r, Standing: standing, CampaignsAtOnce: campaignsAtOnce,
@@ -106,6 +96,7 @@ func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campai
 	}
 	s.indexReplica(r)
 	r.group.Start()
+	queue.Signal(s.storageSignal)
 	return nil
 }
 
@@ -120,8 +111,7 @@ func (s *store) indexReplica(r *replica) {
 func (s *store) stopReplica(r *replica) multiraft.Standing {
 	standing := r.group.Stop()
 	r.StepDown()
-	// A replica that starts again applies those entries again.
-	r.buffer.Close()
+	r.closeTree()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replicas.Delete(r.getShard())
@@ -130,30 +120,25 @@ func (s *store) stopReplica(r *replica) multiraft.Standing {
 
 // recordTombstone bars the replicas up to replicaID from returning. removal, which
 // may be nil, is a committed membership that has none of this store's replicas up to
-// replicaID. It returns the engine entry that must be stored.
-func (s *store) recordTombstone(shardID, replicaID uint64, removal *pb.Membership) (key, value []byte) {
+// replicaID. It returns the record that must be stored.
+func (s *store) recordTombstone(shardID, replicaID uint64, removal *pb.Membership) *pb.Tombstone {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if replicaID >= s.tombstones[shardID] {
-		s.tombstones[shardID], s.removals[shardID] = replicaID, removal
+	if replicaID >= s.tombstones[shardID].GetReplicaId() {
+		s.tombstones[shardID] = &pb.Tombstone{ReplicaId: replicaID, Removal: removal}
 	}
-	value = binary.BigEndian.AppendUint64(nil, s.tombstones[shardID])
-	return encodeShardKey(keyspaceTombstone, shardID), append(value, pb.MustMarshal(s.removals[shardID])...)
+	return s.tombstones[shardID]
 }
 
-// removeLogs deletes the logs of replicas whose state has been deleted. The
-// engine is flushed first, or a crash could bring back a replica without its log.
+// removeLogs deletes the logs of replicas that the catalog no longer has. In the
+// other order, a crash could bring back a replica without its log.
 func (s *store) removeLogs(ids ...raftlog.ID) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	err := s.flushEngine()
 	for _, id := range ids {
-		if err == nil {
-			err = s.host.RemoveLog(id)
+		if err := s.host.RemoveLog(id); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // destroyReplica deletes a replica and its data, unless it has already stopped
@@ -165,26 +150,12 @@ func (s *store) destroyReplica(r *replica, tombstone uint64, removal *pb.Members
 			return nil
 		}
 		s.stopReplica(r)
-		return s.deleteReplica(r, tombstone, removal)
-	}))
-}
-
-// deleteReplica removes the data and the log of a replica that is not running.
-func (s *store) deleteReplica(r *replica, tombstone uint64, removal *pb.Membership) error {
-	shard := r.getShard()
-	s.Logger.Info("destroying replica", "shard", shard.Id, "replica", r.id.Replica)
-	writer := mvcc.Writer{Batch: s.engine.NewBatch()}
-	for _, keyspace := range mvcc.RowKeyspaces {
-		if err := writer.Batch.DeleteRange(keyspace.GetBound(shard.Start), keyspace.GetBound(shard.End), pebble.NoSync); err != nil {
+		s.Logger.Info("destroying replica", "shard", r.id.Group, "replica", r.id.Replica)
+		if err := s.catalog.commit(new(catalogEdit).removeReplica(r.id.Group, s.recordTombstone(r.id.Group, tombstone, removal))); err != nil {
 			return err
 		}
-	}
-	writer.Delete(encodeShardKey(keyspaceState, shard.Id))
-	writer.Set(s.recordTombstone(shard.Id, tombstone, removal))
-	if err := errors.Join(writer.Batch.Commit(pebble.NoSync), writer.Batch.Close()); err != nil {
-		return err
-	}
-	return s.removeLogs(r.id)
+		return s.removeLogs(r.id)
+	}))
 }
 
 // isMergedAway reports whether current proves that shard no longer exists. A
@@ -232,10 +203,7 @@ func (s *store) createFirstReplica(shard *pb.ShardDescriptor) {
 			return nil
 		}
 		state := &pb.ShardState{Shard: shard, AppliedTerm: multiraft.InitialPosition.Term, AppliedIndex: multiraft.InitialPosition.Index}
-		if err := s.engine.Set(encodeShardKey(keyspaceState, shard.Id), pb.MustMarshal(state), pebble.NoSync); err != nil {
-			return err
-		}
-		if err := s.flushEngine(); err != nil {
+		if err := s.catalog.commit(new(catalogEdit).putReplica(&pb.Checkpoint{State: state}, nil)); err != nil {
 			return err
 		}
 		return s.startReplica(shard.Id, multiraft.Standing{}, false)

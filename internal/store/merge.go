@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -84,7 +85,7 @@ func (s *store) confirmFreeze(intent *pb.MergeIntent) error {
 	if right == nil || !right.state.Load().Freeze.EqualVT(intent) {
 		return errPending
 	}
-	return s.checkEngineError(s.flushEngine())
+	return s.checkEngineError(right.writeCheckpoint())
 }
 
 // abortAbandonedMerge ends a merge that no request is driving.
@@ -154,25 +155,38 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 		s.Logger.Warn("merge finds no frozen replica, so this disk was rolled back; rebuilding from a snapshot", "shard", a.id.Group)
 		return a.destroySelf(0, nil)
 	}
+	if err := right.writeCheckpoint(); err != nil {
+		return err
+	}
 	s.stopReplica(right)
-	absorbed, state := right.state.Load(), a.state
+	var stored pb.Checkpoint
+	if err := s.catalog.readRecord(right.id.Group, recordCheckpoint, &stored); err != nil {
+		return err
+	}
+	a.writer.Absorb(&stored)
+	absorbed, state := stored.State, a.state
 	shard := a.advanceEpoch()
 	shard.End, shard.Epoch = absorbed.Shard.End, max(shard.Epoch, absorbed.Shard.Epoch+1)
 	state.Merge = nil
 	state.Fence, state.SafePoint = max(state.Fence, absorbed.Fence), max(state.SafePoint, absorbed.SafePoint)
 	state.MaxTimestamp = max(state.MaxTimestamp, absorbed.MaxTimestamp)
-	state.Usage, state.Uncollected = state.Usage.Add(absorbed.Usage), state.Uncollected.Add(absorbed.Uncollected)
 	for _, column := range absorbed.ObservedColumns {
 		state.ObservedColumns = addObservedColumn(state.ObservedColumns, column)
 	}
-	a.writer.Delete(encodeShardKey(keyspaceState, right.id.Group))
-	a.writer.Set(s.recordTombstone(right.id.Group, allReplicas, nil))
 	return a.changeEpoch(func(wasLeader bool) error {
+		rightRuns := s.catalog.getRuns(right.id.Group)
+		err := a.storeNewRange(func(runs lsm.Runs, edit *catalogEdit) (lsm.Runs, error) {
+			edit.removeReplica(right.id.Group, s.recordTombstone(right.id.Group, allReplicas, nil))
+			return slices.Concat(runs, rightRuns), nil
+		})
+		if err != nil {
+			return err
+		}
 		if wasLeader {
 			s.events.record(eventMerge, 1)
 		}
 		s.indexReplica(a.replica)
 		s.tasks.Go(func() { _ = s.checkEngineError(s.removeLogs(right.id)) })
-		return a.loadLocks()
+		return nil
 	})
 }

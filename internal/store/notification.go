@@ -209,7 +209,7 @@ func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
 		for _, timestamp := range q.rows[string(result.Row)].timestamps {
 			if timestamp <= result.Timestamp {
 				cleared[index] = append(cleared[index], timestamp)
-				command.Deletes = append(command.Deletes, mvcc.EncodeNotificationKey(mvcc.Notification{Observer: request.Observer, Row: result.Row, Timestamp: timestamp}))
+				command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, mvcc.EncodeNotificationKey(mvcc.Notification{Observer: request.Observer, Row: result.Row, Timestamp: timestamp}))
 			}
 		}
 	}
@@ -217,11 +217,11 @@ func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
 	if q == nil {
 		return nil
 	}
-	if len(command.Deletes) > 0 {
+	if len(command.ClearedNotificationKeys) > 0 {
 		if err := l.proposeMaintenance(command); err != nil {
 			return err
 		}
-		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(command.Deletes))
+		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(command.ClearedNotificationKeys))
 	}
 	now := time.Now()
 	l.mutex.Lock()

@@ -166,7 +166,7 @@ func (l *leader) awaitHolder(c call, lock *mvcc.Lock, holder *heldLock) error {
 // checkEngineForConflicts is for a transaction older than the history. Its lock
 // is in the index, so no commit to its cells can be in flight.
 func (l *leader) checkEngineForConflicts(lock *mvcc.Lock) (conflict error) {
-	err := l.readEngine(lock.FirstRow, mvcc.GetSuccessor(lock.LastRow), nil, 0, func(reader *mvcc.Reader) {
+	err := l.readEngine(lock.FirstRow, mvcc.GetSuccessor(lock.LastRow), 0, func(reader *mvcc.Reader) {
 		for row, column := range listLockedCells(lock) {
 			if reader.GetLatestCommit(row, column) > lock.StartTimestamp {
 				conflict = l.newConflict("another transaction committed after it started", lock,

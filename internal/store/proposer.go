@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	// maxChangesPerEntry is part of the disk format: see ShardState.deferred_lock_indexes.
 	maxChangesPerEntry = 1024
 	// maxEntriesInFlight bounds the shared entries of one shard that are proposed and
 	// not applied. Further changes wait, so entries grow with the load.

@@ -66,7 +66,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		}
 	}
 	isLongSum := false
-	err := l.readEngine(c.Start, c.End, listCellRows(request.Keys), cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
+	err := l.readEngine(c.Start, c.End, cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
 		reader.OnLongSum = func(row, column []byte) {
 			isLongSum = true
 			l.requestRollup(row, column)

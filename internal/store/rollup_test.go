@@ -3,9 +3,10 @@ package store
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -14,14 +15,19 @@ import (
 // collection removed the whole counter because its sum had returned to zero, the
 // rollup would bring back an older sum. No request can delay a rollup that long.
 func TestRollupBelowSafePointIsNotApplied(t *testing.T) {
-	a := &applier{state: &pb.ShardState{SafePoint: 200}, writer: mvcc.Writer{Batch: new(pebble.Batch)}}
-	command := &pb.MaintenanceCommand{ReadTimestamp: 199, Sets: []*pb.KeyValue{{Key: []byte("rollup")}}}
+	directory, err := lsm.OpenDirectory(lsm.Options{FS: vfs.NewMem(), Path: "runs", Schema: mvcc.Schema})
+	require.NoError(t, err)
+	tree := directory.NewTree(nil)
+	a := &applier{replica: &replica{writer: mvcc.NewWriter(tree, nil)}, state: &pb.ShardState{SafePoint: 200}}
+	command := &pb.MaintenanceCommand{ReadTimestamp: 199, Rollups: []*pb.KeyValue{{Key: []byte("key of a rollup")}}}
 	var failure *pb.Failure
 	require.ErrorAs(t, a.applyMaintenance(command), &failure)
 	require.Equal(t, pb.Failure_TOO_OLD, failure.Code)
-	require.Zero(t, a.writer.Batch.Count())
+	tree.Publish()
+	require.Zero(t, tree.GetStatus().Total.KeyCount)
 
 	command.ReadTimestamp = 200
 	require.NoError(t, a.applyMaintenance(command))
-	require.EqualValues(t, 1, a.writer.Batch.Count())
+	tree.Publish()
+	require.EqualValues(t, 1, tree.GetStatus().Total.KeyCount)
 }

@@ -103,7 +103,7 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 	case *pb.Request_SafePoint:
 		err = l.advanceSafePoint(c, body.SafePoint)
 	case *pb.Request_Split:
-		err = l.split(c.Start, nil, body.Split.IsPinned)
+		err = l.split(c.Start, body.Split.IsPinned)
 	case *pb.Request_Merge:
 		err = l.merge(body.Merge)
 	case *pb.Request_Move:

@@ -5,27 +5,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const (
-	stagingDirectoryName   = "staging"
-	maxConcurrentSnapshots = 4
-)
+const maxConcurrentSnapshots = 4
 
 // OpenSnapshot implements multiraft.StateMachine. A chunk is a sequence of
-// engine keys and values, each prefixed by its length.
+// the entries of a shardView, each prefixed by its lengths.
 func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {
 	view, err := r.openView()
 	if err != nil {
@@ -44,7 +36,7 @@ func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {
 		}
 		return send(chunk)
 	}
-	return &multiraft.Snapshot{Applied: getAppliedPosition(view.state), State: pb.MustMarshal(view.state), WriteChunks: writeChunks, Close: func() { _ = view.Close() }}, nil
+	return &multiraft.Snapshot{Applied: getAppliedPosition(view.State), State: pb.MustMarshal(view.State), WriteChunks: writeChunks, Close: view.Close}, nil
 }
 
 func appendEntry(chunk, key, value []byte) []byte {
@@ -62,22 +54,21 @@ func cutEntry(chunk []byte) (key, value, rest []byte, err error) {
 	return nil, nil, nil, errors.New("snapshot chunk is malformed")
 }
 
-// snapshotSink stages a snapshot in table files, which one atomic ingestion then
+// snapshotSink writes a snapshot as one run, which one edit of the catalog then
 // puts in place of whatever the store held for those rows.
 type snapshotSink struct {
-	store *store
-	id    raftlog.ID
-	state *pb.ShardState
-	// tables has the open table of each of mvcc.RowKeyspaces.
-	tables map[mvcc.Keyspace]*sstable.Writer
-	paths  []string
+	store      *store
+	id         raftlog.ID
+	checkpoint *pb.Checkpoint
+	// writer is nil once it has been finished.
+	writer *lsm.FileWriter
 }
 
 // ReceiveSnapshot implements multiraft.Owner.
 func (s *store) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSink, error) {
-	sink := &snapshotSink{store: s, state: &pb.ShardState{}, tables: map[mvcc.Keyspace]*sstable.Writer{}}
+	sink := &snapshotSink{store: s, checkpoint: &pb.Checkpoint{State: &pb.ShardState{}}}
 	sink.id, _ = multiraft.GetSnapshotTarget(header)
-	if err := sink.state.UnmarshalVT(header.State); err != nil {
+	if err := sink.checkpoint.State.UnmarshalVT(header.State); err != nil {
 		return nil, err
 	}
 	select {
@@ -93,14 +84,7 @@ func (s *store) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSi
 	default:
 		return nil, errors.New("store is receiving too many snapshots")
 	}
-	for _, keyspace := range mvcc.RowKeyspaces {
-		table, err := sink.createClearingTable(keyspace, sink.state.Shard.Start, sink.state.Shard.End)
-		if err != nil {
-			sink.Close()
-			return nil, s.checkEngineError(err)
-		}
-		sink.tables[keyspace] = table
-	}
+	sink.writer = s.directory.CreateFile(s.ctx, sink.checkpoint.State.SafePoint)
 	return sink, nil
 }
 
@@ -108,7 +92,7 @@ func (s *store) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSi
 // if one of them must stay. Such a replica has yet to apply a split or a merge,
 // and destroying it would lose entries that it has acknowledged.
 func (sink *snapshotSink) listReplaced() ([]*replica, error) {
-	s, shard := sink.store, sink.state.Shard
+	s, shard := sink.store, sink.checkpoint.State.Shard
 	if shard.Membership.FindNode(s.GetID()).GetReplicaId() != sink.id.Replica || s.IsRemoved(sink.id) {
 		return nil, fmt.Errorf("replica %d of shard %d has been removed", sink.id.Replica, shard.Id)
 	}
@@ -125,30 +109,6 @@ func (sink *snapshotSink) listReplaced() ([]*replica, error) {
 	return replaced, nil
 }
 
-func (sink *snapshotSink) createTable() (*sstable.Writer, error) {
-	s := sink.store
-	directory := s.GetPath(stagingDirectoryName)
-	if err := s.FS.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	path := s.FS.PathJoin(directory, fmt.Sprintf("%016x.sst", rand.Uint64()))
-	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	sink.paths = append(sink.paths, path)
-	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.newEngineOptions().MakeWriterOptions(0, s.engine.TableFormat())), nil
-}
-
-// createClearingTable returns a table that deletes the older keys of some rows.
-func (sink *snapshotSink) createClearingTable(keyspace mvcc.Keyspace, start, end []byte) (*sstable.Writer, error) {
-	table, err := sink.createTable()
-	if err != nil {
-		return nil, err
-	}
-	return table, table.DeleteRange(keyspace.GetBound(start), keyspace.GetBound(end))
-}
-
 // WriteChunk implements multiraft.SnapshotSink.
 func (sink *snapshotSink) WriteChunk(chunk []byte) error {
 	for len(chunk) > 0 {
@@ -156,8 +116,17 @@ func (sink *snapshotSink) WriteChunk(chunk []byte) error {
 		if err != nil {
 			return err
 		}
-		if err := sink.tables[mvcc.Keyspace(key[0])].Set(key, value); err != nil {
-			return sink.store.checkEngineError(err)
+		switch {
+		case string(key) == lockEntryKey:
+			record := &pb.LockRecord{}
+			sink.checkpoint.Locks, err = append(sink.checkpoint.Locks, record), record.UnmarshalVT(value)
+		case mvcc.Keyspace(key[0]) == mvcc.KeyspaceNotifications:
+			sink.checkpoint.NotificationKeys = append(sink.checkpoint.NotificationKeys, bytes.Clone(key))
+		default:
+			err = sink.store.checkEngineError(sink.writer.Add(key, value))
+		}
+		if err != nil {
+			return err
 		}
 		chunk = rest
 	}
@@ -167,35 +136,34 @@ func (sink *snapshotSink) WriteChunk(chunk []byte) error {
 // Install implements multiraft.SnapshotSink.
 func (sink *snapshotSink) Install() error {
 	s := sink.store
-	if err := sink.closeTables(); err != nil {
+	runs, err := sink.writer.Finish(getDataSpan(sink.checkpoint.State.Shard))
+	if sink.writer = nil; err != nil {
 		return s.checkEngineError(err)
 	}
+	defer runs.Release()
 	return s.withLifecycle(s.ctx.Done(), func() error {
 		replaced, err := sink.listReplaced()
 		if err != nil {
 			return err
 		}
-		return s.checkEngineError(sink.replaceReplicas(replaced))
+		return s.checkEngineError(sink.replaceReplicas(replaced, runs))
 	})
 }
 
-func (sink *snapshotSink) replaceReplicas(replaced []*replica) error {
+func (sink *snapshotSink) replaceReplicas(replaced []*replica, runs lsm.Runs) error {
 	s := sink.store
 	var standing multiraft.Standing
 	if index := slices.IndexFunc(replaced, func(r *replica) bool { return r.id == sink.id }); index >= 0 {
 		standing = s.stopReplica(replaced[index])
 		// The log may have caught up during the transfer. Resetting it would then
 		// drop entries that the replica has acknowledged.
-		if s.host.HasPosition(sink.id, getAppliedPosition(sink.state)) {
+		if s.host.HasPosition(sink.id, getAppliedPosition(sink.checkpoint.State)) {
 			return s.startReplica(sink.id.Group, standing, false)
 		}
 	}
-	// A nil value deletes its key.
-	shardEntries := map[string][]byte{}
+	edit := &catalogEdit{}
 	var removedLogs []raftlog.ID
-	clearedEnd := sink.state.Shard.End
 	for _, r := range replaced {
-		clearedEnd = slices.MaxFunc([][]byte{clearedEnd, r.getShard().End}, bytes.Compare)
 		if r.id == sink.id {
 			continue
 		}
@@ -204,19 +172,10 @@ func (sink *snapshotSink) replaceReplicas(replaced []*replica) error {
 		if r.id.Group == sink.id.Group {
 			tombstone = r.id.Replica
 		}
-		key, value := s.recordTombstone(r.id.Group, tombstone, nil)
-		shardEntries[string(key)], shardEntries[string(encodeShardKey(keyspaceState, r.id.Group))] = value, nil
+		edit.removeReplica(r.id.Group, s.recordTombstone(r.id.Group, tombstone, nil))
 		removedLogs = append(removedLogs, r.id)
 	}
-	shardEntries[string(encodeShardKey(keyspaceState, sink.id.Group))] = pb.MustMarshal(sink.state)
-	if err := sink.stageRemainder(clearedEnd, shardEntries); err != nil {
-		return err
-	}
-	// The ingestion is durable at once, and must not overtake earlier batches.
-	if err := s.flushEngine(); err != nil {
-		return err
-	}
-	if err := s.engine.Ingest(s.ctx, sink.paths); err != nil {
+	if err := s.catalog.commit(edit.putReplica(sink.checkpoint, runs)); err != nil {
 		return err
 	}
 	if err := s.removeLogs(removedLogs...); err != nil {
@@ -226,48 +185,10 @@ func (sink *snapshotSink) replaceReplicas(replaced []*replica) error {
 	return s.startReplica(sink.id.Group, standing, false)
 }
 
-// stageRemainder adds the tables that clear the rows of replaced replicas beyond
-// the snapshot's end, and that write the shard states and tombstones.
-func (sink *snapshotSink) stageRemainder(clearedEnd []byte, shardEntries map[string][]byte) error {
-	if start := sink.state.Shard.End; !bytes.Equal(start, clearedEnd) {
-		for _, keyspace := range mvcc.RowKeyspaces {
-			table, err := sink.createClearingTable(keyspace, start, clearedEnd)
-			if err != nil {
-				return err
-			}
-			if err := table.Close(); err != nil {
-				return err
-			}
-		}
-	}
-	table, err := sink.createTable()
-	if err != nil {
-		return err
-	}
-	for _, key := range slices.Sorted(maps.Keys(shardEntries)) {
-		if value := shardEntries[key]; value == nil {
-			err = errors.Join(err, table.Delete([]byte(key)))
-		} else {
-			err = errors.Join(err, table.Set([]byte(key), value))
-		}
-	}
-	return errors.Join(err, table.Close())
-}
-
-func (sink *snapshotSink) closeTables() (err error) {
-	for _, table := range sink.tables {
-		err = errors.Join(err, table.Close())
-	}
-	clear(sink.tables)
-	return err
-}
-
 // Close implements multiraft.SnapshotSink.
 func (sink *snapshotSink) Close() {
-	_ = sink.closeTables()
-	for _, path := range sink.paths {
-		// An ingested table is gone already, and a restart removes any other.
-		_ = sink.store.FS.Remove(path)
+	if sink.writer != nil {
+		sink.writer.Abort()
 	}
 	<-sink.store.snapshotSlots
 }

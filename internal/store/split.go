@@ -2,33 +2,46 @@ package store
 
 import (
 	"bytes"
-	"math"
 
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-func (l *leader) findMiddleRow(end []byte, byteCount int64) (row []byte, below *pb.Usage, err error) {
-	if err := l.replica.buffer.Drain(0); err != nil {
-		return nil, nil, err
+// maxSplitFlushBytes is the size of a memtable that takes a few milliseconds to flush.
+const maxSplitFlushBytes = 1 << 20
+
+// prepareSplit flushes the shard on every replica, since a split does that with
+// the shard stopped. The other replicas take about as long as this one.
+func (l *leader) prepareSplit() error {
+	if l.replica.tree.GetStatus().ActiveBytes <= maxSplitFlushBytes {
+		return nil
 	}
-	return mvcc.FindMiddleRow(l.store.engine, l.shard.Start, end, byteCount)
+	if err := l.proposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true}); err != nil {
+		return err
+	}
+	return l.store.checkEngineError(l.replica.writeCheckpoint())
 }
 
 func (l *leader) splitBySize() {
-	byteCount := l.replica.state.Load().Usage.GetByteCount()
-	row, leftUsage, err := l.findMiddleRow(l.shard.End, byteCount/2)
+	if l.prepareSplit() != nil {
+		return
+	}
+	view := l.replica.tree.OpenView()
+	byteCount := l.replica.tree.GetStatus().Total.ByteCount
+	row, err := mvcc.FindMiddleRow(view, byteCount/2)
 	if err == nil && row == nil {
 		// The last row has most of the data, so split off the rows before it.
-		row, leftUsage, err = l.findMiddleRow(l.shard.End, byteCount/8)
+		row, err = mvcc.FindMiddleRow(view, byteCount/8)
 	}
+	view.Close()
 	if l.store.checkEngineError(err) != nil {
 		return
 	}
 	if row != nil {
-		_ = l.split(row, leftUsage, false)
+		_ = l.split(row, false)
 		return
 	}
 	l.mutex.Lock()
@@ -36,13 +49,13 @@ func (l *leader) splitBySize() {
 	l.load.unsplittableBytes = byteCount + byteCount/2
 }
 
-// split makes row the start of a shard. leftUsage is measured if it is nil.
-func (l *leader) split(row []byte, leftUsage *pb.Usage, isPinned bool) error {
+// split makes row the start of a shard.
+func (l *leader) split(row []byte, isPinned bool) error {
 	if !acquireSlot(l.reshapeSlot, l.ctx.Done()) {
 		return errWrongStore
 	}
 	defer func() { <-l.reshapeSlot }()
-	command := &pb.SplitCommand{Row: row, IsPinned: isPinned, LeftUsage: leftUsage}
+	command := &pb.SplitCommand{Row: row, IsPinned: isPinned}
 	if bytes.Equal(row, l.shard.Start) {
 		if l.shard.IsStartPinned || !isPinned {
 			return l.confirm()
@@ -53,18 +66,15 @@ func (l *leader) split(row []byte, leftUsage *pb.Usage, isPinned bool) error {
 			return errWrongStore
 		}
 		command.RightShardId = allocated.ShardId
-		if leftUsage == nil {
-			if _, command.LeftUsage, err = l.findMiddleRow(row, math.MaxInt64); err != nil {
-				return l.store.checkEngineError(err)
-			}
+		if err := l.prepareSplit(); err != nil {
+			return err
 		}
 	}
 	return l.propose(&pb.Command{Effect: &pb.Command_Split{Split: command}}, nil)
 }
 
-// applySplit creates the right shard on the same stores. No row moves: locks and
-// notifications are keyed by row, and only lock records that straddle the boundary
-// are rewritten.
+// applySplit creates the right shard on the same stores. No row moves: both
+// shards refer to the same files, until compactions replace them.
 func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) error {
 	if a.isMerging() {
 		entry.Result = errPending
@@ -75,21 +85,20 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		return a.changeEpoch(nil)
 	}
 	return a.store.withLifecycle(a.group.Stopping(), func() error {
-		a.foldUsage()
 		left := a.advanceEpoch()
 		right := a.state.CloneVT()
 		right.AppliedTerm, right.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
 		right.Shard.Id, right.Shard.Start, right.Shard.IsStartPinned = command.RightShardId, command.Row, command.IsPinned
 		left.End = command.Row
-
-		leftShare := min(float64(command.LeftUsage.GetByteCount())/float64(max(right.Usage.ByteCount, 1)), 1)
-		a.state.Usage = command.LeftUsage
-		a.state.Uncollected = &pb.Usage{KeyCount: int64(leftShare * float64(right.Uncollected.KeyCount)), ByteCount: int64(leftShare * float64(right.Uncollected.ByteCount))}
-		right.Usage, right.Uncollected = right.Usage.Subtract(a.state.Usage), right.Uncollected.Subtract(a.state.Uncollected)
-
-		a.writer.SplitLocks(command.Row)
-		a.writer.Set(encodeShardKey(keyspaceState, command.RightShardId), pb.MustMarshal(right))
 		return a.changeEpoch(func(wasLeader bool) error {
+			err := a.storeNewRange(func(runs lsm.Runs, edit *catalogEdit) (lsm.Runs, error) {
+				leftRuns, rightRuns, err := runs.Split(mvcc.KeyspaceData.GetBound(command.Row))
+				edit.putReplica(a.writer.GetCheckpoint(right), rightRuns)
+				return leftRuns, err
+			})
+			if err != nil {
+				return err
+			}
 			if wasLeader {
 				a.store.events.record(eventSplit, 1)
 			}

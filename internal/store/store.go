@@ -2,7 +2,7 @@
 //
 // Each shard is a Raft group. Its leader evaluates a request against the locks
 // and recent commits that it keeps in memory, and proposes the effects as a
-// command; every replica applies commands to the node's Pebble engine without
+// command; every replica applies commands to its own lsm.Tree without
 // reading it. The only atomic unit that a store promises is one row.
 package store
 
@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/node"
@@ -25,9 +23,6 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxConcurrentScans bounds the background scans of whole shards.
-const maxConcurrentScans = 2
-
 // Config configures a store. Zero values select the defaults.
 type Config struct {
 	Node         node.Config
@@ -35,7 +30,7 @@ type Config struct {
 	// FailureDomain groups the stores that can fail together. By default each
 	// store is its own.
 	FailureDomain string
-	// MemoryBytes is for the engine's block cache and memtables. The default is 2 GiB.
+	// MemoryBytes is for the engine's memtables, indexes and filters. The default is 2 GiB.
 	MemoryBytes int64
 	// SplitBytes is the uncompressed size at which a shard splits. The default is 512 MiB.
 	SplitBytes int64
@@ -59,7 +54,7 @@ type store struct {
 	ctx    context.Context
 	tasks  sync.WaitGroup
 	router *routing.Router
-	engine *pebble.DB
+	engine
 	host   *multiraft.Host
 	events eventCounts
 
@@ -69,19 +64,16 @@ type store struct {
 	// replayed is closed once the replicas have replayed their logs.
 	replayed chan struct{}
 
-	mutex    sync.RWMutex
-	replicas shardmap.Map[*replica]
-	// tombstones has, by shard, the greatest replica ID that was destroyed here.
-	tombstones map[uint64]uint64
-	// removals has, by shard, the membership that removed that replica, if known.
-	removals map[uint64]*pb.Membership
+	mutex      sync.RWMutex
+	replicas   shardmap.Map[*replica]
+	tombstones map[uint64]*pb.Tombstone
 
-	dispatchers, claims, checksums sync.Map
-	scanSlots, snapshotSlots       chan struct{}
-	heartbeatSignal, stableSignal  chan struct{}
-	busyRoundsLeft                 atomic.Int32
-	prewriteBytes                  atomic.Int64
-	isCompactionLagging            atomic.Bool
+	dispatchers, claims, checksums               sync.Map
+	snapshotSlots                                chan struct{}
+	heartbeatSignal, stableSignal, storageSignal chan struct{}
+	busyRoundsLeft                               atomic.Int32
+	prewriteBytes                                atomic.Int64
+	isCompactionLagging                          atomic.Bool
 }
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
@@ -98,7 +90,7 @@ func Run(ctx context.Context, config Config) error {
 			Node: n, config: config, ctx: ctx,
 			lifecycle:       make(chan struct{}, 1),
 			replayed:        make(chan struct{}),
-			scanSlots:       make(chan struct{}, maxConcurrentScans),
+			storageSignal:   make(chan struct{}, 1),
 			snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
 			heartbeatSignal: make(chan struct{}, 1),
 			stableSignal:    make(chan struct{}, 1),
@@ -120,7 +112,7 @@ func (s *store) run() (err error) {
 	if err := s.openEngine(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.engine.Close()) }()
+	defer func() { err = errors.Join(err, s.closeEngine()) }()
 	s.host = s.NewHost(s)
 	defer s.host.Close()
 
@@ -133,7 +125,7 @@ func (s *store) run() (err error) {
 		s.tasks.Go(heartbeats.run)
 		s.tasks.Go(s.runStableRounds)
 		s.tasks.Go(func() { rpc.Repeat(s.ctx, maintenanceInterval, s.maintainShards) })
-		s.tasks.Go(func() { rpc.Repeat(s.ctx, maxBufferAge/4, s.drainIdleBuffers) })
+		s.tasks.Go(s.runStorageJobs)
 		s.Logger.Info("store started", "name", s.Name, "address", s.AdvertiseAddress)
 	}
 
@@ -161,14 +153,14 @@ func (s *store) IsLost(nodeID uint64) bool {
 func (s *store) IsRemoved(id raftlog.ID) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return id.Replica <= s.tombstones[id.Group]
+	return id.Replica <= s.tombstones[id.Group].GetReplicaId()
 }
 
 // GetRemoval implements multiraft.Owner.
 func (s *store) GetRemoval(shardID uint64) *pb.Membership {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.removals[shardID]
+	return s.tombstones[shardID].GetRemoval()
 }
 
 // findReplica returns the local replica that holds row, or nil.

@@ -2,74 +2,56 @@ package store
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// shardView is a consistent copy of a replica, as if no lock record were deferred.
+// lockEntryKey marks the entries of a shardView whose value is a lock record. It is
+// in none of the keyspaces of package mvcc.
+const lockEntryKey = "l"
+
+// shardView is a consistent copy of a replica. It must be closed.
 type shardView struct {
-	*pebble.Snapshot
+	*lsm.View
+	*pb.Checkpoint
 	store *store
-	state *pb.ShardState
-	// lockEntries has all lock records, in engine order.
-	lockEntries []*pb.KeyValue
 }
 
 func (r *replica) openView() (view *shardView, err error) {
-	if err := r.buffer.Drain(0); err != nil {
-		return nil, err
-	}
-	view = &shardView{Snapshot: r.store.engine.NewSnapshot(), store: r.store}
-	if err := view.loadLocks(r); err != nil {
-		return nil, errors.Join(err, view.Close())
-	}
-	return view, nil
+	err = r.betweenBatches(func() { view = r.openViewLocked() })
+	return view, err
 }
 
-func (v *shardView) loadLocks(r *replica) (err error) {
-	if v.state, err = readShardState(v, r.id.Group, false); err != nil {
-		return err
-	}
-	deferred, err := r.readDeferredLocks(v.state)
-	if err != nil {
-		return err
-	}
-	v.state.DeferredLockIndexes = nil
-	for lock := range deferred {
-		v.lockEntries = append(v.lockEntries, &pb.KeyValue{Key: lock.EncodeKey(), Value: pb.MustMarshal(lock.GetRecord())})
-	}
-	err = mvcc.VisitKeys(v, mvcc.KeyspaceLocks.GetSpan(v.state.Shard.Start, v.state.Shard.End), func(key, value []byte) error {
-		v.lockEntries = append(v.lockEntries, &pb.KeyValue{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-		return nil
+// openViewLocked must be called with applyMutex held, and everything published.
+func (r *replica) openViewLocked() *shardView {
+	return &shardView{View: r.tree.OpenView(), Checkpoint: r.writer.GetCheckpoint(r.state.Load()), store: r.store}
+}
+
+// visitEntries visits the locks, the notifications and the versions that are not
+// garbage. The sequence is the same on every replica at one applied index.
+func (v *shardView) visitEntries(visit lsm.Visitor) error {
+	slices.SortFunc(v.Locks, func(first, second *pb.LockRecord) int {
+		return cmp.Or(cmp.Compare(first.StartTimestamp, second.StartTimestamp), bytes.Compare(first.Rows, second.Rows))
 	})
-	slices.SortFunc(v.lockEntries, func(first, second *pb.KeyValue) int { return bytes.Compare(first.Key, second.Key) })
-	return err
-}
-
-// visitEntries visits every engine key of the shard's rows, each keyspace in order.
-func (v *shardView) visitEntries(visit func(key, value []byte) error) error {
-	for _, entry := range v.lockEntries {
-		if err := visit(entry.Key, entry.Value); err != nil {
+	for _, record := range v.Locks {
+		if err := visit([]byte(lockEntryKey), pb.MustMarshal(record)); err != nil {
 			return err
 		}
 	}
-	for _, keyspace := range []mvcc.Keyspace{mvcc.KeyspaceData, mvcc.KeyspaceNotifications} {
-		var visitError error
-		err := mvcc.VisitKeys(v, keyspace.GetSpan(v.state.Shard.Start, v.state.Shard.End), func(key, value []byte) error {
-			visitError = visit(key, value)
-			return visitError
-		})
-		if err != nil {
-			if visitError == nil {
-				return v.store.checkEngineError(err)
-			}
+	slices.SortFunc(v.NotificationKeys, bytes.Compare)
+	for _, key := range v.NotificationKeys {
+		if err := visit(key, nil); err != nil {
 			return err
 		}
 	}
-	return nil
+	var visitError error
+	err := mvcc.NewGarbageFilter(v.State.SafePoint)(v.View, func(key, value []byte) error {
+		visitError = visit(key, value)
+		return visitError
+	})
+	return cmp.Or(visitError, v.store.checkEngineError(err))
 }

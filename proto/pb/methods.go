@@ -70,22 +70,6 @@ func (m *Membership) CountVoters() int {
 	return voterCount
 }
 
-// Add returns the sum of two usages. Nil stands for zero.
-func (u *Usage) Add(other *Usage) *Usage {
-	return &Usage{KeyCount: u.GetKeyCount() + other.GetKeyCount(), ByteCount: u.GetByteCount() + other.GetByteCount()}
-}
-
-// Subtract returns the difference of two usages. Nil stands for zero.
-func (u *Usage) Subtract(other *Usage) *Usage {
-	return &Usage{KeyCount: u.GetKeyCount() - other.GetKeyCount(), ByteCount: u.GetByteCount() - other.GetByteCount()}
-}
-
-// Record counts one engine key and its value.
-func (u *Usage) Record(keyLength, valueLength int) {
-	u.KeyCount++
-	u.ByteCount += int64(keyLength + valueLength)
-}
-
 // MustMarshal encodes a message. Generated code fails only for missing
 // required fields, which proto3 does not have.
 func MustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {

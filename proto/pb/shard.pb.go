@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -245,20 +245,12 @@ type ShardState struct {
 	SafePoint uint64 `protobuf:"varint,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	// The greatest commit timestamp, or start timestamp of a rollback, applied.
 	MaxTimestamp uint64 `protobuf:"varint,7,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
-	// Estimates of the data keyspace, uncompressed.
-	Usage *Usage `protobuf:"bytes,8,opt,name=usage,proto3" json:"usage,omitempty"`
-	// The part of usage that garbage collection has not examined.
-	Uncollected *Usage `protobuf:"bytes,9,opt,name=uncollected,proto3" json:"uncollected,omitempty"`
 	// Set while this shard is absorbing its right neighbor.
-	Merge *MergeIntent `protobuf:"bytes,10,opt,name=merge,proto3" json:"merge,omitempty"`
+	Merge *MergeIntent `protobuf:"bytes,8,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set while this shard is frozen, to be absorbed by its left neighbor.
-	Freeze *MergeIntent `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	// The lock records that are held but have not been written to the engine, in
-	// ascending order. Each is its log index times 1,024 plus its index in the entry.
-	// The log is not truncated past them.
-	DeferredLockIndexes []uint64 `protobuf:"varint,12,rep,packed,name=deferred_lock_indexes,json=deferredLockIndexes,proto3" json:"deferred_lock_indexes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Freeze        *MergeIntent `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -340,20 +332,6 @@ func (x *ShardState) GetMaxTimestamp() uint64 {
 	return 0
 }
 
-func (x *ShardState) GetUsage() *Usage {
-	if x != nil {
-		return x.Usage
-	}
-	return nil
-}
-
-func (x *ShardState) GetUncollected() *Usage {
-	if x != nil {
-		return x.Uncollected
-	}
-	return nil
-}
-
 func (x *ShardState) GetMerge() *MergeIntent {
 	if x != nil {
 		return x.Merge
@@ -368,35 +346,30 @@ func (x *ShardState) GetFreeze() *MergeIntent {
 	return nil
 }
 
-func (x *ShardState) GetDeferredLockIndexes() []uint64 {
-	if x != nil {
-		return x.DeferredLockIndexes
-	}
-	return nil
+// Checkpoint is a replica at one applied index, apart from its runs.
+type Checkpoint struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	State            *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Locks            []*LockRecord          `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
+	NotificationKeys [][]byte               `protobuf:"bytes,3,rep,name=notification_keys,json=notificationKeys,proto3" json:"notification_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
-type Usage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeyCount      int64                  `protobuf:"zigzag64,1,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	ByteCount     int64                  `protobuf:"zigzag64,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Usage) Reset() {
-	*x = Usage{}
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
 	mi := &file_cutwater_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Usage) String() string {
+func (x *Checkpoint) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Usage) ProtoMessage() {}
+func (*Checkpoint) ProtoMessage() {}
 
-func (x *Usage) ProtoReflect() protoreflect.Message {
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 	mi := &file_cutwater_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -408,23 +381,224 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
-func (*Usage) Descriptor() ([]byte, []int) {
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
 	return file_cutwater_shard_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Usage) GetKeyCount() int64 {
+func (x *Checkpoint) GetState() *ShardState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetLocks() []*LockRecord {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetNotificationKeys() [][]byte {
+	if x != nil {
+		return x.NotificationKeys
+	}
+	return nil
+}
+
+// RunList names the runs that hold a replica's versions as of its checkpoint.
+type RunList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunList) Reset() {
+	*x = RunList{}
+	mi := &file_cutwater_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunList) ProtoMessage() {}
+
+func (x *RunList) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunList.ProtoReflect.Descriptor instead.
+func (*RunList) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RunList) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// Run is the keys [lower, upper) of a run file. Its counts are before compression.
+type Run struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FileNumber uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
+	Lower      []byte                 `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper      []byte                 `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
+	KeyCount   int64                  `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	ByteCount  int64                  `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The part that garbage collection has not examined.
+	UncollectedKeyCount  int64 `protobuf:"varint,6,opt,name=uncollected_key_count,json=uncollectedKeyCount,proto3" json:"uncollected_key_count,omitempty"`
+	UncollectedByteCount int64 `protobuf:"varint,7,opt,name=uncollected_byte_count,json=uncollectedByteCount,proto3" json:"uncollected_byte_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_cutwater_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Run) GetFileNumber() uint64 {
+	if x != nil {
+		return x.FileNumber
+	}
+	return 0
+}
+
+func (x *Run) GetLower() []byte {
+	if x != nil {
+		return x.Lower
+	}
+	return nil
+}
+
+func (x *Run) GetUpper() []byte {
+	if x != nil {
+		return x.Upper
+	}
+	return nil
+}
+
+func (x *Run) GetKeyCount() int64 {
 	if x != nil {
 		return x.KeyCount
 	}
 	return 0
 }
 
-func (x *Usage) GetByteCount() int64 {
+func (x *Run) GetByteCount() int64 {
 	if x != nil {
 		return x.ByteCount
 	}
 	return 0
+}
+
+func (x *Run) GetUncollectedKeyCount() int64 {
+	if x != nil {
+		return x.UncollectedKeyCount
+	}
+	return 0
+}
+
+func (x *Run) GetUncollectedByteCount() int64 {
+	if x != nil {
+		return x.UncollectedByteCount
+	}
+	return 0
+}
+
+// Tombstone bars destroyed replicas of a shard from returning to a store.
+type Tombstone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The greatest replica ID that was destroyed.
+	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// If known, a committed membership that has none of those replicas.
+	Removal       *Membership `protobuf:"bytes,2,opt,name=removal,proto3" json:"removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_cutwater_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Tombstone) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *Tombstone) GetRemoval() *Membership {
+	if x != nil {
+		return x.Removal
+	}
+	return nil
 }
 
 // MergeIntent names both sides of a merge, as they were when it began.
@@ -440,7 +614,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_cutwater_shard_proto_msgTypes[4]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +626,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[4]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +639,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MergeIntent) GetLeft() *ShardDescriptor {
@@ -504,7 +678,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cutwater_shard_proto_msgTypes[5]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +690,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[5]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +703,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LockRecord) GetStartTimestamp() uint64 {
@@ -582,7 +756,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_cutwater_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +768,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +781,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetEpoch() uint64 {
@@ -745,7 +919,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +931,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +944,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockCommand) GetLocks() []*LockRecord {
@@ -803,7 +977,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +989,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +1002,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -866,25 +1040,22 @@ func (x *ReleaseCommand) GetIsDecision() bool {
 	return false
 }
 
-// MaintenanceCommand writes engine keys that change no answer: rollups,
-// cleared notifications and garbage.
+// MaintenanceCommand changes no answer.
 type MaintenanceCommand struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Sets    []*KeyValue            `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
-	Deletes [][]byte               `protobuf:"bytes,2,rep,name=deletes,proto3" json:"deletes,omitempty"`
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Rollups                 []*KeyValue            `protobuf:"bytes,1,rep,name=rollups,proto3" json:"rollups,omitempty"`
+	ClearedNotificationKeys [][]byte               `protobuf:"bytes,2,rep,name=cleared_notification_keys,json=clearedNotificationKeys,proto3" json:"cleared_notification_keys,omitempty"`
 	// If not zero, the command has no effect once the safe point is above it.
-	ReadTimestamp     uint64 `protobuf:"varint,3,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
-	UsageChange       *Usage `protobuf:"bytes,4,opt,name=usage_change,json=usageChange,proto3" json:"usage_change,omitempty"`
-	UncollectedChange *Usage `protobuf:"bytes,5,opt,name=uncollected_change,json=uncollectedChange,proto3" json:"uncollected_change,omitempty"`
-	// Most of the shard's keys have been deleted, so each replica compacts its rows.
-	Compacts      bool `protobuf:"varint,6,opt,name=compacts,proto3" json:"compacts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadTimestamp uint64 `protobuf:"varint,3,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// Each replica starts a checkpoint, so that a split then has little to flush.
+	StartsCheckpoint bool `protobuf:"varint,4,opt,name=starts_checkpoint,json=startsCheckpoint,proto3" json:"starts_checkpoint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1067,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,19 +1080,19 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *MaintenanceCommand) GetSets() []*KeyValue {
+func (x *MaintenanceCommand) GetRollups() []*KeyValue {
 	if x != nil {
-		return x.Sets
+		return x.Rollups
 	}
 	return nil
 }
 
-func (x *MaintenanceCommand) GetDeletes() [][]byte {
+func (x *MaintenanceCommand) GetClearedNotificationKeys() [][]byte {
 	if x != nil {
-		return x.Deletes
+		return x.ClearedNotificationKeys
 	}
 	return nil
 }
@@ -933,23 +1104,9 @@ func (x *MaintenanceCommand) GetReadTimestamp() uint64 {
 	return 0
 }
 
-func (x *MaintenanceCommand) GetUsageChange() *Usage {
+func (x *MaintenanceCommand) GetStartsCheckpoint() bool {
 	if x != nil {
-		return x.UsageChange
-	}
-	return nil
-}
-
-func (x *MaintenanceCommand) GetUncollectedChange() *Usage {
-	if x != nil {
-		return x.UncollectedChange
-	}
-	return nil
-}
-
-func (x *MaintenanceCommand) GetCompacts() bool {
-	if x != nil {
-		return x.Compacts
+		return x.StartsCheckpoint
 	}
 	return false
 }
@@ -964,7 +1121,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1133,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1146,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1016,7 +1173,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1185,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1198,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -1064,14 +1221,13 @@ type SplitCommand struct {
 	// Zero only pins the shard's start, which equals row.
 	RightShardId  uint64 `protobuf:"varint,2,opt,name=right_shard_id,json=rightShardId,proto3" json:"right_shard_id,omitempty"`
 	IsPinned      bool   `protobuf:"varint,3,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
-	LeftUsage     *Usage `protobuf:"bytes,4,opt,name=left_usage,json=leftUsage,proto3" json:"left_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1239,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1252,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -1120,13 +1276,6 @@ func (x *SplitCommand) GetIsPinned() bool {
 	return false
 }
 
-func (x *SplitCommand) GetLeftUsage() *Usage {
-	if x != nil {
-		return x.LeftUsage
-	}
-	return nil
-}
-
 type MergeCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          MergeCommand_Step      `protobuf:"varint,1,opt,name=step,proto3,enum=cutwater.MergeCommand_Step" json:"step,omitempty"`
@@ -1137,7 +1286,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1298,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1311,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1189,7 +1338,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1350,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1363,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -1241,7 +1390,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +
-	"\x06column\x18\x03 \x01(\fR\x06column\"\x8e\x04\n" +
+	"\x06column\x18\x03 \x01(\fR\x06column\"\x80\x03\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -1251,17 +1400,30 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x06 \x01(\x04R\tsafePoint\x12#\n" +
-	"\rmax_timestamp\x18\a \x01(\x04R\fmaxTimestamp\x12%\n" +
-	"\x05usage\x18\b \x01(\v2\x0f.cutwater.UsageR\x05usage\x121\n" +
-	"\vuncollected\x18\t \x01(\v2\x0f.cutwater.UsageR\vuncollected\x12+\n" +
-	"\x05merge\x18\n" +
-	" \x01(\v2\x15.cutwater.MergeIntentR\x05merge\x12-\n" +
-	"\x06freeze\x18\v \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\x122\n" +
-	"\x15deferred_lock_indexes\x18\f \x03(\x04R\x13deferredLockIndexes\"C\n" +
-	"\x05Usage\x12\x1b\n" +
-	"\tkey_count\x18\x01 \x01(\x12R\bkeyCount\x12\x1d\n" +
+	"\rmax_timestamp\x18\a \x01(\x04R\fmaxTimestamp\x12+\n" +
+	"\x05merge\x18\b \x01(\v2\x15.cutwater.MergeIntentR\x05merge\x12-\n" +
+	"\x06freeze\x18\t \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\"\x91\x01\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x12R\tbyteCount\"\x8c\x01\n" +
+	"Checkpoint\x12*\n" +
+	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12*\n" +
+	"\x05locks\x18\x02 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x12+\n" +
+	"\x11notification_keys\x18\x03 \x03(\fR\x10notificationKeys\",\n" +
+	"\aRunList\x12!\n" +
+	"\x04runs\x18\x01 \x03(\v2\r.cutwater.RunR\x04runs\"\xf8\x01\n" +
+	"\x03Run\x12\x1f\n" +
+	"\vfile_number\x18\x01 \x01(\x04R\n" +
+	"fileNumber\x12\x14\n" +
+	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
+	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x1b\n" +
+	"\tkey_count\x18\x04 \x01(\x03R\bkeyCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x05 \x01(\x03R\tbyteCount\x122\n" +
+	"\x15uncollected_key_count\x18\x06 \x01(\x03R\x13uncollectedKeyCount\x124\n" +
+	"\x16uncollected_byte_count\x18\a \x01(\x03R\x14uncollectedByteCount\"Z\n" +
+	"\tTombstone\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12.\n" +
+	"\aremoval\x18\x02 \x01(\v2\x14.cutwater.MembershipR\aremoval\"\x8c\x01\n" +
 	"\vMergeIntent\x12-\n" +
 	"\x04left\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x04left\x12/\n" +
 	"\x05right\x18\x02 \x01(\v2\x19.cutwater.ShardDescriptorR\x05right\x12\x1d\n" +
@@ -1294,27 +1456,23 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1f\n" +
 	"\vis_decision\x18\x05 \x01(\bR\n" +
-	"isDecision\"\x8d\x02\n" +
-	"\x12MaintenanceCommand\x12&\n" +
-	"\x04sets\x18\x01 \x03(\v2\x12.cutwater.KeyValueR\x04sets\x12\x18\n" +
-	"\adeletes\x18\x02 \x03(\fR\adeletes\x12%\n" +
-	"\x0eread_timestamp\x18\x03 \x01(\x04R\rreadTimestamp\x122\n" +
-	"\fusage_change\x18\x04 \x01(\v2\x0f.cutwater.UsageR\vusageChange\x12>\n" +
-	"\x12uncollected_change\x18\x05 \x01(\v2\x0f.cutwater.UsageR\x11uncollectedChange\x12\x1a\n" +
-	"\bcompacts\x18\x06 \x01(\bR\bcompacts\"2\n" +
+	"isDecision\"\xd2\x01\n" +
+	"\x12MaintenanceCommand\x12,\n" +
+	"\arollups\x18\x01 \x03(\v2\x12.cutwater.KeyValueR\arollups\x12:\n" +
+	"\x19cleared_notification_keys\x18\x02 \x03(\fR\x17clearedNotificationKeys\x12%\n" +
+	"\x0eread_timestamp\x18\x03 \x01(\x04R\rreadTimestamp\x12+\n" +
+	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"G\n" +
 	"\x10SafePointCommand\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x02 \x01(\x04R\tsafePoint\"\x93\x01\n" +
+	"safe_point\x18\x02 \x01(\x04R\tsafePoint\"c\n" +
 	"\fSplitCommand\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12$\n" +
 	"\x0eright_shard_id\x18\x02 \x01(\x04R\frightShardId\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\x12.\n" +
-	"\n" +
-	"left_usage\x18\x04 \x01(\v2\x0f.cutwater.UsageR\tleftUsage\"\xc4\x01\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xc4\x01\n" +
 	"\fMergeCommand\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.cutwater.MergeCommand.StepR\x04step\x12-\n" +
 	"\x06intent\x18\x02 \x01(\v2\x15.cutwater.MergeIntentR\x06intent\"T\n" +
@@ -1344,56 +1502,58 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),     // 0: cutwater.MergeCommand.Step
 	(*ShardDescriptor)(nil),    // 1: cutwater.ShardDescriptor
 	(*ObservedColumn)(nil),     // 2: cutwater.ObservedColumn
 	(*ShardState)(nil),         // 3: cutwater.ShardState
-	(*Usage)(nil),              // 4: cutwater.Usage
-	(*MergeIntent)(nil),        // 5: cutwater.MergeIntent
-	(*LockRecord)(nil),         // 6: cutwater.LockRecord
-	(*Command)(nil),            // 7: cutwater.Command
-	(*LockCommand)(nil),        // 8: cutwater.LockCommand
-	(*ReleaseCommand)(nil),     // 9: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil), // 10: cutwater.MaintenanceCommand
-	(*KeyValue)(nil),           // 11: cutwater.KeyValue
-	(*SafePointCommand)(nil),   // 12: cutwater.SafePointCommand
-	(*SplitCommand)(nil),       // 13: cutwater.SplitCommand
-	(*MergeCommand)(nil),       // 14: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),    // 15: cutwater.ChecksumCommand
-	(*Membership)(nil),         // 16: cutwater.Membership
+	(*Checkpoint)(nil),         // 4: cutwater.Checkpoint
+	(*RunList)(nil),            // 5: cutwater.RunList
+	(*Run)(nil),                // 6: cutwater.Run
+	(*Tombstone)(nil),          // 7: cutwater.Tombstone
+	(*MergeIntent)(nil),        // 8: cutwater.MergeIntent
+	(*LockRecord)(nil),         // 9: cutwater.LockRecord
+	(*Command)(nil),            // 10: cutwater.Command
+	(*LockCommand)(nil),        // 11: cutwater.LockCommand
+	(*ReleaseCommand)(nil),     // 12: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil), // 13: cutwater.MaintenanceCommand
+	(*KeyValue)(nil),           // 14: cutwater.KeyValue
+	(*SafePointCommand)(nil),   // 15: cutwater.SafePointCommand
+	(*SplitCommand)(nil),       // 16: cutwater.SplitCommand
+	(*MergeCommand)(nil),       // 17: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),    // 18: cutwater.ChecksumCommand
+	(*Membership)(nil),         // 19: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	16, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	19, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
 	1,  // 1: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
 	2,  // 2: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
-	4,  // 3: cutwater.ShardState.usage:type_name -> cutwater.Usage
-	4,  // 4: cutwater.ShardState.uncollected:type_name -> cutwater.Usage
-	5,  // 5: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
-	5,  // 6: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
-	1,  // 7: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
-	1,  // 8: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	8,  // 9: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	10, // 10: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	2,  // 11: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	12, // 12: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	13, // 13: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	14, // 14: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	15, // 15: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	6,  // 16: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	9,  // 17: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	11, // 18: cutwater.MaintenanceCommand.sets:type_name -> cutwater.KeyValue
-	4,  // 19: cutwater.MaintenanceCommand.usage_change:type_name -> cutwater.Usage
-	4,  // 20: cutwater.MaintenanceCommand.uncollected_change:type_name -> cutwater.Usage
-	4,  // 21: cutwater.SplitCommand.left_usage:type_name -> cutwater.Usage
-	0,  // 22: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	5,  // 23: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 3: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
+	8,  // 4: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
+	3,  // 5: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
+	9,  // 6: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
+	6,  // 7: cutwater.RunList.runs:type_name -> cutwater.Run
+	19, // 8: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	1,  // 9: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
+	1,  // 10: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
+	11, // 11: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	13, // 12: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	2,  // 13: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	15, // 14: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	16, // 15: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	17, // 16: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	18, // 17: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	9,  // 18: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	12, // 19: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	14, // 20: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	0,  // 21: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	8,  // 22: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -1402,7 +1562,7 @@ func file_cutwater_shard_proto_init() {
 		return
 	}
 	file_cutwater_raft_proto_init()
-	file_cutwater_shard_proto_msgTypes[6].OneofWrappers = []any{
+	file_cutwater_shard_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_Locking)(nil),
 		(*Command_Maintenance)(nil),
 		(*Command_Observe)(nil),
@@ -1417,7 +1577,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,8 +16,8 @@ import (
 
 const (
 	logDirectory     = "/data/log/"
-	engineDirectory  = "/data/data/"
-	stagingDirectory = "/data/staging/"
+	runDirectory     = "/data/data/runs/"
+	catalogDirectory = "/data/data/catalog/"
 )
 
 // diskFault calls a replaceable function before each file operation of a node.
@@ -71,13 +71,13 @@ func isWrite(operation errorfs.Op) bool {
 
 func isLogFile(path string) bool { return strings.HasPrefix(path, logDirectory) }
 
-func isTableFile(path string) bool {
-	return strings.HasPrefix(path, engineDirectory) && strings.HasSuffix(path, ".sst")
-}
+func isRunFile(path string) bool { return strings.HasPrefix(path, runDirectory) }
+
+func isCatalogFile(path string) bool { return strings.HasPrefix(path, catalogDirectory) }
 
 func isLogSync(operation errorfs.Op) bool { return isSync(operation) && isLogFile(operation.Path) }
 
-func isTableSync(operation errorfs.Op) bool { return isSync(operation) && isTableFile(operation.Path) }
+func isRunSync(operation errorfs.Op) bool { return isSync(operation) && isRunFile(operation.Path) }
 
 // listFiles returns the sorted paths of the files with a suffix.
 func listFiles(t *testing.T, disk vfs.FS, directory, suffix string) (paths []string) {

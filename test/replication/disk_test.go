@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -91,15 +90,17 @@ func TestLogFailureStopsCoordinatorAndAcknowledgesNothing(t *testing.T) {
 func TestFlushFailureStopsStoreAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	for name, matches := range map[string]func(errorfs.Op) bool{
-		"failed fsync": isTableSync,
-		"full disk":    func(operation errorfs.Op) bool { return isWrite(operation) && isTableFile(operation.Path) },
+		"failed fsync":             isRunSync,
+		"full disk":                func(operation errorfs.Op) bool { return isWrite(operation) && isRunFile(operation.Path) },
+		"failed catalog fsync":     func(operation errorfs.Op) bool { return isSync(operation) && isCatalogFile(operation.Path) },
+		"full disk at the catalog": func(operation errorfs.Op) bool { return isWrite(operation) && isCatalogFile(operation.Path) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, clustertest.Options{StoreCount: 1, LogRetentionBytes: smallLogRetentionBytes})
 			store := f.StoreNodes[0]
 			disk := f.attachDiskFault(store)
 			f.workload.commitTransactions(20)
-			injected := errors.New("injected table error")
+			injected := errors.New("injected engine error")
 			disk.failOperations(matches, injected)
 			stopLoad := f.workload.startLoad()
 			require.ErrorIs(t, f.waitForExit(store), injected)
@@ -118,7 +119,7 @@ func TestFullDiskDuringSnapshotStopsOnlyTheReceiver(t *testing.T) {
 	targetID := f.getStoreID(target)
 	disk := f.attachDiskFault(target)
 	disk.failOperations(func(operation errorfs.Op) bool {
-		return isWrite(operation) && strings.HasPrefix(operation.Path, stagingDirectory)
+		return isWrite(operation) && isRunFile(operation.Path)
 	}, syscall.ENOSPC)
 	request := newMove(firstShardID, f.getStoreID(f.StoreNodes[0]), targetID)
 	move := startCall(func() error { return f.callRow(leftRow, request) })
@@ -181,11 +182,11 @@ func TestCorruptLogStopsStoreAtStart(t *testing.T) {
 	f.workload.verifyData()
 }
 
-// corruptTables changes one byte of value, which must be incompressible, in every
-// table or blob file of a stopped store.
-func corruptTables(t *testing.T, store *clustertest.Node, suffix string, value []byte) {
+// corruptRuns changes one byte of value, which must be incompressible, in every
+// run file of a stopped store.
+func corruptRuns(t *testing.T, store *clustertest.Node, value []byte) {
 	corruptedCount := 0
-	for _, path := range listFiles(t, store.Disk, engineDirectory, suffix) {
+	for _, path := range listFiles(t, store.Disk, runDirectory, ".run") {
 		if offset := bytes.Index(readFile(t, store.Disk, path), value[200:216]); offset >= 0 {
 			overwriteFile(t, store.Disk, path, offset, []byte{^value[200]})
 			corruptedCount++
@@ -194,17 +195,16 @@ func corruptTables(t *testing.T, store *clustertest.Node, suffix string, value [
 	require.Positive(t, corruptedCount)
 }
 
-func TestCorruptTableStopsStoreAndIsNeverServed(t *testing.T) {
+func TestCorruptRunStopsStoreAndIsNeverServed(t *testing.T) {
 	t.Parallel()
-	// A small value is stored with its key, and a large one in a blob file.
-	valueLengths := map[string]int{".sst": 400, ".blob": 64 << 10}
 	for index := range 4 {
-		isSnapshot, suffix := index%2 == 1, []string{".sst", ".blob"}[index/2]
-		t.Run(fmt.Sprintf("%s,isSnapshot=%t", suffix, isSnapshot), func(t *testing.T) {
+		// A small value shares its block, and a large one does not.
+		isSnapshot, valueLength := index%2 == 1, []int{400, 64 << 10}[index/2]
+		t.Run(fmt.Sprintf("valueLength=%d,isSnapshot=%t", valueLength, isSnapshot), func(t *testing.T) {
 			f := startFixture(t, clustertest.Options{StoreCount: 1})
 			store := f.StoreNodes[0]
 			storeID := f.getStoreID(store)
-			value := make([]byte, valueLengths[suffix])
+			value := make([]byte, valueLength)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 			f.setCell(rightRow, string(value))
 			// A merge flushes the engine.
@@ -214,7 +214,7 @@ func TestCorruptTableStopsStoreAndIsNeverServed(t *testing.T) {
 			target := f.AddStore()
 			move := newRowRequest(leftRow, newMove(firstShardID, 0, f.getStoreID(target)))
 			store.Stop()
-			corruptTables(t, store, suffix, value)
+			corruptRuns(t, store, value)
 			store.Start()
 
 			f.waitUntil("the store exits", func() bool {

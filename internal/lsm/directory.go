@@ -1,0 +1,148 @@
+package lsm
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const fileSuffix = ".run"
+
+// Options configures a Directory.
+type Options struct {
+	FS     vfs.FS
+	Path   string
+	Schema Schema
+	// CacheBytes bounds the indexes and Bloom filters in memory.
+	CacheBytes int64
+	// BlockBytes is about what a point read decodes in one run. The default is 8 KiB.
+	BlockBytes int
+	// SectionBytes is how much of a file one index and filter cover. The default is
+	// 256 KiB.
+	SectionBytes int
+}
+
+// Directory holds the run files of any number of trees.
+type Directory struct {
+	options    Options
+	handle     vfs.File
+	cache      indexCache
+	lastNumber atomic.Uint64
+	// heapBytes is the memory of all memtables.
+	heapBytes atomic.Int64
+
+	mutex sync.Mutex
+	// files is nil once the directory is closed.
+	files    map[uint64]*file
+	removals sync.WaitGroup
+}
+
+// OpenDirectory opens or creates a directory; the caller syncs its parent. Open all
+// stored runs, and then call RemoveUnusedFiles, before any file is created.
+func OpenDirectory(options Options) (d *Directory, err error) {
+	options.BlockBytes, options.SectionBytes = cmp.Or(options.BlockBytes, 8<<10), cmp.Or(options.SectionBytes, 256<<10)
+	d = &Directory{options: options, cache: indexCache{capacityBytes: options.CacheBytes}, files: map[uint64]*file{}}
+	if err := options.FS.MkdirAll(options.Path, 0o700); err != nil {
+		return nil, err
+	}
+	d.handle, err = options.FS.OpenDir(options.Path)
+	return d, err
+}
+
+// RemoveUnusedFiles deletes what a crash has left behind: the files of no open run.
+func (d *Directory) RemoveUnusedFiles() error {
+	names, err := d.options.FS.List(d.options.Path)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, name := range names {
+		number, parseError := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 10, 64)
+		if parseError != nil || !strings.HasSuffix(name, fileSuffix) {
+			continue
+		}
+		if d.lastNumber.Store(max(d.lastNumber.Load(), number)); d.files[number] == nil {
+			err = errors.Join(err, d.options.FS.Remove(d.getPath(number)))
+		}
+	}
+	return err
+}
+
+// Close closes all files. Runs that are released afterwards stay on disk.
+func (d *Directory) Close() error {
+	d.mutex.Lock()
+	files := d.files
+	d.files = nil
+	d.mutex.Unlock()
+	d.removals.Wait()
+	err := d.handle.Close()
+	for _, f := range files {
+		err = errors.Join(err, f.handle.Close())
+	}
+	return err
+}
+
+// GetMemtableBytes returns the memory that all trees hold for unflushed entries.
+func (d *Directory) GetMemtableBytes() int64 { return d.heapBytes.Load() }
+
+func (d *Directory) getPath(number uint64) string {
+	return d.options.FS.PathJoin(d.options.Path, fmt.Sprintf("%012d%s", number, fileSuffix))
+}
+
+// OpenRuns opens stored runs, which the caller must release. If it fails, the
+// files that it has opened stay open until Close, and so are not deleted.
+func (d *Directory) OpenRuns(descriptors []RunDescriptor) (runs Runs, err error) {
+	for _, descriptor := range descriptors {
+		f, err := d.openFile(descriptor.FileNumber)
+		if err != nil {
+			return nil, err
+		}
+		runs = append(runs, &Run{RunDescriptor: descriptor, file: f})
+	}
+	return runs, nil
+}
+
+func (d *Directory) openFile(number uint64) (f *file, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if f = d.files[number]; f == nil {
+		f = &file{directory: d, number: number}
+		if f.handle, err = d.options.FS.Open(d.getPath(number), vfs.RandomReadsOption); errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %w", ErrCorrupted, err)
+		} else if err != nil {
+			return nil, err
+		}
+		if err := f.readFileIndex(); err != nil {
+			return nil, errors.Join(err, f.handle.Close())
+		}
+		d.files[number] = f
+	}
+	f.referenceCount.Add(1)
+	return f, nil
+}
+
+// releaseFile deletes in the background: the last reference may be a query's, and
+// unlinking a large file takes long.
+func (d *Directory) releaseFile(f *file) {
+	if f.referenceCount.Add(-1) > 0 {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.files != nil {
+		delete(d.files, f.number)
+		d.removals.Go(func() {
+			d.cache.removeFile(f)
+			_ = f.handle.Close()
+			d.removeFile(f.number)
+		})
+	}
+}
+
+// removeFile leaves a file that it cannot delete to the next RemoveUnusedFiles.
+func (d *Directory) removeFile(number uint64) { _ = d.options.FS.Remove(d.getPath(number)) }

@@ -1,0 +1,175 @@
+package lsm
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minlz"
+)
+
+// bytesPerWriteback spreads a file's disk writes out, so that the final fsync
+// does not delay those of the Raft log.
+const bytesPerWriteback = 1 << 20
+
+// FileWriter writes one run. Call Finish or Abort.
+type FileWriter struct {
+	ctx       context.Context
+	directory *Directory
+	number    uint64
+	output    vfs.File
+	err       error
+
+	// Keys at or below collectedTimestamp do not count as uncollected.
+	collectedTimestamp uint64
+	summary            Summary
+
+	// block is the payload of the open data block, and lastKey its last key.
+	block, lastKey []byte
+	// groupLength is that of lastKey, or zero at the start of a section.
+	groupLength int
+
+	// The open section.
+	data, ends, separators []byte
+	groupHashes            []uint64
+	usage                  Usage
+	maxTimestamp           uint64
+
+	fileIndex []byte
+}
+
+// CreateFile starts a run whose keys have been collected up to collectedTimestamp,
+// which may be zero. Cancelling ctx makes the writer fail.
+func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *FileWriter {
+	return &FileWriter{ctx: ctx, directory: d, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp}
+}
+
+// Add appends an entry. It fails unless key is above all earlier keys.
+func (w *FileWriter) Add(key, value []byte) error {
+	sharedLength := countSharedBytes(w.lastKey, key)
+	if sharedLength == len(key) || (sharedLength < len(w.lastKey) && key[sharedLength] < w.lastKey[sharedLength]) {
+		return fmt.Errorf("key %q is not above key %q", key, w.lastKey)
+	}
+	options := &w.directory.options
+	if len(w.block) > 0 && len(w.block)+len(value) > options.BlockBytes {
+		w.endBlock()
+	}
+	if sharedLength < w.groupLength || w.groupLength == 0 {
+		w.groupLength = options.Schema.GetGroupLength(key)
+		w.groupHashes = append(w.groupHashes, hashGroup(key[:w.groupLength]))
+	}
+	w.lastKey = append(w.lastKey[:sharedLength], key[sharedLength:]...)
+	block := w.block
+	if len(block) == 0 {
+		w.separators, sharedLength = append(w.separators, key[:sharedLength+1]...), 0
+	}
+	block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(sharedLength)), uint64(len(key)-sharedLength))
+	w.block = append(append(binary.AppendUvarint(block, uint64(len(value))), key[sharedLength:]...), value...)
+
+	timestamp, isDeletion := options.Schema.Describe(key)
+	w.usage.record(key, value)
+	if w.maxTimestamp = max(w.maxTimestamp, timestamp); timestamp > w.collectedTimestamp {
+		w.summary.recordUncollected(key, value, isDeletion)
+	}
+	return w.err
+}
+
+func countSharedBytes(first, second []byte) (count int) {
+	length := min(len(first), len(second))
+	for ; count+8 <= length; count += 8 {
+		if difference := binary.LittleEndian.Uint64(first[count:]) ^ binary.LittleEndian.Uint64(second[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for count < length && first[count] == second[count] {
+		count++
+	}
+	return count
+}
+
+func (w *FileWriter) endBlock() {
+	start := len(w.data)
+	var compressed []byte
+	// Other runs are soon rewritten, and compressing them costs more than writing them.
+	if w.collectedTimestamp != 0 && len(w.block) <= minlz.MaxBlockSize {
+		compressed = minlz.TryEncode(slices.Grow(w.data, minlz.MaxEncodedLen(len(w.block)))[start:], w.block, minlz.LevelFastest)
+	}
+	if compressed != nil && len(compressed) < len(w.block)-len(w.block)/8 {
+		w.data = sealBlock(append(w.data, compressed...), start, encodingMinLZ)
+	} else {
+		w.data = sealBlock(append(w.data, w.block...), start, encodingPlain)
+	}
+	w.block = w.block[:0]
+	w.ends = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.ends, uint32(len(w.data))), uint32(len(w.separators)))
+	if len(w.data) >= w.directory.options.SectionBytes {
+		w.endSection()
+	}
+}
+
+func (w *FileWriter) endSection() {
+	dataLength := len(w.data)
+	w.data = append(append(binary.LittleEndian.AppendUint32(w.data, uint32(len(w.ends)/8)), w.ends...), w.separators...)
+	w.data = sealBlock(appendFilter(w.data, w.groupHashes), dataLength, encodingPlain)
+
+	separator := w.separators[:binary.LittleEndian.Uint32(w.ends[4:])]
+	w.fileIndex = append(binary.AppendUvarint(w.fileIndex, uint64(len(separator))), separator...)
+	for _, field := range []uint64{uint64(dataLength), uint64(len(w.data) - dataLength), uint64(w.usage.KeyCount), uint64(w.usage.ByteCount), w.maxTimestamp} {
+		w.fileIndex = binary.AppendUvarint(w.fileIndex, field)
+	}
+	w.summary.Total = w.summary.Total.Add(w.usage)
+	w.write(w.data)
+	w.data, w.ends, w.separators, w.groupHashes = w.data[:0], w.ends[:0], w.separators[:0], w.groupHashes[:0]
+	w.groupLength, w.usage, w.maxTimestamp = 0, Usage{}, 0
+}
+
+func (w *FileWriter) write(data []byte) {
+	if w.err == nil {
+		w.err = w.ctx.Err()
+	}
+	if w.err == nil && w.output == nil {
+		var output vfs.File
+		if output, w.err = w.directory.options.FS.Create(w.directory.getPath(w.number), vfs.WriteCategoryUnspecified); w.err == nil {
+			w.output = vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: bytesPerWriteback})
+		}
+	}
+	if w.err == nil {
+		_, w.err = w.output.Write(data)
+	}
+}
+
+// Finish makes the file durable. It returns no run if nothing was added, and
+// otherwise one for the keys [lower, upper), which the caller must release.
+func (w *FileWriter) Finish(lower, upper []byte) (Runs, error) {
+	if len(w.block) > 0 {
+		w.endBlock()
+	}
+	if len(w.ends) > 0 {
+		w.endSection()
+	}
+	if len(w.fileIndex) == 0 {
+		return nil, nil
+	}
+	block := sealBlock(w.fileIndex, 0, encodingPlain)
+	if w.write(binary.LittleEndian.AppendUint32(block, uint32(len(block)))); w.err == nil {
+		w.err = errors.Join(w.output.Sync(), w.output.Close(), w.directory.handle.Sync())
+		w.output = nil
+	}
+	if w.err != nil {
+		w.Abort()
+		return nil, fmt.Errorf("write %s: %w", w.directory.getPath(w.number), w.err)
+	}
+	return w.directory.OpenRuns([]RunDescriptor{{FileNumber: w.number, Lower: lower, Upper: upper, Summary: w.summary}})
+}
+
+// Abort discards the file.
+func (w *FileWriter) Abort() {
+	if w.output != nil {
+		_ = w.output.Close()
+		w.output = nil
+	}
+	w.directory.removeFile(w.number)
+}

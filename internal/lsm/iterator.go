@@ -1,0 +1,147 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+)
+
+// View is the content of a tree at one moment. It must be closed.
+type View struct {
+	schema    *Schema
+	memtables []*memtable
+	// Runs is the part that is on disk.
+	Runs Runs
+}
+
+// Close releases the view, after its iterators have been closed.
+func (v *View) Close() { v.Runs.Release() }
+
+// IteratorOptions selects the keys [Lower, Upper). A nil Upper is no bound.
+type IteratorOptions struct {
+	Lower, Upper []byte
+	// If AfterTimestamp is not zero, the iterator may omit any key with a timestamp at
+	// or below it. It then reads only what has been written or rewritten since.
+	AfterTimestamp uint64
+}
+
+// Iterator reads a view in ascending key order. After a failed read it has no
+// entry, and Close returns the error.
+type Iterator struct {
+	options IteratorOptions
+	schema  *Schema
+	err     error
+
+	memoryCursors []memoryCursor
+	fileCursors   []fileCursor
+	heap          mergingHeap
+	target        seekTarget
+	groupEnd      []byte
+}
+
+var iteratorPool = sync.Pool{New: func() any { return new(Iterator) }}
+
+// NewIterator returns an iterator that has no entry until its first seek.
+func (v *View) NewIterator(options IteratorOptions) *Iterator {
+	it := iteratorPool.Get().(*Iterator)
+	it.options, it.schema = options, v.schema
+	isSelected := func(maxTimestamp uint64) bool {
+		return options.AfterTimestamp == 0 || maxTimestamp > options.AfterTimestamp
+	}
+	for _, table := range v.memtables {
+		for _, run := range table.runs {
+			if isSelected(run.maxTimestamp) {
+				it.memoryCursors = append(it.memoryCursors, memoryCursor{table: table, locations: run.locations})
+			}
+		}
+	}
+	for _, run := range v.Runs {
+		if isSelected(run.file.maxTimestamp) {
+			it.fileCursors = append(it.fileCursors, fileCursor{run: run, err: &it.err, afterTimestamp: options.AfterTimestamp})
+		}
+	}
+	return it
+}
+
+// Close releases the iterator and returns the first error of its reads.
+func (it *Iterator) Close() error {
+	err := it.err
+	for index := range it.fileCursors {
+		it.fileCursors[index].close()
+	}
+	clear(it.memoryCursors)
+	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors[:0], heap: mergingHeap{items: it.heap.items[:0]}, groupEnd: it.groupEnd}
+	iteratorPool.Put(it)
+	return err
+}
+
+// Seek moves to the first key at or above key.
+func (it *Iterator) Seek(key []byte) bool {
+	return it.seek(seekTarget{key: key, upper: it.options.Upper})
+}
+
+// SeekInGroup is Seek, except that the iterator ends with the group of key. It
+// reads only the runs that have that group.
+func (it *Iterator) SeekInGroup(key []byte) bool {
+	group := key[:it.schema.GetGroupLength(key)]
+	it.groupEnd = append(it.groupEnd[:0], group...)
+	it.groupEnd[len(group)-1]++
+	upper := it.groupEnd
+	if it.options.Upper != nil && bytes.Compare(it.options.Upper, upper) < 0 {
+		upper = it.options.Upper
+	}
+	return it.seek(seekTarget{key: key, upper: upper, isOneGroup: true, groupHash: hashGroup(group)})
+}
+
+func (it *Iterator) seek(target seekTarget) bool {
+	if it.target = target; bytes.Compare(target.key, it.options.Lower) < 0 {
+		it.target.key = it.options.Lower
+	}
+	items := slices.Grow(it.heap.items[:0], len(it.memoryCursors)+len(it.fileCursors))
+	for index := range it.memoryCursors {
+		if c := &it.memoryCursors[index]; c.seek(&it.target) {
+			items = append(items, heapItem{&c.entry, c})
+		}
+	}
+	for index := range it.fileCursors {
+		if c := &it.fileCursors[index]; c.seek(&it.target) {
+			items = append(items, heapItem{&c.entry, c})
+		}
+	}
+	it.heap.items = items
+	it.heap.build()
+	return it.IsValid()
+}
+
+// Next moves a valid iterator to the next key.
+func (it *Iterator) Next() bool {
+	it.heap.advance()
+	return it.IsValid()
+}
+
+// IsValid reports whether the iterator is at an entry.
+func (it *Iterator) IsValid() bool { return len(it.heap.items) > 0 && it.err == nil }
+
+// GetKey returns the current key, which is valid until the iterator moves. It must
+// not be passed to a seek.
+func (it *Iterator) GetKey() []byte { return it.heap.items[0].key }
+
+// GetValue returns the current value, which is valid until the iterator moves.
+func (it *Iterator) GetValue() []byte { return it.heap.items[0].value }
+
+// Visitor receives entries in ascending key order, until it fails. Its arguments
+// are valid only during the call.
+type Visitor func(key, value []byte) error
+
+// Visit passes the selected entries to visit. It returns the error of a failed
+// read in preference to that of visit.
+func (v *View) Visit(options IteratorOptions, visit Visitor) (err error) {
+	it := v.NewIterator(options)
+	for isValid := it.Seek(nil); isValid && err == nil; isValid = it.Next() {
+		err = visit(it.GetKey(), it.GetValue())
+	}
+	if readError := it.Close(); readError != nil {
+		return readError
+	}
+	return err
+}

@@ -1,0 +1,173 @@
+package lsm
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// Few groups and texts make keys repeat, and groups span blocks and sections.
+var keyGenerator = rapid.Custom(func(t *rapid.T) string {
+	group := rapid.StringOfN(rapid.SampledFrom([]rune("ab0")), 0, 3, -1).Draw(t, "group")
+	return encodeKey(group, rapid.SampledFrom([]string{"", "x", "xx", "a long shared prefix"}).Draw(t, "text"), rapid.IntRange(1, 12).Draw(t, "timestamp"))
+})
+
+// treeModel applies each operation to a tree and to a set of keys.
+type treeModel struct {
+	*fixture
+	tree *Tree
+	keys map[string]bool
+}
+
+func (m *treeModel) listKeys(isSelected func(key string) bool) []string {
+	return append([]string{}, slices.DeleteFunc(slices.Sorted(maps.Keys(m.keys)), func(key string) bool { return !isSelected(key) })...)
+}
+
+func getTimestamp(key string) uint64 {
+	timestamp, _ := testSchema.Describe([]byte(key))
+	return timestamp
+}
+
+func (m *treeModel) addBatch(t *rapid.T) {
+	keys := rapid.SliceOfN(keyGenerator, rapid.SampledFrom([]int{1, 2 * minSequenceLength}).Draw(t, "least count"), 100).Draw(t, "keys")
+	if rapid.Bool().Draw(t, "is sorted") {
+		slices.Sort(keys)
+		keys = slices.Compact(keys)
+	}
+	addKeys(m.tree, keys...)
+	for _, key := range keys {
+		m.keys[key] = true
+	}
+}
+
+func (m *treeModel) collect(t *rapid.T) {
+	dropped := rapid.Uint64Range(1, 12).Draw(t, "dropped timestamp")
+	m.flush(m.tree)
+	m.compact(m.tree.PlanCollection(dropped, func(view *View, emit Visitor) error {
+		return view.Visit(IteratorOptions{}, func(key, value []byte) error {
+			if getTimestamp(string(key)) == dropped {
+				return nil
+			}
+			return emit(key, value)
+		})
+	}))
+	maps.DeleteFunc(m.keys, func(key string, _ bool) bool { return getTimestamp(key) == dropped })
+	status := m.tree.GetStatus()
+	require.EqualValues(t, len(m.keys), status.Total.KeyCount)
+	require.Len(t, m.listKeys(func(key string) bool { return getTimestamp(key) > dropped }), int(status.Uncollected.KeyCount))
+}
+
+// split keeps the left side, the right side or both.
+func (m *treeModel) split(t *rapid.T) {
+	boundary := keyGenerator.Draw(t, "boundary")
+	m.flush(m.tree)
+	view := m.tree.OpenView()
+	defer view.Close()
+	left, right, err := view.Runs.Split([]byte(boundary))
+	require.NoError(t, err)
+	require.Equal(t, view.Runs.summarize().Total, slices.Concat(left, right).summarize().Total)
+	for _, run := range slices.Concat(left, right) {
+		keys, err := readAllKeys(t, &View{schema: &testSchema, Runs: Runs{run}}, IteratorOptions{})
+		require.NoError(t, err)
+		require.Len(t, keys, int(run.Summary.Total.KeyCount))
+	}
+	side := rapid.IntRange(0, 2).Draw(t, "side")
+	m.tree.Replace([]Runs{left, right, slices.Concat(left, right)}[side])
+	maps.DeleteFunc(m.keys, func(key string, _ bool) bool { return side != 2 && (key < boundary) != (side == 0) })
+}
+
+// checkSeeks reuses one iterator, in both directions.
+func (m *treeModel) checkSeeks(t *rapid.T, view *View) {
+	lower, upper := "", string(highestKey)
+	if rapid.Bool().Draw(t, "is bounded") {
+		lower, upper = keyGenerator.Draw(t, "lower"), keyGenerator.Draw(t, "upper")
+	}
+	it := view.NewIterator(IteratorOptions{Lower: []byte(lower), Upper: []byte(upper)})
+	for _, target := range rapid.SliceOfN(keyGenerator, 4, 4).Draw(t, "targets") {
+		group := ""
+		if rapid.Bool().Draw(t, "is in group") {
+			group = target[:testSchema.GetGroupLength([]byte(target))]
+			it.SeekInGroup([]byte(target))
+		} else {
+			it.Seek([]byte(target))
+		}
+		expected := m.listKeys(func(key string) bool {
+			return key >= max(target, lower) && key < upper && strings.HasPrefix(key, group)
+		})
+		limit := rapid.SampledFrom([]int{2, 1000}).Draw(t, "limit")
+		require.Equal(t, expected[:min(limit, len(expected))], readKeys(t, it, limit))
+	}
+	require.NoError(t, it.Close())
+}
+
+func (m *treeModel) check(t *rapid.T) {
+	view := m.tree.OpenView()
+	defer view.Close()
+	m.checkSeeks(t, view)
+	after := rapid.Uint64Range(0, 12).Draw(t, "after timestamp")
+	keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: after})
+	require.NoError(t, err)
+	isAfter := func(key string) bool { return getTimestamp(key) > after }
+	require.Equal(t, m.listKeys(isAfter), slices.DeleteFunc(keys, func(key string) bool { return m.keys[key] && !isAfter(key) }))
+}
+
+func TestTreeMatchesSet(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		f := openFixture(t, vfs.NewMem())
+		m := &treeModel{fixture: f, tree: f.directory.NewTree(nil), keys: map[string]bool{}}
+		t.Repeat(map[string]func(*rapid.T){
+			"": m.check, "add": m.addBatch, "add again": m.addBatch, "collect": m.collect, "split": m.split,
+			"freeze": func(*rapid.T) { m.tree.Freeze() },
+			"flush":  func(*rapid.T) { m.flush(m.tree) },
+			"merge":  func(*rapid.T) { m.compact(m.tree.PlanMerge()) },
+		})
+		m.tree.Close()
+		require.Empty(t, f.listFiles())
+		require.Zero(t, f.directory.GetMemtableBytes())
+		require.Zero(t, f.directory.cache.byteCount)
+	})
+}
+
+func TestMergesBoundRunsAndRewrites(t *testing.T) {
+	t.Parallel()
+	const flushCount = 400
+	f := openFixture(t, vfs.NewMem())
+	tree := f.directory.NewTree(nil)
+	var expected []string
+	var rewrittenCount int64
+	for index := range flushCount {
+		keys := []string{encodeKey(fmt.Sprint(index*7919%1000), "deleted", 1), encodeKey("shared", "", 2)}
+		addKeys(tree, keys...)
+		expected = append(expected, keys...)
+		if f.flush(tree); tree.GetStatus().NeedsMerge {
+			merge := tree.PlanMerge()
+			rewrittenCount += merge.inputs.Runs.summarize().Total.KeyCount
+			f.compact(merge)
+		}
+		require.LessOrEqual(t, tree.GetStatus().RunCount, maxRunCount+4)
+	}
+	require.Less(t, rewrittenCount, int64(2*2*flushCount))
+	require.EqualValues(t, 3*flushCount, tree.GetStatus().Uncollected.KeyCount)
+	require.Len(t, f.listFiles(), tree.GetStatus().RunCount)
+	view := tree.OpenView()
+	defer view.Close()
+	keys, err := readAllKeys(t, view, IteratorOptions{})
+	require.NoError(t, err)
+	require.Equal(t, slices.Compact(slices.Sorted(slices.Values(expected))), keys)
+}
+
+func TestSmallBatchesMakeFewMemoryRuns(t *testing.T) {
+	t.Parallel()
+	tree := openFixture(t, vfs.NewMem()).directory.NewTree(nil)
+	for index := range 20_000 {
+		addKeys(tree, encodeKey(fmt.Sprint(index*7919%100_000), "", 1))
+		require.Less(t, len(tree.builder.runs), 40)
+	}
+}

@@ -1,0 +1,107 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+)
+
+// RunDescriptor is the stored form of a run: the keys [Lower, Upper) of a file.
+type RunDescriptor struct {
+	FileNumber   uint64
+	Lower, Upper []byte
+	Summary      Summary
+}
+
+// Run is an immutable sorted run on disk.
+type Run struct {
+	RunDescriptor
+	file *file
+}
+
+// Runs is an immutable set of runs. Whoever is given one by this package holds a
+// reference to each file, which is deleted when its last reference is released.
+type Runs []*Run
+
+// Retain adds a reference to each file, and returns r.
+func (r Runs) Retain() Runs {
+	for _, run := range r {
+		run.file.referenceCount.Add(1)
+	}
+	return r
+}
+
+// Release drops a reference to each file.
+func (r Runs) Release() {
+	for _, run := range r {
+		run.file.directory.releaseFile(run.file)
+	}
+}
+
+func (r Runs) summarize() (summary Summary) {
+	for _, run := range r {
+		summary = summary.add(run.Summary)
+	}
+	return summary
+}
+
+// Split returns the keys below boundary and the others, in the same files. The
+// results use the references of r.
+func (r Runs) Split(boundary []byte) (left, right Runs, err error) {
+	for _, run := range r {
+		var below Usage
+		switch {
+		case bytes.Compare(run.Upper, boundary) <= 0:
+			below = run.Summary.Total
+		case bytes.Compare(run.Lower, boundary) < 0:
+			if below, err = run.measureBelow(boundary); err != nil {
+				return nil, nil, err
+			}
+		}
+		if below.KeyCount > 0 {
+			left = append(left, run.narrow(run.Lower, slices.MinFunc([][]byte{run.Upper, boundary}, bytes.Compare), below))
+		}
+		if above := run.Summary.Total.subtract(below); above.KeyCount > 0 {
+			right = append(right, run.narrow(slices.MaxFunc([][]byte{run.Lower, boundary}, bytes.Compare), run.Upper, above))
+		}
+	}
+	return left, right, nil
+}
+
+// measureBelow returns the usage of the run's keys below key, which is within its bounds.
+func (r *Run) measureBelow(key []byte) (Usage, error) {
+	belowLower, err := r.file.measureBelow(r.Lower)
+	if err != nil {
+		return Usage{}, err
+	}
+	belowKey, err := r.file.measureBelow(key)
+	return belowKey.subtract(belowLower), err
+}
+
+// narrow assumes that the uncollected keys are spread evenly.
+func (r *Run) narrow(lower, upper []byte, usage Usage) *Run {
+	scale := func(uncollected, part, total int64) int64 {
+		return int64(float64(uncollected) * float64(part) / float64(total))
+	}
+	uncollected, total := r.Summary.Uncollected, r.Summary.Total
+	summary := Summary{usage, Usage{scale(uncollected.KeyCount, usage.KeyCount, total.KeyCount), scale(uncollected.ByteCount, usage.ByteCount, total.ByteCount)}}
+	return &Run{RunDescriptor{r.FileNumber, lower, upper, summary}, r.file}
+}
+
+// FindKey returns a key that has at most byteCount bytes of the runs below it, and
+// not many fewer: a section of each run at most. It also returns that number.
+func (r Runs) FindKey(byteCount int64) (key []byte, bytesBelow int64, err error) {
+	var sections []*section
+	for _, run := range r {
+		for index := run.file.findSection(run.Lower); index <= run.file.findSection(run.Upper); index++ {
+			sections = append(sections, &run.file.sections[index])
+		}
+	}
+	slices.SortFunc(sections, func(first, second *section) int { return bytes.Compare(first.separator, second.separator) })
+	for _, s := range sections {
+		if key, byteCount = s.separator, byteCount-s.usage.ByteCount; byteCount < 0 {
+			break
+		}
+	}
+	left, _, err := r.Split(key)
+	return key, left.summarize().Total.ByteCount, err
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// durableReplica is what the catalog has of a replica. The runs of the replica's
+// tree hold exactly the versions that were applied at storedState.
+type durableReplica struct {
+	// catalogMutex is held to change the replica's runs or records. Its holder must not
+	// wait for applyMutex.
+	catalogMutex sync.Mutex
+	storedState  atomic.Pointer[pb.ShardState]
+	storedMark   lsm.Mark
+	// rangeContext ends when the replica stops or its range changes.
+	rangeContext context.Context
+	endRange     context.CancelFunc
+}
+
+// checkpoint is a replica at one applied index, before it is stored.
+type checkpoint struct {
+	*pb.Checkpoint
+	mark lsm.Mark
+}
+
+func getDataSpan(shard *pb.ShardDescriptor) (lower, upper []byte) {
+	return mvcc.KeyspaceData.GetSpan(shard.Start, shard.End)
+}
+
+// betweenBatches calls read while the replica's state, writer and tree agree.
+func (r *replica) betweenBatches(read func()) error {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	if r.isAbandoned {
+		return multiraft.ErrStopped
+	}
+	read()
+	return nil
+}
+
+// writeCheckpoint makes everything that has been applied durable.
+func (r *replica) writeCheckpoint() error {
+	var c checkpoint
+	if err := r.betweenBatches(func() { c = checkpoint{r.writer.GetCheckpoint(r.state.Load()), r.tree.Freeze()} }); err != nil {
+		return err
+	}
+	r.catalogMutex.Lock()
+	defer r.catalogMutex.Unlock()
+	if r.rangeContext.Err() != nil {
+		return multiraft.ErrStopped
+	}
+	if c.mark < r.storedMark {
+		return nil
+	}
+	return r.flushTree(c, func(runs lsm.Runs) error {
+		return r.store.catalog.commit(new(catalogEdit).putReplica(c.Checkpoint, runs))
+	})
+}
+
+// flushTree must be called with catalogMutex held.
+func (r *replica) flushTree(c checkpoint, commit lsm.Commit) error {
+	lower, upper := getDataSpan(r.storedState.Load().Shard)
+	if err := r.tree.Flush(r.rangeContext, c.mark, lower, upper, commit); err != nil {
+		return err
+	}
+	r.storedMark = c.mark
+	r.storedState.Store(c.State)
+	queue.Signal(r.store.storageSignal)
+	return nil
+}
+
+// storeNewRange writes the checkpoint of a split or a merge, whose state the
+// applier has published. changeRuns returns the replica's next runs, and adds the
+// other shard's part of the change to edit.
+func (a *applier) storeNewRange(changeRuns func(runs lsm.Runs, edit *catalogEdit) (lsm.Runs, error)) error {
+	c := checkpoint{a.writer.GetCheckpoint(a.state), a.tree.Freeze()}
+	a.catalogMutex.Lock()
+	defer a.catalogMutex.Unlock()
+	a.endRange()
+	a.rangeContext, a.endRange = context.WithCancel(a.store.ctx)
+	var next lsm.Runs
+	err := a.flushTree(c, func(runs lsm.Runs) (err error) {
+		edit := &catalogEdit{}
+		if next, err = changeRuns(runs, edit); err != nil {
+			return err
+		}
+		return a.store.catalog.commit(edit.putReplica(c.Checkpoint, next))
+	})
+	if err != nil {
+		return err
+	}
+	a.tree.Replace(next)
+	a.writer = mvcc.NewWriter(a.tree, c.Checkpoint)
+	return nil
+}
+
+// requestCheckpoint has a checkpoint written in the background.
+func (r *replica) requestCheckpoint() {
+	r.needsCheckpoint.Store(true)
+	queue.Signal(r.store.storageSignal)
+}
+
+// MakeDurable implements multiraft.StateMachine. It does not wait for a checkpoint:
+// a split that waits for the lifecycle lock can delay one, and the holder of that
+// lock may be waiting for this call.
+func (r *replica) MakeDurable(index uint64) (uint64, error) {
+	storedIndex := r.storedState.Load().AppliedIndex
+	if storedIndex < index {
+		r.requestCheckpoint()
+	}
+	return min(index, storedIndex), nil
+}
+
+// closeTree discards what has been applied since the last checkpoint. The replica's
+// group must have stopped.
+func (r *replica) closeTree() {
+	_ = r.betweenBatches(func() { r.isAbandoned = true })
+	r.catalogMutex.Lock()
+	defer r.catalogMutex.Unlock()
+	r.endRange()
+	r.tree.Close()
+}
