@@ -5,7 +5,6 @@ package input
 import (
 	"context"
 	"io"
-	"runtime"
 	"time"
 )
 
@@ -13,6 +12,10 @@ import (
 type Options struct {
 	// Parallelism bounds the goroutines that parse at once. Zero means GOMAXPROCS.
 	Parallelism int
+	// Budget, if not nil, replaces Parallelism and is shared with other calls.
+	Budget *Budget
+	// SkipCount is the number of leading records that are neither parsed nor delivered.
+	SkipCount int64
 	// Now returns the current time, which bounds fetch times. It is called from
 	// several goroutines. nil means time.Now.
 	Now func() time.Time
@@ -31,8 +34,8 @@ type Options struct {
 // After an error of handle or ctx, ReadRecords does not wait for a call of
 // reader.Read that is in progress. That call is the last; close reader to end it.
 func ReadRecords(ctx context.Context, reader io.Reader, options Options, handle func(Record) error) error {
-	if options.Parallelism <= 0 {
-		options.Parallelism = runtime.GOMAXPROCS(0)
+	if options.Budget == nil {
+		options.Budget = NewBudget(options.Parallelism)
 	}
 	if options.Now == nil {
 		options.Now = time.Now

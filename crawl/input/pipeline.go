@@ -2,11 +2,13 @@ package input
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 const (
@@ -33,27 +35,49 @@ type batch struct {
 	results chan []Record
 }
 
+// Budget bounds the goroutines and the memory of concurrent calls of ReadRecords. A
+// call that its handler or context ends keeps its part, so the others must end too.
+type Budget struct {
+	parallelism   int
+	parserSlots   *semaphore.Weighted
+	inFlightBytes *semaphore.Weighted
+	converter     *warc.Converter
+}
+
+// NewBudget returns a Budget of parallelism parsing goroutines. Zero means GOMAXPROCS.
+func NewBudget(parallelism int) *Budget {
+	if parallelism <= 0 {
+		parallelism = runtime.GOMAXPROCS(0)
+	}
+	return &Budget{
+		parallelism:   parallelism,
+		parserSlots:   semaphore.NewWeighted(int64(parallelism)),
+		inFlightBytes: semaphore.NewWeighted(maxInFlightBytes),
+		converter:     warc.NewConverter(),
+	}
+}
+
 // pipeline parses batches concurrently and delivers their records in order. One
 // goroutine adds tasks and another delivers.
 type pipeline struct {
-	options       Options
-	pending       batch
-	batches       chan *batch
-	parserSlots   *semaphore.Weighted
-	inFlightBytes *semaphore.Weighted
+	*Budget
+	now func() time.Time
+	// skipCount is the number of tasks still to discard.
+	skipCount int64
+	pending   batch
+	batches   chan *batch
 }
 
 func newPipeline(options Options) *pipeline {
-	return &pipeline{
-		options:       options,
-		batches:       make(chan *batch, 2*options.Parallelism),
-		parserSlots:   semaphore.NewWeighted(int64(options.Parallelism)),
-		inFlightBytes: semaphore.NewWeighted(maxInFlightBytes),
-	}
+	return &pipeline{Budget: options.Budget, now: options.Now, skipCount: options.SkipCount, batches: make(chan *batch, 2*options.Budget.parallelism)}
 }
 
 // addTask queues parse, which holds byteCount bytes of input.
 func (p *pipeline) addTask(ctx context.Context, byteCount int, parse task) error {
+	if p.skipCount > 0 {
+		p.skipCount--
+		return nil
+	}
 	p.pending.tasks = append(p.pending.tasks, parse)
 	p.pending.byteCount = min(p.pending.byteCount+int64(byteCount), maxInFlightBytes)
 	if p.pending.byteCount < batchBytes && len(p.pending.tasks) < maxBatchTaskCount {
@@ -99,7 +123,7 @@ func (p *pipeline) parseBatch(ctx context.Context, current *batch) {
 		case <-ctx.Done():
 		}
 	}
-	now := p.options.Now()
+	now := p.now()
 	records := make([]Record, 0, len(current.tasks))
 	resultBytes := 0
 	for index := 0; index < len(current.tasks) && ctx.Err() == nil; index++ {

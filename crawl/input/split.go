@@ -117,14 +117,14 @@ func isWARC(stream *bufio.Reader) bool {
 }
 
 func splitWARC(ctx context.Context, stream io.Reader, pipeline *pipeline) (Position, error) {
-	records, converter := warc.NewReader(stream), warc.NewConverter()
+	records := warc.NewReader(stream)
 	for {
 		record, err := records.ReadRecord()
 		var position Position
 		position.RecordNumber, position.Offset = records.GetPosition()
 		if err == nil {
 			err = pipeline.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
-				result, err := converter.ConvertRecord(record, now)
+				result, err := pipeline.converter.ConvertRecord(record, now)
 				return Record{
 					Position: position, Change: result.Change, SkipReason: result.SkipReason, Err: err, LinkStats: result.LinkStats,
 				}
