@@ -206,6 +206,8 @@ type Progress struct {
 	// Processed is a timestamp up to which every change has been processed by a
 	// transaction that committed before GetProgress returned.
 	Processed Timestamp
+	// ProcessedExceptQuarantined is Processed without regard to quarantined rows.
+	ProcessedExceptQuarantined Timestamp
 	// Stable is a timestamp up to which every change has been notified, and so is
 	// accounted for in the other fields.
 	Stable Timestamp
@@ -221,9 +223,10 @@ func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Pr
 	if err != nil {
 		return Progress{}, err
 	}
-	progress := Progress{Processed: math.MaxUint64, Stable: math.MaxUint64}
+	progress := Progress{Processed: math.MaxUint64, ProcessedExceptQuarantined: math.MaxUint64, Stable: math.MaxUint64}
 	err = c.visitProgress(ctx, start, end, subscription.Observer, func(shard *pb.ProgressResponse) {
 		progress.Processed = min(progress.Processed, Timestamp(shard.ProcessedTimestamp))
+		progress.ProcessedExceptQuarantined = min(progress.ProcessedExceptQuarantined, Timestamp(shard.ProcessedExceptQuarantined))
 		progress.Stable = min(progress.Stable, Timestamp(shard.StableTimestamp))
 		progress.Backlog += int(shard.Backlog)
 		for _, row := range shard.BlockedRows {

@@ -9,6 +9,7 @@
 package linkindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,15 +35,16 @@ var (
 // Index is a handle on the link index of a cluster. It holds no per-page state
 // and is safe for concurrent use.
 type Index struct {
-	cluster *client.Client
-	domains *domain.Resolver
+	cluster           *client.Client
+	domains           *domain.Resolver
+	creationTimestamp client.Timestamp
 }
 
 // Open returns the link index of cluster and creates it on first use. Any number
 // of processes may call it concurrently. The first one stores its Public Suffix
 // List in the cluster, and every process computes domains from that copy.
 func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
-	suffixList, err := initializeMetadata(ctx, cluster)
+	suffixList, creationTimestamp, err := initializeMetadata(ctx, cluster)
 	if err != nil {
 		return nil, fmt.Errorf("open link index: %w", err)
 	}
@@ -50,15 +52,15 @@ func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open link index: %w: stored suffix list: %w", ErrIncompatibleSchema, err)
 	}
-	return &Index{cluster: cluster, domains: domains}, nil
+	return &Index{cluster: cluster, domains: domains, creationTimestamp: creationTimestamp}, nil
 }
 
-// initializeMetadata returns the stored suffix list. If there is no metadata, it
-// splits the tables and registers the observer before it stores any, so that a crash
-// repeats those steps and a later Open depends on no shard but the metadata's.
-func initializeMetadata(ctx context.Context, cluster *client.Client) ([]byte, error) {
-	var suffixList []byte
-	_, err := cluster.Update(ctx, func(transaction client.ReadWriter) error {
+// initializeMetadata returns the stored suffix list and its commit timestamp. If there
+// is no metadata, it splits the tables and registers the observer before it stores any,
+// so that a crash repeats those steps and a later Open depends on no shard but the
+// metadata's.
+func initializeMetadata(ctx context.Context, cluster *client.Client) (suffixList []byte, storedTimestamp client.Timestamp, err error) {
+	commitTimestamp, err := cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		cells, err := transaction.BatchGet(ctx, []client.Key{schemaVersionKey, suffixListKey})
 		if err != nil {
 			return err
@@ -79,11 +81,11 @@ func initializeMetadata(ctx context.Context, cluster *client.Client) ([]byte, er
 		case !cells[1].Exists:
 			return fmt.Errorf("%w: no suffix list is stored", ErrIncompatibleSchema)
 		default:
-			suffixList = cells[1].Value
+			suffixList, storedTimestamp = cells[1].Value, cells[1].Timestamp
 		}
 		return nil
 	})
-	return suffixList, err
+	return suffixList, cmp.Or(storedTimestamp, commitTimestamp), err
 }
 
 // splitTables gives every table its own shards, so that a new cluster uses
@@ -109,6 +111,10 @@ func splitTables(ctx context.Context, cluster *client.Client) error {
 	}
 	return nil
 }
+
+// GetCreationTimestamp returns when the index was created in this cluster, which
+// distinguishes it from any other index.
+func (x *Index) GetCreationTimestamp() client.Timestamp { return x.creationTimestamp }
 
 // GetDomain returns the registrable domain of a normalized host.
 func (x *Index) GetDomain(host string) string { return x.domains.GetDomain(host) }

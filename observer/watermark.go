@@ -27,11 +27,17 @@ type Watermark struct {
 
 // GetWatermark returns the observer's current watermark.
 func GetWatermark(ctx context.Context, c *client.Client, observer Observer) (Watermark, error) {
-	progress, err := c.GetProgress(ctx, observer.getSubscription())
+	progress, err := GetProgress(ctx, c, observer)
 	if err != nil {
 		return Watermark{}, err
 	}
 	return newWatermark(ctx, c, progress)
+}
+
+// GetProgress returns how far the observer has come. Unlike a Watermark, it does
+// not say at which snapshot the results are visible.
+func GetProgress(ctx context.Context, c *client.Client, observer Observer) (client.Progress, error) {
+	return c.GetProgress(ctx, observer.getSubscription())
 }
 
 func newWatermark(ctx context.Context, c *client.Client, progress client.Progress) (Watermark, error) {

@@ -90,7 +90,15 @@ func (s *service) getIngestStatus() api.IngestStatus {
 }
 
 func (s *service) handleIngest(ctx context.Context, incoming *request) (any, error) {
-	response, err := s.ingestBody(ctx, incoming)
+	ingest := s.ingestBody
+	switch priority := api.Priority(incoming.parameters.Get("priority")); {
+	case priority == api.PriorityBulk:
+		ingest = s.ingestBulkBody
+	case priority != api.PriorityLive && incoming.parameters.Has("priority"):
+		discardBody(incoming)
+		return nil, newInvalidRequestError("parameter priority is %.100q, expected live or bulk", priority)
+	}
+	response, err := ingest(ctx, incoming)
 	if err != nil && classifyError(ctx, err).Code == api.CodeOverloaded {
 		s.counters.refusedRequests.Add(1)
 	}

@@ -35,6 +35,12 @@ paths:
         valid: check `rejected`. After any other outcome, any subset of the records may be
         committed: send the body again.
       parameters:
+        - name: priority
+          in: query
+          description: |
+            A `bulk` request is admitted only as fast as earlier ones are indexed, so that `live`
+            ones stay fresh. It needs a Content-Length of at most 40 MiB.
+          schema: {type: string, enum: [live, bulk], default: live}
         - $ref: "#/components/parameters/timeout"
       requestBody:
         content:
@@ -363,7 +369,7 @@ paths:
       responses:
         "200":
           description: The index is open. Before that, every operation answers 503.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReadyResponse"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -567,6 +573,12 @@ components:
               record: {type: integer, minimum: 1, description: For WARC and WAT.}
               reason: {type: string, description: A key of `rejected_by_reason`.}
               cause: {type: string}
+    ReadyResponse:
+      type: object
+      required: [index_id]
+      properties:
+        index_id: {$ref: "#/components/schemas/Timestamp", description: When the index was created in this cluster. It distinguishes one index from another.}
+
     WaitResponse:
       allOf:
         - $ref: "#/components/schemas/Snapshot"

@@ -31,6 +31,7 @@ var typeBySchemaName = map[string]any{
 	"PageResponse":       api.PageResponse{},
 	"StatusResponse":     api.StatusResponse{},
 	"VerifyResponse":     api.VerifyResponse{},
+	"ReadyResponse":      api.ReadyResponse{},
 	"WaitResponse":       api.WaitResponse{},
 }
 

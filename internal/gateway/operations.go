@@ -15,7 +15,7 @@ import (
 const statusWatermarkTimeout = 2 * time.Second
 
 func (s *service) handleReady(context.Context, *request) (any, error) {
-	return struct{}{}, nil
+	return api.ReadyResponse{IndexID: s.index.GetCreationTimestamp()}, nil
 }
 
 func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/observer"
 )
 
 // queryTimeout bounds a query or status request that names no timeout.
@@ -37,6 +38,7 @@ type service struct {
 	processed monotonicTimestamp
 
 	batcher          *batcher
+	bulk             *bulkWindow
 	ingestSlots      *semaphore.Weighted
 	largeRecordSlots *semaphore.Weighted
 	counters         ingestCounters
@@ -53,6 +55,10 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
 		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
 	}
+	s.bulk = newBulkWindow(ctx, func(ctx context.Context) (client.Timestamp, error) {
+		progress, err := observer.GetProgress(ctx, cluster, index.Observer())
+		return progress.ProcessedExceptQuarantined, err
+	})
 	s.floor.raise(floor)
 	return s
 }
@@ -96,7 +102,7 @@ func listRoutes() []route {
 	}
 	return []route{
 		{get, "/v1/ready", (*service).handleReady, nil, 0, nil},
-		{post, "/v1/ingest", (*service).handleIngest, nil, 0, nil},
+		{post, "/v1/ingest", (*service).handleIngest, []string{"priority"}, 0, nil},
 		{post, "/v1/wait", (*service).handleWait, []string{"through"}, 0, waits},
 		{get, "/v1/count", (*service).handleCount, reading("url"), queryTimeout, queries},
 		{get, "/v1/inlinks", (*service).handleInlinks, reading("url", "limit", "cursor"), queryTimeout, queries},

@@ -182,7 +182,11 @@ func (q *notificationQueue) fillProgress(start, end string, response *pb.Progres
 		if row.row < start || row.row >= end {
 			continue
 		}
-		response.ProcessedTimestamp = min(response.ProcessedTimestamp, slices.Min(row.timestamps)-1)
+		processed := slices.Min(row.timestamps) - 1
+		response.ProcessedTimestamp = min(response.ProcessedTimestamp, processed)
+		if row.blockage == nil || row.blockage.failureCount < quarantineFailureCount {
+			response.ProcessedExceptQuarantined = min(response.ProcessedExceptQuarantined, processed)
+		}
 		if row.blockage == nil {
 			response.Backlog++
 			continue

@@ -126,7 +126,7 @@ func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressR
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	response := &pb.ProgressResponse{StableTimestamp: l.stableTimestamp, ProcessedTimestamp: l.stableTimestamp}
+	response := &pb.ProgressResponse{StableTimestamp: l.stableTimestamp, ProcessedTimestamp: l.stableTimestamp, ProcessedExceptQuarantined: l.stableTimestamp}
 	for held := range l.locks.listAll() {
 		response.LockedRowCount += uint64(held.RowCount)
 	}

@@ -1748,8 +1748,10 @@ type ProgressResponse struct {
 	// The oldest rows that have failed, up to a limit.
 	BlockedRows    []*BlockedRow `protobuf:"bytes,4,rep,name=blocked_rows,json=blockedRows,proto3" json:"blocked_rows,omitempty"`
 	LockedRowCount uint64        `protobuf:"varint,5,opt,name=locked_row_count,json=lockedRowCount,proto3" json:"locked_row_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As processed_timestamp, but ignoring quarantined rows.
+	ProcessedExceptQuarantined uint64 `protobuf:"varint,12,opt,name=processed_except_quarantined,json=processedExceptQuarantined,proto3" json:"processed_except_quarantined,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ProgressResponse) Reset() {
@@ -1813,6 +1815,13 @@ func (x *ProgressResponse) GetBlockedRows() []*BlockedRow {
 func (x *ProgressResponse) GetLockedRowCount() uint64 {
 	if x != nil {
 		return x.LockedRowCount
+	}
+	return 0
+}
+
+func (x *ProgressResponse) GetProcessedExceptQuarantined() uint64 {
+	if x != nil {
+		return x.ProcessedExceptQuarantined
 	}
 	return 0
 }
@@ -2229,13 +2238,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
 	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"-\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
-	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xeb\x01\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xad\x02\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +
 	"\abacklog\x18\x03 \x01(\x04R\abacklog\x127\n" +
 	"\fblocked_rows\x18\x04 \x03(\v2\x14.cutwater.BlockedRowR\vblockedRows\x12(\n" +
-	"\x10locked_row_count\x18\x05 \x01(\x04R\x0elockedRowCount\"y\n" +
+	"\x10locked_row_count\x18\x05 \x01(\x04R\x0elockedRowCount\x12@\n" +
+	"\x1cprocessed_except_quarantined\x18\f \x01(\x04R\x1aprocessedExceptQuarantined\"y\n" +
 	"\n" +
 	"BlockedRow\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x14\n" +

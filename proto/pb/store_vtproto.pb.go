@@ -664,6 +664,7 @@ func (m *ProgressResponse) CloneVT() *ProgressResponse {
 	r.ProcessedTimestamp = m.ProcessedTimestamp
 	r.Backlog = m.Backlog
 	r.LockedRowCount = m.LockedRowCount
+	r.ProcessedExceptQuarantined = m.ProcessedExceptQuarantined
 	if rhs := m.BlockedRows; rhs != nil {
 		tmpContainer := make([]*BlockedRow, len(rhs))
 		for k, v := range rhs {
@@ -1881,6 +1882,9 @@ func (this *ProgressResponse) EqualVT(that *ProgressResponse) bool {
 		}
 	}
 	if this.LockedRowCount != that.LockedRowCount {
+		return false
+	}
+	if this.ProcessedExceptQuarantined != that.ProcessedExceptQuarantined {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3512,6 +3516,11 @@ func (m *ProgressResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProcessedExceptQuarantined != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessedExceptQuarantined))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.LockedRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockedRowCount))
 		i--
@@ -4466,6 +4475,9 @@ func (m *ProgressResponse) SizeVT() (n int) {
 	}
 	if m.LockedRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockedRowCount))
+	}
+	if m.ProcessedExceptQuarantined != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcessedExceptQuarantined))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8119,6 +8131,25 @@ func (m *ProgressResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LockedRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessedExceptQuarantined", wireType)
+			}
+			m.ProcessedExceptQuarantined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcessedExceptQuarantined |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12172,6 +12203,25 @@ func (m *ProgressResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LockedRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessedExceptQuarantined", wireType)
+			}
+			m.ProcessedExceptQuarantined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcessedExceptQuarantined |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -51,8 +51,13 @@ func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 // CheckReady returns nil once the gateway has opened the index.
 func (c *Client) CheckReady(ctx context.Context) error {
-	_, err := call[struct{}](ctx, c, http.MethodGet, "/v1/ready", nil, nil)
+	_, err := c.GetReadiness(ctx)
 	return err
+}
+
+// GetReadiness is CheckReady with the gateway's response.
+func (c *Client) GetReadiness(ctx context.Context) (*ReadyResponse, error) {
+	return call[ReadyResponse](ctx, c, http.MethodGet, "/v1/ready", nil, nil)
 }
 
 // Ingest submits body, which holds JSON Lines, and returns once every valid
@@ -60,6 +65,11 @@ func (c *Client) CheckReady(ctx context.Context) error {
 // error. After an error any subset of the records may be committed.
 func (c *Client) Ingest(ctx context.Context, body io.Reader) (*IngestResponse, error) {
 	return call[IngestResponse](ctx, c, http.MethodPost, "/v1/ingest", nil, body)
+}
+
+// IngestWithPriority is Ingest with a priority.
+func (c *Client) IngestWithPriority(ctx context.Context, body []byte, priority Priority) (*IngestResponse, error) {
+	return call[IngestResponse](ctx, c, http.MethodPost, "/v1/ingest", url.Values{"priority": {string(priority)}}, bytes.NewReader(body))
 }
 
 // Wait returns once default queries on this gateway show every change committed

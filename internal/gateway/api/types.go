@@ -62,6 +62,27 @@ type Rejection struct {
 	Cause  string `json:"cause"`
 }
 
+// Priority is the priority of an ingest request.
+type Priority string
+
+// The priorities.
+const (
+	// PriorityLive is the default: a request is admitted unless the cluster is overloaded.
+	PriorityLive Priority = "live"
+	// PriorityBulk admits a request only as fast as earlier ones are indexed, so that
+	// live requests stay fresh. The body has a known length of at most MaxBulkBodyBytes.
+	PriorityBulk Priority = "bulk"
+)
+
+// MaxBulkBodyBytes bounds the body of a request with PriorityBulk.
+const MaxBulkBodyBytes = 40 << 20
+
+// ReadyResponse reports that the gateway has opened the index.
+type ReadyResponse struct {
+	// IndexID is the timestamp at which the index was created in this cluster.
+	IndexID client.Timestamp `json:"index_id"`
+}
+
 // IngestResponse reports a request whose valid records are all committed.
 type IngestResponse struct {
 	// CommitTimestamp is a timestamp at which every valid record, or a version
