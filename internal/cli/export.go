@@ -68,8 +68,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		return nil, err
 	}
 	defer directory.Close()
-	// Other errors come from filesystems that cannot lock a directory.
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+	if !tryLockFile(directory) {
 		return nil, errors.New("another export is writing to this directory")
 	}
 	stagingDirectory := filepath.Join(outputDirectory, stagingDirectoryName)
@@ -97,6 +96,12 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		return nil, err
 	}
 	return result, publishExport(stagingDirectory, directory, fileNames)
+}
+
+// tryLockFile locks file until it is closed. It returns false only if another holder
+// has the lock, since some filesystems cannot lock.
+func tryLockFile(file *os.File) bool {
+	return !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
 func writeSyncedFile(path string, content io.Reader) error {

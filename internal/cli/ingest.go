@@ -14,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 // ingestSummary is the outcome of an ingest, and its JSON result.
@@ -30,14 +32,25 @@ type ingestSummary struct {
 	UnreadableFiles int64 `json:"unreadable_files"`
 	// IgnoredFiles counts the entries of directories whose names are not those of crawl files.
 	IgnoredFiles int64 `json:"ignored_files"`
+	// ResumedRecords counts the records that the checkpoint showed to be settled, and
+	// RejectedEarlier the rejected ones among them. The other fields leave them out.
+	ResumedRecords  int64 `json:"resumed_records"`
+	RejectedEarlier int64 `json:"rejected_earlier"`
 	// Complete reports that every valid record of every input is committed.
 	Complete        bool             `json:"complete"`
 	CommitTimestamp client.Timestamp `json:"commit_timestamp"`
 	ElapsedSeconds  float64          `json:"elapsed_seconds"`
 }
 
+type ingestOptions struct {
+	concurrency    int
+	priority       api.Priority
+	partition      partition
+	checkpointPath string
+}
+
 func newIngestCommand() *cobra.Command {
-	concurrency := defaultIngestConcurrency
+	options := ingestOptions{concurrency: defaultIngestConcurrency, priority: api.PriorityLive}
 	var command *cobra.Command
 	command, _ = newClientCommand(&cobra.Command{
 		Use:   "ingest FILE...",
@@ -49,29 +62,65 @@ Exit code 0 means that every valid record is committed and none was rejected. An
 invalid record is reported with its file, position and cause, the others are
 ingested, and the exit code is 1. Submitting a record again has no effect, so an
 ingest is always safe to repeat.`,
-		Example: "  cutwater ingest crawl.warc.gz\n  cutwater generate --seed 1 --changes 10000 | cutwater ingest -",
+		Example: "  cutwater ingest crawl.warc.gz\n  cutwater generate --seed 1 --changes 10000 | cutwater ingest -\n" +
+			"  cutwater ingest crawls/ --partition 3/16 --checkpoint load.checkpoint --priority bulk",
 		Args: func(_ *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
 				return errors.New(`missing argument FILE; "-" reads stdin`)
+			}
+			if index := slices.Index(arguments, stdinArgument); index >= 0 && slices.Contains(arguments[index+1:], stdinArgument) {
+				return errors.New(`"-" is given twice`)
+			} else if index >= 0 && (options.partition != partition{} || options.checkpointPath != "") {
+				return errors.New("--partition and --checkpoint apply to files, not to stdin")
 			}
 			return nil
 		},
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
 	}, func(ctx context.Context, connection *connection, arguments []string) error {
-		return ingestFiles(ctx, connection, arguments, command.InOrStdin(), concurrency)
+		return ingestFiles(ctx, connection, arguments, command.InOrStdin(), options)
 	})
-	addIntegerFlag(command, &concurrency, 1, "concurrency", "requests in flight, each of about 1 MiB")
+	addIntegerFlag(command, &options.concurrency, 1, "concurrency", "requests in flight, each of about 1 MiB")
+	addChoiceFlag(command, &options.priority, "priority", "bulk sends only as fast as pages are indexed, so that live ones stay fresh", api.PriorityLive, api.PriorityBulk)
+	command.Flags().Var(parsedValue[partition]{&options.partition, "I/N", parsePartition}, "partition", "ingest only part I of N, chosen by a hash of each file's base name")
+	command.Flags().StringVar(&options.checkpointPath, "checkpoint", "", "record progress in `FILE`, and resume from it")
 	return command
 }
 
-func ingestFiles(ctx context.Context, connection *connection, arguments []string, stdin io.Reader, concurrency int) error {
-	startTime := time.Now()
+// selectInputFiles returns the files of the partition. A path that cannot be listed
+// belongs to every partition, since it may hide files of any.
+func selectInputFiles(connection *connection, arguments []string, selected partition) (files []*inputFile, ignoredCount int64) {
 	files, ignoredPaths := listInputFiles(arguments)
 	for _, path := range ignoredPaths {
 		connection.stderr.printLine("%s: ignored because of its extension; pass it as an argument to ingest it", escapeText(path))
 	}
-	pipeline := newIngestPipeline(connection, concurrency)
-	reader := &inputReader{pipeline: pipeline, stdin: stdin}
+	return slices.DeleteFunc(files, func(file *inputFile) bool { return file.err == nil && !selected.containsPath(file.path) }), int64(len(ignoredPaths))
+}
+
+func ingestFiles(ctx context.Context, connection *connection, arguments []string, stdin io.Reader, options ingestOptions) (err error) {
+	startTime := time.Now()
+	files, ignoredCount := selectInputFiles(connection, arguments, options.partition)
+	var progressLog *checkpoint
+	if options.checkpointPath != "" {
+		readiness, readyErr := callGateway(ctx, connection, connection.gateway.GetReadiness)
+		if readyErr != nil {
+			return readyErr
+		}
+		if progressLog, err = openCheckpoint(options.checkpointPath, readiness.IndexID); err == nil {
+			defer func() { err = errors.Join(err, progressLog.close()) }()
+			files, err = progressLog.restoreProgress(files)
+		}
+		if err != nil {
+			return fmt.Errorf("checkpoint %s: %w", options.checkpointPath, err)
+		}
+	}
+	var resumed fileProgress
+	for _, file := range files {
+		resumed.RecordCount += file.progress.RecordCount
+		resumed.RejectedCount += file.progress.RejectedCount
+	}
+	files = slices.DeleteFunc(files, func(file *inputFile) bool { return file.progress.IsComplete })
+	pipeline := newIngestPipeline(connection, options, progressLog)
+	reader := &inputReader{pipeline: pipeline, stdin: stdin, budget: input.NewBudget(0)}
 
 	totalBytes := sumInputBytes(files)
 	stopProgress := connection.stderr.showProgress(func() string {
@@ -80,7 +129,7 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 	summary, err := pipeline.run(ctx, func(ctx context.Context) error { return reader.readFiles(ctx, files) })
 	stopProgress()
 
-	summary.IgnoredFiles = int64(len(ignoredPaths))
+	summary.IgnoredFiles, summary.ResumedRecords, summary.RejectedEarlier = ignoredCount, resumed.RecordCount, resumed.RejectedCount
 	summary.Complete = err == nil && summary.UnreadableFiles == 0
 	summary.ElapsedSeconds = time.Since(startTime).Round(time.Millisecond).Seconds()
 	printErr := connection.printResult(summary, summary.addRows)
@@ -98,6 +147,9 @@ func (s *ingestSummary) describeFailures() error {
 	var failures []string
 	if s.Rejected > 0 {
 		failures = append(failures, formatCount(s.Rejected, "record")+" rejected")
+	}
+	if s.RejectedEarlier > 0 {
+		failures = append(failures, formatCount(s.RejectedEarlier, "record")+" rejected in earlier runs")
 	}
 	if s.UnreadableFiles > 0 {
 		failures = append(failures, formatCount(s.UnreadableFiles, "file")+" unreadable")
@@ -119,6 +171,9 @@ func (s *ingestSummary) addRows(rows table) {
 	rows.addRow("committed", s.Committed, detail)
 	rows.addRow("skipped", s.Skipped, formatReasonCounts(s.SkippedByReason))
 	rows.addRow("rejected", s.Rejected, formatReasonCounts(s.RejectedByReason))
+	if s.ResumedRecords > 0 {
+		rows.addRow("resumed after", s.ResumedRecords, "records of earlier runs")
+	}
 	if s.DroppedLinks > 0 {
 		rows.addRow("dropped links", s.DroppedLinks, "not a valid http or https URL, or past a limit")
 	}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -32,7 +31,7 @@ const (
 
 // recordSource locates a record in the input.
 type recordSource struct {
-	fileName string
+	file     *inputFile
 	position input.Position
 	// index is the number of records before it in its batch.
 	index int
@@ -45,10 +44,13 @@ type problem struct {
 	cause  string
 }
 
-// ingestBatch is a run of consecutive records, of which the valid ones form one request.
+// ingestBatch holds consecutive records of one or more files. The valid ones form
+// one request.
 type ingestBatch struct {
-	recordCount int
-	body        []byte
+	// recordCount includes the ends of files.
+	recordCount    int
+	progressByFile map[*inputFile]fileProgress
+	body           []byte
 	// lineSources has one item per line of body.
 	lineSources     []recordSource
 	problems        []problem
@@ -62,10 +64,18 @@ type ingestBatch struct {
 	response *api.IngestResponse
 }
 
+func newIngestBatch(bodyCapacity int) *ingestBatch {
+	return &ingestBatch{body: make([]byte, 0, bodyCapacity), progressByFile: map[*inputFile]fileProgress{}, skippedByReason: map[string]int64{}}
+}
+
 // ingestPipeline batches records, sends several batches at once, and reports their
-// outcomes in input order. Its memory is bounded whatever the size of the input.
+// outcomes in the order in which they were added. Its memory is bounded whatever the
+// size of the input.
 type ingestPipeline struct {
 	connection *connection
+	priority   api.Priority
+	// checkpoint may be nil.
+	checkpoint *checkpoint
 	// inFlightBytes has a capacity of maxInFlightBytes.
 	inFlightBytes    *semaphore.Weighted
 	maxInFlightBytes int64
@@ -81,14 +91,16 @@ type ingestPipeline struct {
 	pending *ingestBatch
 }
 
-func newIngestPipeline(connection *connection, concurrency int) *ingestPipeline {
-	maxInFlightBytes := int64(concurrency) * batchBytes
+func newIngestPipeline(connection *connection, options ingestOptions, checkpoint *checkpoint) *ingestPipeline {
+	maxInFlightBytes := int64(options.concurrency) * batchBytes
 	return &ingestPipeline{
 		connection:       connection,
+		priority:         options.priority,
+		checkpoint:       checkpoint,
 		inFlightBytes:    semaphore.NewWeighted(maxInFlightBytes),
 		maxInFlightBytes: maxInFlightBytes,
 		unsettled:        make(chan *ingestBatch, maxUnsettledBatches),
-		pending:          &ingestBatch{},
+		pending:          newIngestBatch(0),
 	}
 }
 
@@ -126,6 +138,9 @@ func (p *ingestPipeline) run(ctx context.Context, produce func(context.Context) 
 				return summary, context.Cause(ctx)
 			}
 			p.settleBatch(batch, summary)
+			if err := p.advanceFiles(batch); err != nil {
+				return summary, err
+			}
 		}
 	}
 }
@@ -133,7 +148,7 @@ func (p *ingestPipeline) run(ctx context.Context, produce func(context.Context) 
 // addLine adds one JSON line, without its newline, from which the parser dropped
 // droppedLinks links. Like the other add methods, it fails only when ctx ends.
 func (p *ingestPipeline) addLine(ctx context.Context, source recordSource, line []byte, droppedLinks int) error {
-	return p.addRecord(ctx, func(batch *ingestBatch) {
+	return p.addRecord(ctx, source.file, fileProgress{RecordCount: 1}, func(batch *ingestBatch) {
 		source.index = batch.recordCount
 		batch.lineSources = append(batch.lineSources, source)
 		batch.body = append(append(batch.body, line...), '\n')
@@ -142,25 +157,31 @@ func (p *ingestPipeline) addLine(ctx context.Context, source recordSource, line 
 }
 
 func (p *ingestPipeline) addProblem(ctx context.Context, found problem) error {
-	return p.addRecord(ctx, func(batch *ingestBatch) {
+	var progress fileProgress
+	if found.reason != "" {
+		progress.RecordCount = 1
+	}
+	return p.addRecord(ctx, found.source.file, progress, func(batch *ingestBatch) {
 		found.source.index = batch.recordCount
 		batch.problems = append(batch.problems, found)
 	})
 }
 
-func (p *ingestPipeline) addSkip(ctx context.Context, reason string) error {
-	return p.addRecord(ctx, func(batch *ingestBatch) {
-		if batch.skippedByReason == nil {
-			batch.skippedByReason = map[string]int64{}
-		}
-		batch.skippedByReason[reason]++
-	})
+func (p *ingestPipeline) addSkip(ctx context.Context, file *inputFile, reason string) error {
+	return p.addRecord(ctx, file, fileProgress{RecordCount: 1}, func(batch *ingestBatch) { batch.skippedByReason[reason]++ })
 }
 
-func (p *ingestPipeline) addRecord(ctx context.Context, add func(*ingestBatch)) error {
+func (p *ingestPipeline) addEndOfFile(ctx context.Context, file *inputFile) error {
+	return p.addRecord(ctx, file, fileProgress{IsComplete: true}, func(*ingestBatch) {})
+}
+
+// addRecord adds a record that advances file by progress once its batch is settled.
+func (p *ingestPipeline) addRecord(ctx context.Context, file *inputFile, progress fileProgress, add func(*ingestBatch)) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	add(p.pending)
+	progress.RecordCount += p.pending.progressByFile[file].RecordCount
+	p.pending.progressByFile[file] = progress
 	p.pending.recordCount++
 	if len(p.pending.body) < batchBytes && p.pending.recordCount < maxBatchRecords {
 		return nil
@@ -199,7 +220,7 @@ func (p *ingestPipeline) flushLocked(ctx context.Context) error {
 	if err := p.inFlightBytes.Acquire(ctx, weight); err != nil {
 		return context.Cause(ctx)
 	}
-	p.pending = &ingestBatch{body: make([]byte, 0, min(len(batch.body), batchBytes)*9/8)}
+	p.pending = newIngestBatch(min(len(batch.body), batchBytes) * 9 / 8)
 	batch.readBytes, batch.done = p.readBytes.Load(), make(chan struct{})
 	go func() {
 		defer close(batch.done)
@@ -232,7 +253,7 @@ func (p *ingestPipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*ap
 	response, err := callGateway(ctx, p.connection, func(ctx context.Context) (*api.IngestResponse, error) {
 		requestContext, cancel := context.WithTimeout(ctx, ingestRequestTimeout)
 		defer cancel()
-		response, err := p.connection.gateway.Ingest(requestContext, bytes.NewReader(batch.body))
+		response, err := p.connection.gateway.IngestWithPriority(requestContext, batch.body, p.priority)
 		if err != nil && requestContext.Err() != nil {
 			err = fmt.Errorf("%w within %s", errRequestTimeout, ingestRequestTimeout)
 		}
@@ -259,11 +280,12 @@ func (p *ingestPipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*ap
 func (p *ingestPipeline) settleBatch(batch *ingestBatch, summary *ingestSummary) {
 	slices.SortFunc(batch.problems, func(left, right problem) int { return cmp.Compare(left.source.index, right.source.index) })
 	for _, found := range batch.problems {
-		message := fmt.Sprintf("%s: %s: %s (%s)", found.source.fileName, found.source.position, found.cause, found.reason)
+		message := fmt.Sprintf("%s: %s: %s (%s)", found.source.file.getName(), found.source.position, found.cause, found.reason)
 		if found.reason == "" {
-			message = found.source.fileName + ": " + found.cause
+			message = found.source.file.getName() + ": " + found.cause
 			summary.UnreadableFiles++
 		} else {
+			found.source.file.progress.RejectedCount++
 			summary.Rejected++
 			summary.RejectedByReason[found.reason]++
 		}
@@ -278,4 +300,22 @@ func (p *ingestPipeline) settleBatch(batch *ingestBatch, summary *ingestSummary)
 	summary.DroppedLinks += batch.droppedLinks + batch.response.DroppedLinks
 	summary.CommitTimestamp = max(summary.CommitTimestamp, batch.response.CommitTimestamp)
 	p.settledBytes.Store(batch.readBytes)
+}
+
+// advanceFiles adds a settled batch to the progress of its files and to the checkpoint.
+// All files advance first, because saving one saves the others too.
+func (p *ingestPipeline) advanceFiles(batch *ingestBatch) error {
+	if p.checkpoint == nil {
+		return nil
+	}
+	for file, progress := range batch.progressByFile {
+		file.progress.RecordCount += progress.RecordCount
+		file.progress.IsComplete = progress.IsComplete
+	}
+	for file := range batch.progressByFile {
+		if err := p.checkpoint.recordProgress(file); err != nil {
+			return err
+		}
+	}
+	return nil
 }

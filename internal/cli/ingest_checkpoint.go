@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// checkpointInterval is how often the progress within unfinished files is saved.
+const checkpointInterval = 5 * time.Second
+
+// checkpointHeader is the first line of a checkpoint file.
+type checkpointHeader struct {
+	IndexID client.Timestamp `json:"cutwater_index_id"`
+}
+
+// fileVersion identifies the content of an input file.
+type fileVersion struct {
+	Path         string `json:"path"`
+	Size         int64  `json:"size"`
+	ModifiedTime int64  `json:"modified_unix_ns"`
+}
+
+// fileProgress covers a prefix of a file whose valid records are all committed.
+type fileProgress struct {
+	RecordCount   int64 `json:"records"`
+	RejectedCount int64 `json:"rejected"`
+	IsComplete    bool  `json:"complete"`
+}
+
+// checkpointEntry is each later line. The last entry for a fileVersion counts.
+type checkpointEntry struct {
+	fileVersion
+	fileProgress
+}
+
+// checkpoint is an append-only log of the progress of ingests into one index. Every
+// entry stays true, so losing any of them only repeats work, and no write is synced.
+type checkpoint struct {
+	file     *os.File
+	progress map[fileVersion]fileProgress
+	// unsaved holds the files that have advanced since saveTime.
+	unsaved  map[*inputFile]struct{}
+	saveTime time.Time
+}
+
+// openCheckpoint creates or loads the checkpoint file at path, and locks it.
+func openCheckpoint(path string, indexID client.Timestamp) (*checkpoint, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	result := &checkpoint{file: file, progress: map[fileVersion]fileProgress{}, unsaved: map[*inputFile]struct{}{}, saveTime: time.Now()}
+	if !tryLockFile(file) {
+		err = errors.New("another ingest is using it; give each process its own")
+	} else {
+		err = result.loadEntries(indexID)
+	}
+	if err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return result, nil
+}
+
+func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
+	lines := bufio.NewReader(c.file)
+	line, err := lines.ReadSlice('\n')
+	var header checkpointHeader
+	switch {
+	case len(line) == 0 && errors.Is(err, io.EOF):
+		return writeJSONLine(c.file, checkpointHeader{indexID})
+	case len(line) == 0:
+		return err
+	case err != nil || json.Unmarshal(line, &header) != nil || header.IndexID == 0:
+		return errors.New("the file exists and is not a checkpoint")
+	case header.IndexID != indexID:
+		return fmt.Errorf("it records an ingest into index %s, but the gateway serves index %s; delete it to start again", header.IndexID, indexID)
+	}
+	for err == nil {
+		line, err = lines.ReadBytes('\n')
+		// A crash can leave an incomplete line.
+		if entry := (checkpointEntry{}); json.Unmarshal(line, &entry) == nil {
+			c.progress[entry.fileVersion] = entry.fileProgress
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	if len(line) == 0 {
+		return nil
+	}
+	_, err = c.file.WriteString("\n")
+	return err
+}
+
+// restoreProgress sets the progress of files, and returns them without the checkpoint
+// file itself, which may lie in an input directory.
+func (c *checkpoint) restoreProgress(files []*inputFile) ([]*inputFile, error) {
+	checkpointInfo, err := c.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	files = slices.DeleteFunc(files, func(file *inputFile) bool { return os.SameFile(file.info, checkpointInfo) })
+	for _, file := range files {
+		if file.err != nil {
+			continue
+		}
+		if file.info == nil {
+			return nil, fmt.Errorf("%s is not a regular file, so it cannot be resumed", file.getName())
+		}
+		absolutePath, err := filepath.Abs(file.path)
+		if err != nil {
+			return nil, err
+		}
+		// JSON cannot hold every byte of a path.
+		file.version = fileVersion{escapeText(absolutePath), file.info.Size(), file.info.ModTime().UnixNano()}
+		file.progress = c.progress[file.version]
+		file.resumedRecordCount = file.progress.RecordCount
+	}
+	return files, nil
+}
+
+// recordProgress notes that file has advanced, and saves if it is complete or a save is due.
+func (c *checkpoint) recordProgress(file *inputFile) error {
+	c.unsaved[file] = struct{}{}
+	if !file.progress.IsComplete && time.Since(c.saveTime) < checkpointInterval {
+		return nil
+	}
+	return c.saveProgress()
+}
+
+func (c *checkpoint) saveProgress() error {
+	c.saveTime = time.Now()
+	for file := range c.unsaved {
+		if err := writeJSONLine(c.file, checkpointEntry{file.version, file.progress}); err != nil {
+			return fmt.Errorf("save checkpoint: %w", err)
+		}
+		delete(c.unsaved, file)
+	}
+	return nil
+}
+
+// close saves the remaining progress and releases the lock.
+func (c *checkpoint) close() error { return errors.Join(c.saveProgress(), c.file.Close()) }

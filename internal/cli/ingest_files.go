@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+const stdinArgument = "-"
+
+// crawlFileExtensions selects the files of a directory. Each may be followed by
+// .gz or .zst. The content, not the name, decides how a file is parsed.
+var crawlFileExtensions = []string{".jsonl", ".ndjson", ".warc", ".wat"}
+
+// inputFile is one file to ingest, or a path that could not be listed.
+type inputFile struct {
+	path string
+	// info is nil for a stream, and if err is set.
+	info fs.FileInfo
+	err  error
+
+	// version is set only with a checkpoint.
+	version fileVersion
+	// resumedRecordCount is the number of leading records that earlier runs have settled.
+	resumedRecordCount int64
+	// progress belongs to the goroutine that settles batches.
+	progress fileProgress
+}
+
+func (f *inputFile) getName() string {
+	if f.path == stdinArgument {
+		return "stdin"
+	}
+	return f.path
+}
+
+// listInputFiles expands the directories in arguments, in lexical order.
+func listInputFiles(arguments []string) (files []*inputFile, ignoredPaths []string) {
+	for _, argument := range arguments {
+		if info, err := os.Stat(argument); argument == stdinArgument || err != nil || !info.IsDir() {
+			files = append(files, describeInputFile(argument))
+			continue
+		}
+		earlierCount := len(files)
+		// The separator makes WalkDir follow a root that is a symbolic link.
+		root := argument + string(filepath.Separator)
+		// The callback records every error and returns none.
+		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			switch {
+			case err != nil:
+				files = append(files, &inputFile{path: path, err: err})
+			case path != root && strings.HasPrefix(entry.Name(), "."):
+				if entry.IsDir() {
+					return fs.SkipDir
+				}
+			case entry.IsDir():
+			case isCrawlFileName(entry.Name()):
+				files = append(files, describeInputFile(path))
+			default:
+				ignoredPaths = append(ignoredPaths, path)
+			}
+			return nil
+		})
+		if len(files) == earlierCount {
+			err := fmt.Errorf("the directory has no file that ends in %s, with or without .gz or .zst", strings.Join(crawlFileExtensions, ", "))
+			files = append(files, &inputFile{path: argument, err: err})
+		}
+	}
+	return files, ignoredPaths
+}
+
+func describeInputFile(path string) *inputFile {
+	if path == stdinArgument {
+		return &inputFile{path: path}
+	}
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return &inputFile{path: path, err: err}
+	case !info.Mode().IsRegular():
+		return &inputFile{path: path}
+	}
+	return &inputFile{path: path, info: info}
+}
+
+func isCrawlFileName(name string) bool {
+	name = strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(name), ".gz"), ".zst")
+	return slices.Contains(crawlFileExtensions, filepath.Ext(name))
+}
+
+// sumInputBytes returns the total size of files, or zero if one is a stream.
+func sumInputBytes(files []*inputFile) (totalBytes int64) {
+	for _, file := range files {
+		if file.info != nil {
+			totalBytes += file.info.Size()
+		} else if file.err == nil {
+			return 0
+		}
+	}
+	return totalBytes
+}
+
+// partition is the part number of count into which input files are divided, from 1.
+// The zero value holds every file.
+type partition struct{ number, count uint64 }
+
+func (p partition) String() string { return fmt.Sprintf("%d/%d", p.number, p.count) }
+
+func parsePartition(text string) (partition, error) {
+	numberText, countText, _ := strings.Cut(text, "/")
+	number, numberErr := strconv.ParseUint(numberText, 10, 32)
+	count, countErr := strconv.ParseUint(countText, 10, 32)
+	if numberErr != nil || countErr != nil || number < 1 || number > count {
+		return partition{}, errors.New("expected I/N with I from 1 to N, such as 3/16")
+	}
+	return partition{number, count}, nil
+}
+
+// containsPath depends on the base name alone, so that machines agree whatever their
+// mount points and whichever other files they see.
+func (p partition) containsPath(path string) bool {
+	return p.count == 0 || xxh3.HashString(filepath.Base(path))%p.count == p.number-1
+}
