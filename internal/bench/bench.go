@@ -43,6 +43,8 @@ var scenarios = []Scenario{
 	{"hot-url", "crawl with a link from every page to one URL, and read its count", defaultCrawlRate, 0, "viral-target", runHotURL},
 	{"hot-domain", "crawl one domain, and read its summary", defaultCrawlRate, 0, "hot-domain", runHotDomain},
 	{"hot-cluster", "crawl one duplicate cluster, and read its size", defaultCrawlRate, 0, "giant-cluster", runHotCluster},
+	{"watch", "crawl while one consumer reads the change feed", defaultCrawlRate, 0, "", runWatch},
+	{"watch-totals", "the same, with the totals of counts and domains", defaultCrawlRate, 0, "", runWatchTotals},
 	{"kill-store", "crawl while the store with the most leaders is killed", defaultCrawlRate, 0, "", runKillStore},
 	{"kill-oracle", "crawl while the oracle's leader is killed", defaultCrawlRate, 0, "", runKillOracle},
 	{"kill-workers", "crawl while half of the workers are killed", defaultCrawlRate, 0, "", runKillWorkers},

@@ -29,6 +29,7 @@ func TestScenariosPassTheirChecks(t *testing.T) {
 		"hot-url":            {"hot row", "hot_read_p99_ms"},
 		"hot-domain":         {"hot row", "hot_read_p99_ms"},
 		"hot-cluster":        {"hot row", "hot_read_p99_ms"},
+		"watch":              {"feed links", "feed_lag_p99_ms"},
 		"queries":            {"answers", "inlinks_query_p99_ms"},
 		"many-inlinks":       {"answers", "after_inlinks_query_p99_ms"},
 		"export":             {"exported links", "export_s"},
