@@ -55,7 +55,7 @@ var scenarios = []Scenario{
 	{"contended-cell", "read, modify and write one cell from more and more clients", 0, 1000, "", runContendedCell},
 	{"small-transactions", "read and write two rows per transaction", 0, 1000, "", runSmallTransactions},
 	{"idle-shards", "split a table into many shards, leave them idle, and restart nodes", 0, 0, "", runIdleShards},
-	{"oracle", "allocate timestamps in batches and from separate clients", 0, 1000, "", runOracle},
+	{"oracle", "allocate timestamps in batches and from separate clients", 400_000, 1000, "", runOracle},
 }
 
 // ListScenarios returns all scenarios, the default one first.

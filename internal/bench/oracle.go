@@ -20,8 +20,12 @@ const (
 	// batchStreamCount streams, as that many busy processes would.
 	timestampsPerBatch = 1000
 	batchStreamCount   = 16
-	// sharedClientSampleInterval keeps the recording of latency from being the bottleneck.
-	sharedClientSampleInterval = 64
+	// The sample intervals keep the recording of latency from being the bottleneck.
+	sharedClientSampleInterval   = 64
+	separateClientSampleInterval = 4
+	// callersPerClient lets each of 1,000 clients allocate 400 timestamps a second at
+	// a latency of up to 80 ms.
+	callersPerClient = 32
 	// maxRecordedAllocations bounds, per phase, the memory of the check for duplicates.
 	maxRecordedAllocations = 4_000_000
 )
@@ -51,9 +55,9 @@ func runOracle(ctx context.Context, s *session) error {
 		{"batched", "Batched", operationLoad{clientCount: batchStreamCount}, timestampsPerBatch, allocateBatch},
 		{"shared_client", "One client", operationLoad{clientCount: s.ClientCount, sampleInterval: sharedClientSampleInterval}, 1,
 			func(ctx context.Context, _ int) (client.Timestamp, error) { return clients[0].AllocateTimestamp(ctx) }},
-		{"separate_clients", "Separate clients", operationLoad{clientCount: s.ClientCount, rate: s.Rate}, 1,
-			func(ctx context.Context, clientIndex int) (client.Timestamp, error) {
-				return clients[clientIndex].AllocateTimestamp(ctx)
+		{"separate_clients", "Separate clients", operationLoad{clientCount: callersPerClient * s.ClientCount, rate: s.Rate, sampleInterval: separateClientSampleInterval}, 1,
+			func(ctx context.Context, callerIndex int) (client.Timestamp, error) {
+				return clients[callerIndex%len(clients)].AllocateTimestamp(ctx)
 			}},
 	}
 	meter := s.newUsageMeter()

@@ -54,6 +54,8 @@ type coordinator struct {
 	router *routing.Router
 	host   *multiraft.Host
 
+	timestampServer *routing.TimestampServer
+
 	// identity is what Identify answers.
 	identity atomic.Pointer[pb.IdentifyResponse]
 	// replicaMutex is held to start, replace or stop the replica.
@@ -97,6 +99,7 @@ func (c *coordinator) run() (err error) {
 		return err
 	}
 	c.publishIdentity(state)
+	c.timestampServer = routing.StartOracleServer(c.ctx, c.allocateBatch)
 	pb.RegisterCoordinatorServer(c.Server, c)
 	c.Serve()
 	defer c.Server.Stop()

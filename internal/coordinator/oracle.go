@@ -77,21 +77,15 @@ func (o *oracle) raiseCeiling(ceiling uint64) error {
 
 // AllocateTimestamps implements pb.CoordinatorServer.
 func (c *coordinator) AllocateTimestamps(stream grpc.BidiStreamingServer[pb.TimestampRequest, pb.TimestampResponse]) error {
-	for {
-		request, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		l, err := c.getLeader()
-		if err != nil {
-			return err
-		}
-		first, err := l.oracle.allocate(uint64(max(request.Count, 1)))
-		if err != nil {
-			return err
-		}
-		if err := stream.Send(&pb.TimestampResponse{First: first}); err != nil {
-			return err
-		}
+	return c.timestampServer.Serve(stream)
+}
+
+// allocateBatch answers the merged requests of all streams.
+func (c *coordinator) allocateBatch(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
 	}
+	first, err := l.oracle.allocate(request.Count)
+	return &pb.TimestampResponse{First: first}, err
 }

@@ -11,6 +11,14 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+const (
+	// A client starts another batch once its last has been in flight for
+	// clientOverlapDelay, so that a caller on a slow network waits for one round trip
+	// and not two.
+	clientLaneCount    = 1
+	clientOverlapDelay = 6 * time.Millisecond
+)
+
 type timestampWaiter struct {
 	ctx    context.Context
 	result chan uint64
@@ -42,44 +50,49 @@ func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 func (r *Router) GetLastTimestamp() uint64 { return r.lastTimestamp.Load() }
 
 func (r *Router) runTimestampBatcher() {
-	var stream timestampStream
-	var waiters []timestampWaiter
-	defer func() {
-		for _, waiter := range append(waiters, r.timestampWaiters.Take()...) {
-			close(waiter.result)
-		}
-	}()
-	backoff := newBackoff()
-	for {
-		if len(waiters) == 0 {
-			select {
-			case <-r.timestampWaiters.Ready():
-			case <-r.ctx.Done():
-				return
-			}
-		}
-		if waiters = append(waiters, r.timestampWaiters.Take()...); len(waiters) == 0 {
-			continue
-		}
-		var first uint64
-		_, err := r.coordinators.tryEach(func(client pb.CoordinatorClient) (err error) {
-			first, err = stream.allocate(r.ctx, client, len(waiters))
-			return err
-		})
-		if err != nil {
-			if backoff.Wait(r.ctx) != nil {
-				return
-			}
-			waiters = slices.DeleteFunc(waiters, func(waiter timestampWaiter) bool { return waiter.ctx.Err() != nil })
-			continue
-		}
-		r.lastTimestamp.Store(first + uint64(len(waiters)) - 1)
-		for index, waiter := range waiters {
-			waiter.result <- first + uint64(index)
-		}
-		clear(waiters)
-		waiters, backoff = waiters[:0], newBackoff()
+	batcher := timestampBatcher[timestampWaiter]{
+		waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay, getInterval: func(int) time.Duration { return 0 },
 	}
+	var streams [clientLaneCount]timestampStream
+	batcher.run(r.ctx, func(laneIndex int, waiters []timestampWaiter) { r.allocateBatch(&streams[laneIndex], waiters) })
+	closeWaiters(r.timestampWaiters.Take())
+}
+
+func closeWaiters(waiters []timestampWaiter) {
+	for _, waiter := range waiters {
+		close(waiter.result)
+	}
+}
+
+// allocateBatch retries until it has answered waiters or their contexts have ended.
+func (r *Router) allocateBatch(stream *timestampStream, waiters []timestampWaiter) {
+	for backoff := newBackoff(); len(waiters) > 0; {
+		response, err := r.requestFromOracle(stream, &pb.TimestampRequest{Count: uint64(len(waiters))})
+		if err == nil {
+			last := response.First + uint64(len(waiters)) - 1
+			for known := r.lastTimestamp.Load(); known < last && !r.lastTimestamp.CompareAndSwap(known, last); {
+				known = r.lastTimestamp.Load()
+			}
+			for index, waiter := range waiters {
+				waiter.result <- response.First + uint64(index)
+			}
+			return
+		}
+		if backoff.Wait(r.ctx) != nil {
+			closeWaiters(waiters)
+			return
+		}
+		waiters = slices.DeleteFunc(waiters, func(waiter timestampWaiter) bool { return waiter.ctx.Err() != nil })
+	}
+}
+
+// requestFromOracle tries each coordinator once.
+func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest) (response *pb.TimestampResponse, err error) {
+	_, err = r.coordinators.tryEach(func(client pb.CoordinatorClient) (err error) {
+		response, err = stream.exchange(r.ctx, client, request, coordinatorTimeout)
+		return err
+	})
+	return response, err
 }
 
 // timestampStream is open to one coordinator until its first error.
@@ -88,11 +101,11 @@ type timestampStream struct {
 	cancel context.CancelFunc
 }
 
-func (s *timestampStream) allocate(ctx context.Context, client pb.CoordinatorClient, count int) (first uint64, err error) {
+func (s *timestampStream) exchange(ctx context.Context, client pb.CoordinatorClient, request *pb.TimestampRequest, timeout time.Duration) (_ *pb.TimestampResponse, err error) {
 	if s.stream == nil {
 		ctx, s.cancel = context.WithCancel(ctx)
 	}
-	timer := time.AfterFunc(coordinatorTimeout, s.cancel)
+	timer := time.AfterFunc(timeout, s.cancel)
 	defer func() {
 		if !timer.Stop() || err != nil {
 			s.cancel()
@@ -101,12 +114,11 @@ func (s *timestampStream) allocate(ctx context.Context, client pb.CoordinatorCli
 	}()
 	if s.stream == nil {
 		if s.stream, err = client.AllocateTimestamps(ctx); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
-	if err := s.stream.Send(&pb.TimestampRequest{Count: uint32(count)}); err != nil {
-		return 0, err
+	if err := s.stream.Send(request); err != nil {
+		return nil, err
 	}
-	response, err := s.stream.Recv()
-	return response.GetFirst(), err
+	return s.stream.Recv()
 }

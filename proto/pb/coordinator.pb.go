@@ -215,7 +215,7 @@ func (x *ProcessUsage) GetPeakResidentBytes() int64 {
 
 type TimestampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,7 +250,7 @@ func (*TimestampRequest) Descriptor() ([]byte, []int) {
 	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *TimestampRequest) GetCount() uint32 {
+func (x *TimestampRequest) GetCount() uint64 {
 	if x != nil {
 		return x.Count
 	}
@@ -1763,7 +1763,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
 	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\"(\n" +
 	"\x10TimestampRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\")\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\")\n" +
 	"\x11TimestampResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\"\xb5\x01\n" +
 	"\vStoreRecord\x12\x17\n" +

@@ -1,0 +1,69 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+// timestampBatcher forms the batches of a client, a relay or the oracle. A batch is
+// handled only after all its waiters have arrived, so nothing is prefetched.
+type timestampBatcher[Waiter any] struct {
+	waiters *queue.Queue[Waiter]
+	// laneCount bounds the batches in flight.
+	laneCount int
+	// overlapDelay is how long the last batch must have been in flight before another
+	// starts beside it.
+	overlapDelay time.Duration
+	// getInterval returns the least time from the start of a batch to that of the next.
+	getInterval func(waiterCount int) time.Duration
+}
+
+// run returns when ctx ends. It calls handle concurrently, but not for one laneIndex.
+func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneIndex int, waiters []Waiter)) {
+	batches, finished := make([]chan []Waiter, b.laneCount), make(chan int, b.laneCount)
+	var idleIndexes []int
+	for laneIndex := range batches {
+		batches[laneIndex], idleIndexes = make(chan []Waiter, 1), append(idleIndexes, laneIndex)
+		defer close(batches[laneIndex])
+		go func() {
+			for waiters := range batches[laneIndex] {
+				handle(laneIndex, waiters)
+				finished <- laneIndex
+			}
+		}()
+	}
+	var startTime time.Time
+	var interval time.Duration
+	overlapTimer := time.NewTimer(0)
+	for {
+		select {
+		case <-b.waiters.Ready():
+		case <-ctx.Done():
+			return
+		}
+		if delay := interval - time.Since(startTime); delay > 0 && rpc.Sleep(ctx, delay) != nil {
+			return
+		}
+		for len(finished) > 0 || len(idleIndexes) == 0 {
+			idleIndexes = append(idleIndexes, <-finished)
+		}
+		if delay := b.overlapDelay - time.Since(startTime); delay > 0 && len(idleIndexes) < b.laneCount {
+			overlapTimer.Reset(delay)
+			select {
+			case laneIndex := <-finished:
+				idleIndexes = append(idleIndexes, laneIndex)
+				overlapTimer.Stop()
+			case <-overlapTimer.C:
+			}
+		}
+		if waiters := slices.Clone(b.waiters.Take()); len(waiters) > 0 {
+			startTime, interval = time.Now(), b.getInterval(len(waiters))
+			batches[idleIndexes[len(idleIndexes)-1]] <- waiters
+			idleIndexes = idleIndexes[:len(idleIndexes)-1]
+		}
+	}
+}
