@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -26,6 +27,7 @@ const (
 	// callersPerClient lets each of 1,000 clients allocate 400 timestamps a second at
 	// a latency of up to 80 ms.
 	callersPerClient = 32
+	maxOracleWarmUp  = 2500 * time.Millisecond
 	// maxRecordedAllocations bounds, per phase, the memory of the check for duplicates.
 	maxRecordedAllocations = 4_000_000
 )
@@ -63,6 +65,9 @@ func runOracle(ctx context.Context, s *session) error {
 	meter := s.newUsageMeter()
 	for _, phase := range phases {
 		phase.load.duration = s.Duration / 3
+		if err := phase.warmUp(ctx); err != nil {
+			return err
+		}
 		s.Logf("%s: allocating timestamps from %d callers for %s", phase.label, phase.load.clientCount, phase.load.duration)
 		if err := phase.measureAndCheck(ctx, s.report, meter); err != nil {
 			return err
@@ -77,6 +82,17 @@ func runOracle(ctx context.Context, s *session) error {
 	}
 	s.report.setHeadline(headline)
 	return nil
+}
+
+// warmUp runs the load unmeasured, until the oracle has adapted its relays to it.
+func (p oraclePhase) warmUp(ctx context.Context) error {
+	p.load.duration = min(p.load.duration, maxOracleWarmUp)
+	p.load.runOperation = func(ctx context.Context, clientIndex int) error {
+		_, err := p.allocate(ctx, clientIndex)
+		return err
+	}
+	_, err := measureOperations(ctx, p.load, nil)
+	return err
 }
 
 func (p oraclePhase) measureAndCheck(ctx context.Context, report *Report, meter *usageMeter) error {

@@ -23,6 +23,7 @@ const (
 type oracle struct {
 	leader    *leader
 	isRaising atomic.Bool
+	relays    relayPlanner
 
 	mutex         sync.Mutex
 	last, ceiling uint64
@@ -87,5 +88,5 @@ func (c *coordinator) allocateBatch(request *pb.TimestampRequest) (*pb.Timestamp
 		return nil, err
 	}
 	first, err := l.oracle.allocate(request.Count)
-	return &pb.TimestampResponse{First: first}, err
+	return &pb.TimestampResponse{First: first, RelayList: l.oracle.relays.recordLoad(request, time.Now(), l.listRelayCandidates)}, err
 }

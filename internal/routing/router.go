@@ -31,6 +31,7 @@ type Router struct {
 	coordinators     *coordinators
 	timestampWaiters *queue.Queue[timestampWaiter]
 	lastTimestamp    atomic.Uint64
+	relays           relaySelector
 	lookups          singleflight.Group
 	directory        atomic.Pointer[Directory]
 

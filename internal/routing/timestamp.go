@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,7 +16,7 @@ const (
 	// A client starts another batch once its last has been in flight for
 	// clientOverlapDelay, so that a caller on a slow network waits for one round trip
 	// and not two.
-	clientLaneCount    = 1
+	clientLaneCount    = 3
 	clientOverlapDelay = 6 * time.Millisecond
 )
 
@@ -24,11 +25,14 @@ type timestampWaiter struct {
 	result chan uint64
 }
 
+// resultPool has open, empty channels for timestampWaiter.result.
+var resultPool = sync.Pool{New: func() any { return make(chan uint64, 1) }}
+
 // AllocateTimestamp returns a timestamp above every one whose allocation
 // finished before this call began. Concurrent calls share one request, which is
 // sent after all of them have begun: nothing is prefetched.
 func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
-	waiter := timestampWaiter{ctx: ctx, result: make(chan uint64, 1)}
+	waiter := timestampWaiter{ctx: ctx, result: resultPool.Get().(chan uint64)}
 	r.timestampWaiters.Push(waiter)
 	// The batcher closes the result of every waiter that was pushed before the router
 	// closed. Selecting on r.ctx would make all callers contend for one channel.
@@ -40,6 +44,7 @@ func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 		if !isAllocated {
 			return 0, ErrClosed
 		}
+		resultPool.Put(waiter.result)
 		return timestamp, nil
 	case <-ctx.Done():
 		return 0, fmt.Errorf("allocate a timestamp from the coordinators: %w", context.Cause(ctx))
@@ -50,11 +55,10 @@ func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 func (r *Router) GetLastTimestamp() uint64 { return r.lastTimestamp.Load() }
 
 func (r *Router) runTimestampBatcher() {
-	batcher := timestampBatcher[timestampWaiter]{
-		waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay, getInterval: func(int) time.Duration { return 0 },
-	}
-	var streams [clientLaneCount]timestampStream
-	batcher.run(r.ctx, func(laneIndex int, waiters []timestampWaiter) { r.allocateBatch(&streams[laneIndex], waiters) })
+	batcher := timestampBatcher[timestampWaiter]{waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay}
+	var lanes [clientLaneCount]clientLane
+	batcher.run(r.ctx, func(laneIndex int, waiters []timestampWaiter) { r.allocateBatch(&lanes[laneIndex], waiters) })
+	r.relays.close()
 	closeWaiters(r.timestampWaiters.Take())
 }
 
@@ -64,10 +68,24 @@ func closeWaiters(waiters []timestampWaiter) {
 	}
 }
 
+// clientLane has the streams of one batch in flight.
+type clientLane struct {
+	oracleStream, relayStream timestampStream
+	// relay is the target of relayStream.
+	relay *relayConnection
+}
+
 // allocateBatch retries until it has answered waiters or their contexts have ended.
-func (r *Router) allocateBatch(stream *timestampStream, waiters []timestampWaiter) {
+// Only its first attempt uses a relay.
+func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
+	request := r.relays.newRequest(len(waiters))
+	response := r.requestFromRelay(lane, request)
 	for backoff := newBackoff(); len(waiters) > 0; {
-		response, err := r.requestFromOracle(stream, &pb.TimestampRequest{Count: uint64(len(waiters))})
+		var err error
+		if response == nil {
+			request = &pb.TimestampRequest{Count: uint64(len(waiters)), RequestCount: request.RequestCount, ClientCount: request.ClientCount, RelayListVersion: request.RelayListVersion}
+			response, err = r.requestFromOracle(&lane.oracleStream, request)
+		}
 		if err == nil {
 			last := response.First + uint64(len(waiters)) - 1
 			for known := r.lastTimestamp.Load(); known < last && !r.lastTimestamp.CompareAndSwap(known, last); {
@@ -86,34 +104,57 @@ func (r *Router) allocateBatch(stream *timestampStream, waiters []timestampWaite
 	}
 }
 
+// requestFromRelay returns nil if there is no relay to use, or if it has failed.
+func (r *Router) requestFromRelay(lane *clientLane, request *pb.TimestampRequest) *pb.TimestampResponse {
+	relay := r.relays.selectRelay(r.dialOptions)
+	if relay != lane.relay {
+		lane.relayStream.close()
+		lane.relay = relay
+	}
+	if relay == nil {
+		return nil
+	}
+	request.RelayNodeId = relay.NodeId
+	startTime := time.Now()
+	response, err := lane.relayStream.exchange(r.ctx, pb.NewStoreClient(relay.connection), request, relayTimeout)
+	r.relays.recordResult(relay, time.Since(startTime), err)
+	r.relays.updateList(response.GetRelayList())
+	return response
+}
+
 // requestFromOracle tries each coordinator once.
 func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest) (response *pb.TimestampResponse, err error) {
 	_, err = r.coordinators.tryEach(func(client pb.CoordinatorClient) (err error) {
 		response, err = stream.exchange(r.ctx, client, request, coordinatorTimeout)
 		return err
 	})
+	r.relays.updateList(response.GetRelayList())
 	return response, err
 }
 
-// timestampStream is open to one coordinator until its first error.
+// timestampSource is a coordinator or a relay.
+type timestampSource interface {
+	AllocateTimestamps(context.Context, ...grpc.CallOption) (grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse], error)
+}
+
+// timestampStream is open to one source until its first error.
 type timestampStream struct {
 	stream grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse]
 	cancel context.CancelFunc
 }
 
-func (s *timestampStream) exchange(ctx context.Context, client pb.CoordinatorClient, request *pb.TimestampRequest, timeout time.Duration) (_ *pb.TimestampResponse, err error) {
+func (s *timestampStream) exchange(ctx context.Context, source timestampSource, request *pb.TimestampRequest, timeout time.Duration) (_ *pb.TimestampResponse, err error) {
 	if s.stream == nil {
 		ctx, s.cancel = context.WithCancel(ctx)
 	}
 	timer := time.AfterFunc(timeout, s.cancel)
 	defer func() {
 		if !timer.Stop() || err != nil {
-			s.cancel()
-			s.stream = nil
+			s.close()
 		}
 	}()
 	if s.stream == nil {
-		if s.stream, err = client.AllocateTimestamps(ctx); err != nil {
+		if s.stream, err = source.AllocateTimestamps(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -121,4 +162,11 @@ func (s *timestampStream) exchange(ctx context.Context, client pb.CoordinatorCli
 		return nil, err
 	}
 	return s.stream.Recv()
+}
+
+func (s *timestampStream) close() {
+	if s.cancel != nil {
+		s.cancel()
+	}
+	*s = timestampStream{}
 }

@@ -18,8 +18,8 @@ type timestampBatcher[Waiter any] struct {
 	// overlapDelay is how long the last batch must have been in flight before another
 	// starts beside it.
 	overlapDelay time.Duration
-	// getInterval returns the least time from the start of a batch to that of the next.
-	getInterval func(waiterCount int) time.Duration
+	// minInterval is the least time from the start of a batch to that of the next.
+	minInterval time.Duration
 }
 
 // run returns when ctx ends. It calls handle concurrently, but not for one laneIndex.
@@ -37,7 +37,6 @@ func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneInde
 		}()
 	}
 	var startTime time.Time
-	var interval time.Duration
 	overlapTimer := time.NewTimer(0)
 	for {
 		select {
@@ -45,7 +44,7 @@ func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneInde
 		case <-ctx.Done():
 			return
 		}
-		if delay := interval - time.Since(startTime); delay > 0 && rpc.Sleep(ctx, delay) != nil {
+		if delay := b.minInterval - time.Since(startTime); delay > 0 && rpc.Sleep(ctx, delay) != nil {
 			return
 		}
 		for len(finished) > 0 || len(idleIndexes) == 0 {
@@ -61,7 +60,7 @@ func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneInde
 			}
 		}
 		if waiters := slices.Clone(b.waiters.Take()); len(waiters) > 0 {
-			startTime, interval = time.Now(), b.getInterval(len(waiters))
+			startTime = time.Now()
 			batches[idleIndexes[len(idleIndexes)-1]] <- waiters
 			idleIndexes = idleIndexes[:len(idleIndexes)-1]
 		}

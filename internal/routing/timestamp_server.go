@@ -13,12 +13,21 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxTimestampCount bounds how far one request moves the timestamps ahead of the clock.
-const maxTimestampCount = math.MaxUint32
+const (
+	// maxTimestampCount bounds how far one request moves the timestamps ahead of the clock.
+	maxTimestampCount = math.MaxUint32
+	// A relay sends a request every relayInterval at most, which bounds the oracle's
+	// load by the number of relays. It has up to relayLaneCount in flight.
+	relayInterval  = 4 * time.Millisecond
+	relayLaneCount = 3
+)
 
-// TimestampServer merges the requests of many streams into one.
+// TimestampServer merges the requests of many streams into one. It serves the oracle
+// and its relays.
 type TimestampServer struct {
 	batcher timestampBatcher[*streamWaiter]
+	// relayNodeID is zero for the oracle.
+	relayNodeID uint64
 }
 
 // streamWaiter is the one request that a stream has outstanding.
@@ -33,12 +42,26 @@ type streamWaiter struct {
 // StartOracleServer returns a server that calls allocate for one batch at a time,
 // until ctx ends.
 func StartOracleServer(ctx context.Context, allocate func(*pb.TimestampRequest) (*pb.TimestampResponse, error)) *TimestampServer {
-	// A request costs about 70 µs of CPU, so this holds the oracle under two cores.
-	const intervalPerRequest = 50 * time.Microsecond
-	s := &TimestampServer{timestampBatcher[*streamWaiter]{waiters: queue.New[*streamWaiter](), laneCount: 1, getInterval: func(waiterCount int) time.Duration {
-		return (time.Duration(waiterCount) * intervalPerRequest).Truncate(time.Millisecond)
-	}}}
+	s := &TimestampServer{batcher: timestampBatcher[*streamWaiter]{waiters: queue.New[*streamWaiter](), laneCount: 1}}
 	go s.batcher.run(ctx, func(_ int, waiters []*streamWaiter) { answerWaiters(waiters, allocate) })
+	return s
+}
+
+// StartRelayServer returns the relay of the store nodeID, which runs until the router
+// is closed. It forwards a request only after receiving it, and keeps no timestamp,
+// so the oracle's order holds whatever becomes of the relay.
+func (r *Router) StartRelayServer(nodeID uint64) *TimestampServer {
+	s := &TimestampServer{relayNodeID: nodeID, batcher: timestampBatcher[*streamWaiter]{
+		waiters: queue.New[*streamWaiter](), laneCount: relayLaneCount, minInterval: relayInterval,
+	}}
+	var streams [relayLaneCount]timestampStream
+	go s.batcher.run(r.ctx, func(laneIndex int, waiters []*streamWaiter) {
+		answerWaiters(waiters, func(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
+			request.RelayListVersion = r.relays.getList().GetVersion()
+			response, err := r.requestFromOracle(&streams[laneIndex], request)
+			return &pb.TimestampResponse{First: response.GetFirst(), RelayList: r.relays.getList()}, err
+		})
+	})
 	return s
 }
 
@@ -46,11 +69,16 @@ func answerWaiters(waiters []*streamWaiter, allocate func(*pb.TimestampRequest) 
 	merged := &pb.TimestampRequest{}
 	for _, waiter := range waiters {
 		merged.Count += waiter.request.Count
+		merged.RequestCount += waiter.request.RequestCount
+		merged.ClientCount += waiter.request.ClientCount
 	}
 	response, err := allocate(merged)
 	first := response.GetFirst()
 	for _, waiter := range waiters {
 		waiter.response, waiter.err = &pb.TimestampResponse{First: first}, err
+		if list := response.GetRelayList(); list.GetVersion() != waiter.request.RelayListVersion {
+			waiter.response.RelayList = list
+		}
 		first += waiter.request.Count
 		waiter.done <- struct{}{}
 	}
@@ -65,6 +93,10 @@ func (s *TimestampServer) Serve(stream grpc.BidiStreamingServer[pb.TimestampRequ
 		}
 		if count := waiter.request.Count; count == 0 || count > maxTimestampCount {
 			return status.Errorf(codes.InvalidArgument, "timestamp count %d is not between 1 and %d", count, uint64(maxTimestampCount))
+		}
+		// The address may have passed to a store of another cluster.
+		if waiter.request.RelayNodeId != s.relayNodeID {
+			return status.Errorf(codes.Unavailable, "timestamp request for relay %x reached node %x", waiter.request.RelayNodeId, s.relayNodeID)
 		}
 		s.batcher.waiters.Push(waiter)
 		select {

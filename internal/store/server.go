@@ -4,9 +4,16 @@ import (
 	"bytes"
 	"errors"
 
+	"google.golang.org/grpc"
+
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/proto/pb"
 )
+
+// AllocateTimestamps implements pb.StoreServer.
+func (s *store) AllocateTimestamps(stream grpc.BidiStreamingServer[pb.TimestampRequest, pb.TimestampResponse]) error {
+	return s.relay.Serve(stream)
+}
 
 // findLeader returns the leader of the shard that holds all rows of request, or nil.
 func (s *store) findLeader(request *pb.Request) *leader {

@@ -57,6 +57,7 @@ type store struct {
 	engine
 	host   *multiraft.Host
 	events eventCounts
+	relay  *routing.TimestampServer
 
 	// lifecycle is held to create, destroy, split, merge or replace a replica. It
 	// is a channel so that a replica that is being stopped can give up waiting.
@@ -120,6 +121,7 @@ func (s *store) run() (err error) {
 		s.Fail(err)
 	} else {
 		s.AttachHost(s.host)
+		s.relay = s.router.StartRelayServer(s.GetID())
 		pb.RegisterStoreServer(s.Server, s)
 		s.Serve()
 		s.tasks.Go(heartbeats.run)

@@ -213,95 +213,6 @@ func (x *ProcessUsage) GetPeakResidentBytes() int64 {
 	return 0
 }
 
-type TimestampRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimestampRequest) Reset() {
-	*x = TimestampRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimestampRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimestampRequest) ProtoMessage() {}
-
-func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimestampRequest.ProtoReflect.Descriptor instead.
-func (*TimestampRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *TimestampRequest) GetCount() uint64 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-type TimestampResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first of count consecutive timestamps.
-	First         uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimestampResponse) Reset() {
-	*x = TimestampResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimestampResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimestampResponse) ProtoMessage() {}
-
-func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimestampResponse.ProtoReflect.Descriptor instead.
-func (*TimestampResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *TimestampResponse) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
 // StoreRecord is what the coordinator stores about one store.
 type StoreRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -318,7 +229,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +241,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +254,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreRecord) GetNodeId() uint64 {
@@ -398,7 +309,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +321,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +334,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Directory) GetVersion() uint64 {
@@ -452,7 +363,7 @@ type LocateShardsRequest struct {
 
 func (x *LocateShardsRequest) Reset() {
 	*x = LocateShardsRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +375,7 @@ func (x *LocateShardsRequest) String() string {
 func (*LocateShardsRequest) ProtoMessage() {}
 
 func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +388,7 @@ func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsRequest.ProtoReflect.Descriptor instead.
 func (*LocateShardsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateShardsRequest) GetStart() []byte {
@@ -512,7 +423,7 @@ type LocateShardsResponse struct {
 
 func (x *LocateShardsResponse) Reset() {
 	*x = LocateShardsResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +435,7 @@ func (x *LocateShardsResponse) String() string {
 func (*LocateShardsResponse) ProtoMessage() {}
 
 func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +448,7 @@ func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsResponse.ProtoReflect.Descriptor instead.
 func (*LocateShardsResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LocateShardsResponse) GetLocations() []*ShardLocation {
@@ -563,7 +474,7 @@ type AllocateShardIDResponse struct {
 
 func (x *AllocateShardIDResponse) Reset() {
 	*x = AllocateShardIDResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +486,7 @@ func (x *AllocateShardIDResponse) String() string {
 func (*AllocateShardIDResponse) ProtoMessage() {}
 
 func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +499,7 @@ func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateShardIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateShardIDResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AllocateShardIDResponse) GetShardId() uint64 {
@@ -613,7 +524,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +536,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +549,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardReport) GetShard() *ShardDescriptor {
@@ -698,7 +609,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +621,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +634,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -798,7 +709,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +721,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +734,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -882,7 +793,7 @@ type AssignmentRequest struct {
 
 func (x *AssignmentRequest) Reset() {
 	*x = AssignmentRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +805,7 @@ func (x *AssignmentRequest) String() string {
 func (*AssignmentRequest) ProtoMessage() {}
 
 func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +818,7 @@ func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentRequest.ProtoReflect.Descriptor instead.
 func (*AssignmentRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AssignmentRequest) GetWorkerId() uint64 {
@@ -979,7 +890,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +902,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +915,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreLoad) GetNodeId() uint64 {
@@ -1042,7 +953,7 @@ type AssignmentResponse struct {
 
 func (x *AssignmentResponse) Reset() {
 	*x = AssignmentResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +965,7 @@ func (x *AssignmentResponse) String() string {
 func (*AssignmentResponse) ProtoMessage() {}
 
 func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +978,7 @@ func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentResponse.ProtoReflect.Descriptor instead.
 func (*AssignmentResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssignmentResponse) GetStoreNodeIds() []uint64 {
@@ -1102,7 +1013,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1025,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1038,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PinRequest) GetPinId() uint64 {
@@ -1155,7 +1066,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1078,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1091,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -1210,7 +1121,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1133,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1146,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -1287,7 +1198,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1210,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1223,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -1369,7 +1280,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1292,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1305,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -1438,7 +1349,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1361,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1374,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -1511,7 +1422,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1434,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1447,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -1572,7 +1483,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1495,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1508,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -1677,7 +1588,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1600,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1613,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -1744,7 +1655,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\"\a\n" +
+	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
 	"\x05Empty\"\xa2\x01\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
@@ -1761,11 +1672,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12sent_message_count\x18\x04 \x01(\x03R\x10sentMessageCount\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
-	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\"(\n" +
-	"\x10TimestampRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\x04R\x05count\")\n" +
-	"\x11TimestampResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"\xb5\x01\n" +
+	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\"\xb5\x01\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1919,90 +1826,90 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
 	(*ProcessUsage)(nil),            // 2: cutwater.ProcessUsage
-	(*TimestampRequest)(nil),        // 3: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),       // 4: cutwater.TimestampResponse
-	(*StoreRecord)(nil),             // 5: cutwater.StoreRecord
-	(*Directory)(nil),               // 6: cutwater.Directory
-	(*LocateShardsRequest)(nil),     // 7: cutwater.LocateShardsRequest
-	(*LocateShardsResponse)(nil),    // 8: cutwater.LocateShardsResponse
-	(*AllocateShardIDResponse)(nil), // 9: cutwater.AllocateShardIDResponse
-	(*ShardReport)(nil),             // 10: cutwater.ShardReport
-	(*HeartbeatRequest)(nil),        // 11: cutwater.HeartbeatRequest
-	(*HeartbeatResponse)(nil),       // 12: cutwater.HeartbeatResponse
-	(*AssignmentRequest)(nil),       // 13: cutwater.AssignmentRequest
-	(*StoreLoad)(nil),               // 14: cutwater.StoreLoad
-	(*AssignmentResponse)(nil),      // 15: cutwater.AssignmentResponse
-	(*PinRequest)(nil),              // 16: cutwater.PinRequest
-	(*RetireStoreRequest)(nil),      // 17: cutwater.RetireStoreRequest
-	(*ClusterStatus)(nil),           // 18: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 19: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 20: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 21: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 22: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 23: cutwater.CoordinatorState
-	(*CoordinatorCommand)(nil),      // 24: cutwater.CoordinatorCommand
-	nil,                             // 25: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 26: cutwater.StoreStatus.EventsEntry
-	(*ShardLocation)(nil),           // 27: cutwater.ShardLocation
-	(*ShardDescriptor)(nil),         // 28: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 29: cutwater.Membership
+	(*StoreRecord)(nil),             // 3: cutwater.StoreRecord
+	(*Directory)(nil),               // 4: cutwater.Directory
+	(*LocateShardsRequest)(nil),     // 5: cutwater.LocateShardsRequest
+	(*LocateShardsResponse)(nil),    // 6: cutwater.LocateShardsResponse
+	(*AllocateShardIDResponse)(nil), // 7: cutwater.AllocateShardIDResponse
+	(*ShardReport)(nil),             // 8: cutwater.ShardReport
+	(*HeartbeatRequest)(nil),        // 9: cutwater.HeartbeatRequest
+	(*HeartbeatResponse)(nil),       // 10: cutwater.HeartbeatResponse
+	(*AssignmentRequest)(nil),       // 11: cutwater.AssignmentRequest
+	(*StoreLoad)(nil),               // 12: cutwater.StoreLoad
+	(*AssignmentResponse)(nil),      // 13: cutwater.AssignmentResponse
+	(*PinRequest)(nil),              // 14: cutwater.PinRequest
+	(*RetireStoreRequest)(nil),      // 15: cutwater.RetireStoreRequest
+	(*ClusterStatus)(nil),           // 16: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 17: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 18: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 19: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 20: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 21: cutwater.CoordinatorState
+	(*CoordinatorCommand)(nil),      // 22: cutwater.CoordinatorCommand
+	nil,                             // 23: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 24: cutwater.StoreStatus.EventsEntry
+	(*ShardLocation)(nil),           // 25: cutwater.ShardLocation
+	(*ShardDescriptor)(nil),         // 26: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 27: cutwater.Membership
+	(*TimestampRequest)(nil),        // 28: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),       // 29: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	5,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	27, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	6,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	28, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	5,  // 5: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	10, // 6: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	25, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	3,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	25, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	4,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	26, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	3,  // 5: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	8,  // 6: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	23, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
 	2,  // 8: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	6,  // 9: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	28, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	28, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	14, // 12: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	4,  // 9: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	26, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	26, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	12, // 12: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
 	2,  // 13: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	6,  // 14: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	20, // 15: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	21, // 16: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	22, // 17: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	19, // 18: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	4,  // 14: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	18, // 15: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	19, // 16: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	20, // 17: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	17, // 18: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
 	2,  // 19: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
 	2,  // 20: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	5,  // 21: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	26, // 22: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	3,  // 21: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	24, // 22: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
 	2,  // 23: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	10, // 24: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	29, // 25: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	6,  // 26: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	28, // 27: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	28, // 28: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	5,  // 29: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	28, // 30: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	28, // 31: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	8,  // 24: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	27, // 25: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	4,  // 26: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	26, // 27: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	26, // 28: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	3,  // 29: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	26, // 30: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	26, // 31: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
 	0,  // 32: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	3,  // 33: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	7,  // 34: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	28, // 33: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 34: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
 	0,  // 35: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	11, // 36: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	13, // 37: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	16, // 38: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	17, // 39: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	9,  // 36: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	11, // 37: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	14, // 38: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	15, // 39: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
 	0,  // 40: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
 	1,  // 41: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	4,  // 42: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	8,  // 43: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	9,  // 44: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	12, // 45: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	15, // 46: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	29, // 42: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	6,  // 43: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	7,  // 44: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	10, // 45: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	13, // 46: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
 	0,  // 47: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
 	0,  // 48: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	18, // 49: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	16, // 49: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
 	41, // [41:50] is the sub-list for method output_type
 	32, // [32:41] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
@@ -2018,13 +1925,14 @@ func file_cutwater_coordinator_proto_init() {
 	file_cutwater_raft_proto_init()
 	file_cutwater_shard_proto_init()
 	file_cutwater_store_proto_init()
+	file_cutwater_timestamp_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2104,7 +2104,7 @@ var File_cutwater_store_proto protoreflect.FileDescriptor
 
 const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14cutwater/store.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"=\n" +
+	"\x14cutwater/store.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"=\n" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\"A\n" +
 	"\rResponseBatch\x120\n" +
@@ -2265,9 +2265,10 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0fmin_voter_count\x18\x04 \x01(\rR\rminVoterCount\"5\n" +
 	"\x15TransferLeaderRequest\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x01 \x01(\x06R\btoNodeId2G\n" +
+	"to_node_id\x18\x01 \x01(\x06R\btoNodeId2\x9a\x01\n" +
 	"\x05Store\x12>\n" +
-	"\aExecute\x12\x16.cutwater.RequestBatch\x1a\x17.cutwater.ResponseBatch(\x010\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\aExecute\x12\x16.cutwater.RequestBatch\x1a\x17.cutwater.ResponseBatch(\x010\x01\x12Q\n" +
+	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_store_proto_rawDescOnce sync.Once
@@ -2318,6 +2319,8 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*ChecksumCommand)(nil),       // 31: cutwater.ChecksumCommand
 	(*MergeIntent)(nil),           // 32: cutwater.MergeIntent
 	(*ShardDescriptor)(nil),       // 33: cutwater.ShardDescriptor
+	(*TimestampRequest)(nil),      // 34: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),     // 35: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	5,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -2360,9 +2363,11 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	23, // 37: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
 	33, // 38: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
 	3,  // 39: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	4,  // 40: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	40, // [40:41] is the sub-list for method output_type
-	39, // [39:40] is the sub-list for method input_type
+	34, // 40: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	4,  // 41: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	35, // 42: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	41, // [41:43] is the sub-list for method output_type
+	39, // [39:41] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
 	39, // [39:39] is the sub-list for extension extendee
 	0,  // [0:39] is the sub-list for field type_name
@@ -2374,6 +2379,7 @@ func file_cutwater_store_proto_init() {
 		return
 	}
 	file_cutwater_shard_proto_init()
+	file_cutwater_timestamp_proto_init()
 	file_cutwater_store_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Prewrite)(nil),

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_Execute_FullMethodName = "/cutwater.Store/Execute"
+	Store_Execute_FullMethodName            = "/cutwater.Store/Execute"
+	Store_AllocateTimestamps_FullMethodName = "/cutwater.Store/AllocateTimestamps"
 )
 
 // StoreClient is the client API for Store service.
@@ -32,6 +33,8 @@ type StoreClient interface {
 	// in any order, and each is safe to repeat. While a request is unanswered
 	// the store sends at least an empty batch twice a second.
 	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
+	// The store relays the requests of all its streams to the oracle as one.
+	AllocateTimestamps(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TimestampRequest, TimestampResponse], error)
 }
 
 type storeClient struct {
@@ -55,6 +58,19 @@ func (c *storeClient) Execute(ctx context.Context, opts ...grpc.CallOption) (grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_ExecuteClient = grpc.BidiStreamingClient[RequestBatch, ResponseBatch]
 
+func (c *storeClient) AllocateTimestamps(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TimestampRequest, TimestampResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_AllocateTimestamps_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[TimestampRequest, TimestampResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_AllocateTimestampsClient = grpc.BidiStreamingClient[TimestampRequest, TimestampResponse]
+
 // StoreServer is the server API for Store service.
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
@@ -65,6 +81,8 @@ type StoreServer interface {
 	// in any order, and each is safe to repeat. While a request is unanswered
 	// the store sends at least an empty batch twice a second.
 	Execute(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
+	// The store relays the requests of all its streams to the oracle as one.
+	AllocateTimestamps(grpc.BidiStreamingServer[TimestampRequest, TimestampResponse]) error
 	mustEmbedUnimplementedStoreServer()
 }
 
@@ -77,6 +95,9 @@ type UnimplementedStoreServer struct{}
 
 func (UnimplementedStoreServer) Execute(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error {
 	return status.Error(codes.Unimplemented, "method Execute not implemented")
+}
+func (UnimplementedStoreServer) AllocateTimestamps(grpc.BidiStreamingServer[TimestampRequest, TimestampResponse]) error {
+	return status.Error(codes.Unimplemented, "method AllocateTimestamps not implemented")
 }
 func (UnimplementedStoreServer) mustEmbedUnimplementedStoreServer() {}
 func (UnimplementedStoreServer) testEmbeddedByValue()               {}
@@ -106,6 +127,13 @@ func _Store_Execute_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_ExecuteServer = grpc.BidiStreamingServer[RequestBatch, ResponseBatch]
 
+func _Store_AllocateTimestamps_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StoreServer).AllocateTimestamps(&grpc.GenericServerStream[TimestampRequest, TimestampResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_AllocateTimestampsServer = grpc.BidiStreamingServer[TimestampRequest, TimestampResponse]
+
 // Store_ServiceDesc is the grpc.ServiceDesc for Store service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -117,6 +145,12 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Execute",
 			Handler:       _Store_Execute_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "AllocateTimestamps",
+			Handler:       _Store_AllocateTimestamps_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

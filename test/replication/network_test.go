@@ -23,16 +23,17 @@ const endpointHeader = "test-endpoint"
 var errDropped = status.Error(codes.Unavailable, "message dropped by the test")
 
 // message is one message as its receiver is about to see it. At most one of raft,
-// request and chunk is set; none is for a call to a coordinator.
+// request, chunk and timestamps is set; none is for another call to a coordinator.
 type message struct {
 	from, to string
 	raft     *pb.RaftMessage
 	// batch is the envelope of raft.
 	batch *pb.RaftBatch
 	// probe, if set, has one entry, and raft is the heartbeat or response that it stands for.
-	probe   *pb.Probe
-	request *pb.Request
-	chunk   *pb.SnapshotChunk
+	probe      *pb.Probe
+	request    *pb.Request
+	chunk      *pb.SnapshotChunk
+	timestamps *pb.TimestampRequest
 }
 
 func (m message) involvesNode(name string) bool { return m.from == name || m.to == name }
@@ -263,7 +264,8 @@ func (s filteredStream) RecvMsg(value any) error {
 			return errDropped
 		}
 	default:
-		if s.shouldDrop(message{}) {
+		timestamps, _ := value.(*pb.TimestampRequest)
+		if s.shouldDrop(message{timestamps: timestamps}) {
 			return errDropped
 		}
 	}
