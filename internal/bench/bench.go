@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
@@ -48,6 +49,9 @@ var scenarios = []Scenario{
 	{"kill-store", "crawl while the store with the most leaders is killed", defaultCrawlRate, 0, "", runKillStore},
 	{"kill-oracle", "crawl while the oracle's leader is killed", defaultCrawlRate, 0, "", runKillOracle},
 	{"kill-workers", "crawl while half of the workers are killed", defaultCrawlRate, 0, "", runKillWorkers},
+	{"kill-committing", "crawl while 30 workers in turn are killed in mid-commit", defaultCrawlRate, 0, "", runKillCommitting},
+	{"pause-committing", "crawl while 30 workers in turn are paused in mid-commit", defaultCrawlRate, 0, "", runPauseCommitting},
+	{"churn", "crawl while shards split and 5% of the workers restart every 10 s", defaultCrawlRate, 0, "", runChurn},
 	{"queries", "query counts and the first 100 inlinks", 0, 64, "", runQueries},
 	{"many-inlinks", "query a target before and after it loses 99% of its inlinks", 0, 0, "", runManyInlinks},
 	{"export", "time export and verify", 0, 0, "", runExport},
@@ -85,9 +89,16 @@ type Options struct {
 	InlinkCount int `json:"inlinks"`
 	// ShardCount is the number of shards of the idle-shards scenario. Zero selects 50 per store.
 	ShardCount int `json:"shards,omitempty"`
-	// Endpoint is the gateway of a running cluster with an empty index, whose
-	// resource usage is not measured. If it is empty, Run starts a cluster.
+	// Endpoint is a gateway of a running cluster. If it is empty, Run starts a cluster.
 	Endpoint string `json:"endpoint,omitempty"`
+	// StartIndex is the number of changes of the stream that the index already has,
+	// from an earlier run. If it is zero the index must be empty, and is preloaded.
+	StartIndex int64 `json:"start,omitempty"`
+	// SkipsChecks omits verify and the page checksum, so that the run does not count.
+	// The checks of a later run on the same index cover this one's changes too.
+	SkipsChecks bool `json:"skip_checks,omitempty"`
+	// Partition is this process's share of the load, if there are several processes.
+	Partition Partition `json:"partition,omitzero"`
 	// Cluster configures the cluster that Run starts. Run selects free ports, and
 	// a temporary directory if DataDirectory is empty.
 	Cluster launcher.Config `json:"-"`
@@ -123,7 +134,11 @@ type session struct {
 	// cluster is nil if Options.Endpoint is set.
 	cluster *launcher.Cluster
 	report  *Report
-	// killedNames lists the nodes that the scenario has killed.
+	// counters follows the nodes' own counters.
+	counters counterTracker
+	// exchangeClient carries the messages between partitions, and is nil if there is one.
+	exchangeClient *client.Client
+	// killedNames lists the nodes that the scenario has killed, once for each kill.
 	killedNames []string
 }
 
@@ -141,11 +156,17 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.ClientCount < 0 || options.InlinkCount < 1 {
 		return nil, fmt.Errorf("%w: client count %d must not be negative, and inlink count %d must be positive", ErrInvalidOptions, options.ClientCount, options.InlinkCount)
 	}
+	if err := validatePartition(options); err != nil {
+		return nil, err
+	}
 	options.ClientCount = cmp.Or(options.ClientCount, scenarios[index].DefaultClientCount)
 	options.Workload = cmp.Or(scenarios[index].workload, options.Workload)
 	generator, err := synthetic.NewWorkload(options.Workload, options.Seed, int64(options.PreloadPages))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
+	if options.StartIndex != 0 && options.StartIndex < generator.GetPreloadLength(int64(options.PreloadPages)) {
+		return nil, fmt.Errorf("%w: the first %d changes leave fewer than the %d pages of the preload", ErrInvalidOptions, options.StartIndex, options.PreloadPages)
 	}
 	if options.Logf == nil {
 		options.Logf = func(string, ...any) {}
@@ -199,6 +220,9 @@ func (s *session) runOnEndpoint(ctx context.Context, scenario Scenario, endpoint
 	defer s.gateway.Close()
 	if err := s.gateway.CheckReady(ctx); err != nil {
 		return err
+	}
+	if s.Partition.Count > 1 {
+		return s.runPartition(ctx, scenario)
 	}
 	return scenario.run(ctx, s)
 }

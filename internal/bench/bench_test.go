@@ -94,7 +94,8 @@ func TestCrawlPassesThroughBackpressure(t *testing.T) {
 	require.Positive(t, report.Metrics["freshness_samples"])
 	require.Positive(t, report.Metrics["count_query_samples"])
 	require.Zero(t, report.Metrics[metricFailedQueries])
-	require.NotContains(t, report.Metrics, metricChangesPerCPUSecond)
+	require.Positive(t, report.Metrics[metricChangesPerCPUSecond])
+	require.Positive(t, report.Metrics["messages_per_change"])
 
 	_, err = Run(t.Context(), options)
 	require.ErrorContains(t, err, "the index already has pages")

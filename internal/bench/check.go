@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,6 +87,9 @@ func (s *session) waitForIndex(ctx context.Context) error {
 // checkIndex runs the checks of an index that has ingested the first changeCount
 // changes of stream.
 func (s *session) checkIndex(ctx context.Context, stream changeStream, changeCount int64) error {
+	if s.SkipsChecks {
+		return nil
+	}
 	s.Logf("Verifying the views and the stored pages")
 	if err := s.checkViews(ctx); err != nil {
 		return err
@@ -153,19 +155,19 @@ func (s *session) checkStoredPages(ctx context.Context, changes changeStream, ch
 }
 
 // checkNoRestart adds to the report whether every node has run since the start,
-// except for one restart of each killed node. A process that exits takes its last resource usage with it.
+// except for one restart for each kill. A process that exits takes its last resource usage with it.
 func (s *session) checkNoRestart() {
 	if s.cluster == nil {
 		return
 	}
 	var exitedNames []string
+	killCounts := map[string]int{}
+	for _, name := range s.killedNames {
+		killCounts[name]++
+	}
 	processes := s.cluster.ListProcesses()
 	for _, process := range processes {
-		expectedCount := 0
-		if slices.Contains(s.killedNames, process.Name) {
-			expectedCount = 1
-		}
-		if process.RestartCount != expectedCount || !process.Running {
+		if process.RestartCount != killCounts[process.Name] || !process.Running {
 			exitedNames = append(exitedNames, process.Name)
 		}
 	}

@@ -40,23 +40,27 @@ func runHotCounter(ctx context.Context, s *session) error {
 		return err
 	}
 	defer closeClients()
+	tableNames, err := exchange(ctx, s, "table", newTableName())
+	if err != nil {
+		return err
+	}
 	counter := &hotCounter{
-		writer: clients[0], reader: clients[1], key: client.Key{Table: newTableName(), Row: "hot", Column: "count"},
+		writer: clients[0], reader: clients[1], key: client.Key{Table: tableNames[0], Row: "hot", Column: "count"},
 		commitTimestamps: make([][]client.Timestamp, s.ClientCount),
 	}
 	s.Logf("Adding to one counter from %d clients for %s", s.ClientCount, s.Duration)
 	var adds, defaultReads, freshReads *operationResult
 	group, groupContext := errgroup.WithContext(ctx)
-	startLoad := func(result **operationResult, load operationLoad, meter *usageMeter) {
+	startLoad := func(step string, result **operationResult, load operationLoad, meter *usageMeter) {
 		group.Go(func() (err error) {
 			load.duration = s.Duration
-			*result, err = measureOperations(groupContext, load, meter)
+			*result, err = s.measurePartitionedOperations(groupContext, step, load, meter)
 			return err
 		})
 	}
-	startLoad(&adds, operationLoad{clientCount: s.ClientCount, rate: s.Rate, runOperation: counter.addOne}, s.newUsageMeter())
-	startLoad(&defaultReads, operationLoad{clientCount: queryClientCount, rate: max(s.QueryRate, 1), runOperation: counter.readDefaultSum}, nil)
-	startLoad(&freshReads, operationLoad{clientCount: freshSumRate, rate: freshSumRate, runOperation: counter.readFreshSum}, nil)
+	startLoad("adds", &adds, operationLoad{clientCount: s.ClientCount, rate: s.Rate, runOperation: counter.addOne}, s.newUsageMeter())
+	startLoad("default reads", &defaultReads, operationLoad{clientCount: queryClientCount, rate: max(s.QueryRate, 1), runOperation: counter.readDefaultSum}, nil)
+	startLoad("fresh reads", &freshReads, operationLoad{clientCount: freshSumRate, rate: freshSumRate, runOperation: counter.readFreshSum}, nil)
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -64,12 +68,25 @@ func runHotCounter(ctx context.Context, s *session) error {
 	if err := counter.readFreshSum(ctx, 0); err != nil {
 		return err
 	}
+	commitTimestamps, err := exchange(ctx, s, "commits", slices.Concat(counter.commitTimestamps...))
+	if err != nil {
+		return err
+	}
+	abortCounts, err := exchange(ctx, s, "aborts", counter.abortCount.Load())
+	if err != nil {
+		return err
+	}
+	counter.abortCount.Store(sum(abortCounts))
+	sums := compareSums(slices.Concat(commitTimestamps...), counter.samples)
+	if err := s.mergeAnswers(ctx, sums); err != nil {
+		return err
+	}
 	adds.addMetrics(s.report, "transactions", "Transactions")
 	defaultReads.latencies.addMetrics(s.report, "read", "Default read")
 	freshReads.latencies.addMetrics(s.report, "fresh_read", "Fresh read")
 	s.report.addMetric("conflict_aborts", "Conflict aborts", float64(counter.abortCount.Load()), "")
 	s.report.addCheck("no conflict abort", counter.abortCount.Load() == 0, fmt.Sprintf("%d in %d transactions", counter.abortCount.Load(), adds.totalCount))
-	compareSums(slices.Concat(counter.commitTimestamps...), counter.samples).addToReport(s.report, "exact sums")
+	sums.addToReport(s.report, "exact sums")
 	s.checkNoRestart()
 	s.report.setHeadline(fmt.Sprintf("%s transactions/s on one counter with no conflict abort, reads at p99 %s ms",
 		formatNumber(adds.perSecond), formatNumber(s.report.Metrics["read_p99_ms"])))

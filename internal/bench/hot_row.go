@@ -58,7 +58,7 @@ func runHotRow(ctx context.Context, s *session, query hotRowQuery) error {
 	run.runAlongside = func(ctx context.Context) (err error) {
 		readRow := func(ctx context.Context, _ int) error {
 			// A page from half a preload ago is indexed, and not yet deleted from the cluster.
-			pageURL := s.findLivePage(run.load.firstIndex + run.load.acknowledgedCount.Load() - int64(s.PreloadPages/2))
+			pageURL := s.findLivePage(run.load.getAcknowledgedEnd() - int64(s.PreloadPages/2))
 			total, _, err := retryRequest(ctx, func(ctx context.Context) (int64, error) { return query(ctx, s.gateway, pageURL) })
 			if total == 0 {
 				missCount.Add(1)
@@ -75,7 +75,7 @@ func runHotRow(ctx context.Context, s *session, query hotRowQuery) error {
 	s.report.addMetric("hot_read_misses", "Hot row reads through a page that was not indexed", float64(missCount.Load()), "")
 
 	var expected atomic.Int64
-	changeCount := run.load.getSentEnd()
+	changeCount := run.endIndex
 	if err := s.forEachLivePage(ctx, changeCount, func(*crawl.Change) { expected.Add(1) }); err != nil {
 		return err
 	}

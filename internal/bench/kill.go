@@ -22,8 +22,6 @@ type killRun struct {
 	storage       *client.Client
 
 	killTime time.Time
-	// statusBeforeKill has the event counts of the stores.
-	statusBeforeKill *client.Status
 	// unlockTime runs from the kill until no shard has a lock from before it.
 	unlockTime time.Duration
 }
@@ -47,10 +45,29 @@ func runKillOracle(ctx context.Context, s *session) error {
 }
 
 func runKillWorkers(ctx context.Context, s *session) error {
-	return runKill(ctx, s, func(context.Context) ([]string, error) {
-		names := s.listNodeNames(func(process launcher.Process) bool { return process.Role == launcher.RoleWorker })
+	return runKill(ctx, s, func(ctx context.Context) ([]string, error) {
+		status, err := s.getClusterStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// The active workers go first: the loss of one that stands by has no effect.
+		names, activeNames := s.listWorkerNames(), listActiveWorkers(status)
+		names = append(activeNames, slices.DeleteFunc(names, func(name string) bool { return slices.Contains(activeNames, name) })...)
 		return names[:(len(names)+1)/2], nil
 	})
+}
+
+func (s *session) listWorkerNames() []string {
+	return s.listNodeNames(func(process launcher.Process) bool { return process.Role == launcher.RoleWorker })
+}
+
+func listActiveWorkers(status *client.Status) (names []string) {
+	for _, worker := range status.Workers {
+		if worker.StoreCount > 0 {
+			names = append(names, worker.Name)
+		}
+	}
+	return names
 }
 
 func (s *session) listNodeNames(matches func(launcher.Process) bool) (names []string) {
@@ -62,37 +79,39 @@ func (s *session) listNodeNames(matches func(launcher.Process) bool) (names []st
 	return names
 }
 
-func runKill(ctx context.Context, s *session, selectVictims func(context.Context) ([]string, error)) error {
+// startFaultRun returns a crawl that sends its whole schedule, and a client of its cluster.
+func (s *session) startFaultRun(ctx context.Context) (run *crawlRun, storage *client.Client, closeStorage func(), err error) {
 	if s.cluster == nil {
-		return fmt.Errorf("%w: scenario %s cannot kill a node behind an endpoint", ErrInvalidOptions, s.Scenario)
+		return nil, nil, nil, fmt.Errorf("%w: scenario %s cannot signal a node behind an endpoint", ErrInvalidOptions, s.Scenario)
 	}
 	if err := s.requireFixedRate(); err != nil {
-		return err
+		return nil, nil, nil, err
 	}
 	clients, closeClients, err := s.openClients(ctx, 1)
 	if err != nil {
+		return nil, nil, nil, err
+	}
+	return &crawlRun{session: s, sendsLateChanges: true}, clients[0], closeClients, nil
+}
+
+func runKill(ctx context.Context, s *session, selectVictims func(context.Context) ([]string, error)) error {
+	crawl, storage, closeStorage, err := s.startFaultRun(ctx)
+	if err != nil {
 		return err
 	}
-	defer closeClients()
-	run := &killRun{crawlRun: &crawlRun{session: s, sendsLateChanges: true}, selectVictims: selectVictims, storage: clients[0]}
+	defer closeStorage()
+	run := &killRun{crawlRun: crawl, selectVictims: selectVictims, storage: storage}
 	run.runAlongside = run.killNodes
 	if err := run.measureAndCheck(ctx); err != nil {
 		return err
 	}
-	status, err := s.getClusterStatus(ctx)
-	if err != nil {
-		return err
-	}
-	run.addRecoveryMetrics(status)
+	run.addRecoveryMetrics()
 	return nil
 }
 
 // killNodes returns once the locks that the victims left are resolved.
 func (r *killRun) killNodes(ctx context.Context) (err error) {
 	if err := sleepUntil(ctx, r.load.startTime.Add(r.Duration/3)); err != nil {
-		return err
-	}
-	if r.statusBeforeKill, err = r.getClusterStatus(ctx); err != nil {
 		return err
 	}
 	if r.killedNames, err = r.selectVictims(ctx); err != nil {
@@ -118,17 +137,15 @@ func waitUntilStable(ctx context.Context, storage *client.Client) error {
 	timestamp, err := storage.AllocateTimestamp(ctx)
 	for err == nil {
 		stable, stableErr := storage.GetStableTimestamp(ctx)
-		if stableErr == nil && stable >= timestamp {
-			return nil
-		} else if stableErr != nil && !client.IsTransient(stableErr) {
+		if stableErr == nil && stable >= timestamp || stableErr != nil && !client.IsTransient(stableErr) {
 			return stableErr
 		}
 		err = sleepUntil(ctx, time.Now().Add(stablePollInterval))
 	}
-	return fmt.Errorf("wait until every shard is stable at timestamp %d: %w", timestamp, err)
+	return fmt.Errorf("wait until the locks from before the fault are resolved: %w", err)
 }
 
-func (r *killRun) addRecoveryMetrics(finalStatus *client.Status) {
+func (r *killRun) addRecoveryMetrics() {
 	report, recovery := r.report, computeRecovery(r.prober.results, r.killTime)
 	headline := "no change was scheduled after the kill"
 	if recovery.hasLaterChange {
@@ -142,20 +159,8 @@ func (r *killRun) addRecoveryMetrics(finalStatus *client.Status) {
 			headline += "p99 freshness still over 2 s at the end"
 		}
 	}
-	resolutionCount := countResolutions(finalStatus, nil) - countResolutions(r.statusBeforeKill, r.killedNames)
-	report.addMetric("lock_resolutions", "Orphaned locks that the stores resolved", float64(resolutionCount), "")
 	report.addMetric("unlock_s", "Kill until no earlier lock remains", r.unlockTime.Seconds(), "s")
 	report.setHeadline(fmt.Sprintf("%s; no orphaned lock after %s s", headline, formatNumber(r.unlockTime.Seconds())))
-}
-
-// countResolutions omits the stores in restartedNames, whose counts start again at zero.
-func countResolutions(status *client.Status, restartedNames []string) (count int64) {
-	for _, store := range status.Stores {
-		if !slices.Contains(restartedNames, store.Name) {
-			count += int64(store.Events["resolver_rollbacks"] + store.Events["resolver_roll_forwards"])
-		}
-	}
-	return count
 }
 
 // recoveryTimes holds durations from a kill.

@@ -21,15 +21,38 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestKillScenariosPass(t *testing.T) {
+func newLocalOptions(t *testing.T, scenario string) bench.Options {
+	t.Helper()
+	options := bench.NewDefaultOptions()
+	options.Scenario, options.PreloadPages, options.Rate, options.QueryRate, options.Duration = scenario, 0, 100, 0, 1500*time.Millisecond
+	options.Cluster.DataDirectory, options.Cluster.Environment = t.TempDir(), []string{runMainVariable + "=1"}
+	options.Cluster.StoreMemoryBytes = 64 << 20
+	return options
+}
+
+func TestWorkerFaultScenariosPass(t *testing.T) {
 	t.Parallel()
-	for scenario, victim := range map[string]string{"kill-store": "[store-", "kill-oracle": "[coordinator-", "kill-workers": "[worker-1]"} {
+	for scenario, metric := range map[string]string{"kill-committing": "unlock_max_ms", "pause-committing": "unlock_max_ms", "churn": "event_splits"} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
-			options := bench.NewDefaultOptions()
-			options.Scenario, options.PreloadPages, options.Rate, options.QueryRate, options.Duration = scenario, 0, 100, 0, 1500*time.Millisecond
-			options.Cluster.DataDirectory, options.Cluster.Environment = t.TempDir(), []string{runMainVariable + "=1"}
-			options.Cluster.StoreMemoryBytes = 64 << 20
+			options := newLocalOptions(t, scenario)
+			options.Duration = 4 * time.Second
+			report, err := bench.Run(t.Context(), options)
+			require.NoError(t, err)
+			require.True(t, report.Passed, report.Checks)
+			require.Len(t, report.Checks, 3)
+			require.Positive(t, report.Metrics[metric])
+			require.Contains(t, report.Metrics, "redundant_runs_percent")
+		})
+	}
+}
+
+func TestKillScenariosPass(t *testing.T) {
+	t.Parallel()
+	for scenario, victim := range map[string]string{"kill-store": "[store-", "kill-oracle": "[coordinator-", "kill-workers": "[worker-"} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			options := newLocalOptions(t, scenario)
 			report, err := bench.Run(t.Context(), options)
 			require.NoError(t, err)
 			require.True(t, report.Passed, report.Checks)

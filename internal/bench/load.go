@@ -51,9 +51,12 @@ type load struct {
 	startTime time.Time
 	// stopTime, unless zero, cuts the range short.
 	stopTime time.Time
+	// partition selects the requests that this process sends. rate is that of all.
+	partition Partition
 	// prober, unless nil, gets sampled changes once they are acknowledged.
 	prober *prober
 
+	// claimedCount counts the changes of the requests that the senders have taken.
 	claimedCount atomic.Int64
 	// acknowledgedCount counts the changes sent and committed, and liveCount those
 	// of them that are live pages.
@@ -64,17 +67,18 @@ type load struct {
 	retryCount     atomic.Int64
 }
 
-// sendChanges returns once every change before getSentEnd is acknowledged.
+// sendChanges returns once every change of the partition before getSentEnd is acknowledged.
 func (l *load) sendChanges(ctx context.Context) error {
-	senderCount, requestSize := saturatingSenderCount, int64(maxRequestChanges)
+	senderCount, requestSize := saturatingSenderCount, l.getRequestSize()
 	if l.rate > 0 {
-		senderCount, requestSize = openLoopSenderCount, int64(min(max(l.rate/requestsPerSecond, 1), maxRequestChanges))
+		senderCount = openLoopSenderCount
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range senderCount {
 		group.Go(func() error {
 			for l.stopTime.IsZero() || time.Now().Before(l.stopTime) {
-				start := l.firstIndex + l.claimedCount.Add(requestSize) - requestSize
+				// The partitions take the requests of the range in turn.
+				start := l.firstIndex + (l.claimedCount.Add(requestSize)-requestSize)*l.partition.getCount() + int64(l.partition.Index)*requestSize
 				if start >= l.endIndex {
 					break
 				}
@@ -88,9 +92,21 @@ func (l *load) sendChanges(ctx context.Context) error {
 	return group.Wait()
 }
 
-// getSentEnd returns the index after the last change that a sender has taken.
+func (l *load) getRequestSize() int64 {
+	if l.rate == 0 {
+		return maxRequestChanges
+	}
+	return min(max(int64(l.rate)/l.partition.getCount()/requestsPerSecond, 1), maxRequestChanges)
+}
+
+// getSentEnd returns the index before which a sender has taken every change of the partition.
 func (l *load) getSentEnd() int64 {
-	return min(l.firstIndex+l.claimedCount.Load(), l.endIndex)
+	return min(l.firstIndex+l.claimedCount.Load()*l.partition.getCount(), l.endIndex)
+}
+
+// getAcknowledgedEnd estimates the length of the prefix that all partitions have committed.
+func (l *load) getAcknowledgedEnd() int64 {
+	return l.firstIndex + l.acknowledgedCount.Load()*l.partition.getCount()
 }
 
 func (l *load) sendRequest(ctx context.Context, start, end int64) error {

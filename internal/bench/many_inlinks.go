@@ -79,14 +79,16 @@ func runManyInlinks(ctx context.Context, s *session) error {
 	metrics := s.report.Metrics
 	headline := fmt.Sprintf("first 100 of %s inlinks at p99 %s ms; %s ms after losing 99%%",
 		formatNumber(float64(sourceCount)), formatNumber(metrics["before_inlinks_query_p99_ms"]), formatNumber(metrics["after_inlinks_query_p99_ms"]))
-	if meter != nil {
+	// The retention of a cluster behind an endpoint is not known.
+	if s.cluster != nil {
 		s.Logf("Waiting for garbage collection")
 		err := sleepUntil(ctx, time.Now().Add(s.Cluster.Retention))
 		if err == nil {
 			_, err = meter.waitUntilSettled(ctx)
 		}
 		if err == nil {
-			s.report.addMetric("collected_keys", "Keys that garbage collection has deleted", float64(s.readEvents(ctx)["collected_keys"]), "")
+			s.readStatus(ctx)
+			s.report.addMetric("collected_keys", "Keys that garbage collection has deleted", float64(s.counters.sumEvents()["collected_keys"]), "")
 			err = measureStage("settled_", "Settled: ", stream.deletedCount)
 		}
 		if err != nil {

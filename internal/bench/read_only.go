@@ -17,20 +17,12 @@ import (
 // queryTargetCount is the number of draws of a target in the queries scenario.
 const queryTargetCount = 20_000
 
-// prepareReadOnlyIndex preloads an empty index, lets the cluster settle, and returns
-// the length of the preloaded prefix. meter may be nil.
+// prepareReadOnlyIndex is prepareIndex for a scenario that needs pages.
 func (s *session) prepareReadOnlyIndex(ctx context.Context, meter *usageMeter) (changeCount int64, err error) {
 	if s.PreloadPages == 0 {
 		return 0, fmt.Errorf("%w: scenario %s needs preloaded pages", ErrInvalidOptions, s.Scenario)
 	}
-	if err := s.requireEmptyIndex(ctx); err != nil {
-		return 0, err
-	}
-	changeCount = s.generator.GetPreloadLength(int64(s.PreloadPages))
-	if err = s.preloadIndex(ctx, changeCount); err == nil && meter != nil {
-		_, err = meter.waitUntilSettled(ctx)
-	}
-	return changeCount, err
+	return s.prepareIndex(ctx, meter)
 }
 
 func runQueries(ctx context.Context, s *session) error {
@@ -49,8 +41,13 @@ func runQueries(ctx context.Context, s *session) error {
 	if err := s.measureQueries(ctx, load, meter, "", "", targets, &check); err != nil {
 		return err
 	}
+	if err := s.mergeAnswers(ctx, &check); err != nil {
+		return err
+	}
 	check.addToReport(s.report, "answers")
-	s.checkNoRestart()
+	if err := s.checkIndex(ctx, s.generator, changeCount); err != nil {
+		return err
+	}
 	metrics := s.report.Metrics
 	s.report.setHeadline(fmt.Sprintf("%s counts/s at p99 %s ms; %s inlink lists/s at p99 %s ms",
 		formatNumber(metrics["count_query_per_s"]), formatNumber(metrics["count_query_p99_ms"]),
@@ -104,7 +101,7 @@ func (s *session) measureQueries(ctx context.Context, load operationLoad, meter 
 		}
 		return err
 	}
-	counts, err := measureOperations(ctx, load, meter)
+	counts, err := s.measurePartitionedOperations(ctx, prefix+"counts", load, meter)
 	if err != nil {
 		return fmt.Errorf("query a count: %w", err)
 	}
@@ -117,7 +114,7 @@ func (s *session) measureQueries(ctx context.Context, load operationLoad, meter 
 		}
 		return err
 	}
-	lists, err := measureOperations(ctx, load, meter)
+	lists, err := s.measurePartitionedOperations(ctx, prefix+"lists", load, meter)
 	if err != nil {
 		return fmt.Errorf("query inlinks: %w", err)
 	}

@@ -52,16 +52,6 @@ type Check struct {
 	Detail string `json:"detail"`
 }
 
-// TimelineEntry is the state of a run at one time.
-type TimelineEntry struct {
-	ElapsedSeconds    float64 `json:"elapsed_s"`
-	AcknowledgedCount int64   `json:"acknowledged"`
-	// Backlog counts the pages that wait to be indexed, or is -1 if status failed.
-	Backlog int `json:"backlog"`
-	// MaxFreshnessMilliseconds covers the probes that finished since the last entry.
-	MaxFreshnessMilliseconds float64 `json:"freshness_max_ms"`
-}
-
 func newReport(options Options) *Report {
 	environment := Environment{
 		StartTime: time.Now().UTC(),
@@ -110,6 +100,9 @@ func (r *Report) addCheck(name string, passed bool, detail string) {
 // setHeadline sets the headline, or withholds its figure if a check has failed.
 func (r *Report) setHeadline(headline string) {
 	r.Headline = r.Options.Scenario + ": " + headline
+	if r.Options.SkipsChecks {
+		r.Headline += " (not verified; the run does not count)"
+	}
 	if !r.Passed {
 		r.Headline = r.Options.Scenario + ": FAILED a check; the run does not count"
 	}

@@ -42,6 +42,7 @@ func listUnmetCriteria(report *Report) []string {
 		reason  string
 	}{
 		{!report.Passed, "a check failed"},
+		{options.SkipsChecks, "not verified"},
 		{options.Rate == 0, "no fixed rate"},
 		{metrics[metricPreloadedPages] < SustainedPreloadPages, fmt.Sprintf("preload under %s pages", formatNumber(SustainedPreloadPages))},
 		{options.Duration < SustainedDuration, fmt.Sprintf("duration under %s", SustainedDuration)},

@@ -14,8 +14,10 @@ import (
 
 const (
 	usageSampleInterval = 500 * time.Millisecond
-	// A cluster has settled once it writes less than settledBytesPerSecond for one
-	// second: no flush, compaction or garbage collection is running. An idle
+	// Status asks every shard, so a meter that depends on it samples less often.
+	reportedUsageSampleInterval = 5 * time.Second
+	// A cluster has settled once it writes less than settledBytesPerSecond for every three
+	// stores for one second: no flush, compaction or garbage collection is running. An idle
 	// cluster writes about 0.5 MiB/s.
 	settledBytesPerSecond = 4 << 20
 	maxSettleTime         = 2 * time.Minute
@@ -26,8 +28,10 @@ type processUsage struct {
 	role             launcher.Role
 	cpuTime          time.Duration
 	diskBytesWritten int64
-	// residentBytes is the current value, not a total.
+	// residentBytes is the current value, or the peak if the node reported it.
 	residentBytes int64
+	// sentMessageCount and sentBytes are known only if the node reported them.
+	sentMessageCount, sentBytes int64
 }
 
 // socketUsage holds the totals of one end of a TCP connection since it opened.
@@ -44,9 +48,11 @@ type usageSnapshot struct {
 	loadGeneratorTime time.Duration
 }
 
-// usageMeter samples the resource usage of the nodes of a local cluster. It is
-// safe for concurrent use.
+// usageMeter samples the resource usage of the nodes: from the kernel for a local
+// cluster on Linux, and otherwise from their own counters. It is safe for concurrent use.
 type usageMeter struct {
+	session *session
+	// cluster is nil if the nodes' own counters are used.
 	cluster *launcher.Cluster
 
 	mutex             sync.Mutex
@@ -54,17 +60,11 @@ type usageMeter struct {
 	peakResidentBytes int64
 }
 
-// newUsageMeter returns nil, and logs why, if usage cannot be measured.
 func (s *session) newUsageMeter() *usageMeter {
-	if s.cluster == nil {
-		s.Logf("CPU, disk, network and memory are not measured with an endpoint")
-		return nil
+	if _, err := readProcessUsage(os.Getpid()); err != nil || s.cluster == nil {
+		return &usageMeter{session: s}
 	}
-	if _, err := readProcessUsage(os.Getpid()); err != nil {
-		s.Logf("CPU, disk, network and memory are not measured: %v", err)
-		return nil
-	}
-	meter := &usageMeter{cluster: s.cluster, latest: usageSnapshot{processes: map[int]processUsage{}}}
+	meter := &usageMeter{session: s, cluster: s.cluster, latest: usageSnapshot{processes: map[int]processUsage{}}}
 	if _, err := readSocketUsage(nil); err != nil {
 		s.Logf("Network usage is not measured: %v", err)
 	} else {
@@ -77,6 +77,10 @@ func (s *session) newUsageMeter() *usageMeter {
 func (m *usageMeter) takeSnapshot() usageSnapshot {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.cluster == nil {
+		m.session.readStatus(context.Background())
+		return m.session.counters.getUsage()
+	}
 	var pids []int
 	var residentBytes int64
 	for _, process := range m.cluster.ListProcesses() {
@@ -104,7 +108,11 @@ func (m *usageMeter) startWindow(ctx context.Context) (endWindow func() (first, 
 	ctx, cancel := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		for sleepUntil(ctx, time.Now().Add(usageSampleInterval)) == nil {
+		interval := usageSampleInterval
+		if m.cluster == nil {
+			interval = reportedUsageSampleInterval
+		}
+		for m.session.Partition.isFirst() && sleepUntil(ctx, time.Now().Add(interval)) == nil {
 			m.takeSnapshot()
 		}
 	})
@@ -123,12 +131,22 @@ func (m *usageMeter) waitUntilSettled(ctx context.Context) (time.Duration, error
 		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
 			return 0, err
 		}
-		currentBytes := m.takeSnapshot().sumDiskBytes()
-		if currentBytes-previousBytes < settledBytesPerSecond || elapsed >= maxSettleTime {
+		last := m.takeSnapshot()
+		currentBytes := last.sumDiskBytes()
+		if currentBytes-previousBytes < settledBytesPerSecond*max(last.countProcesses(launcher.RoleStore)/3, 1) || elapsed >= maxSettleTime {
 			return elapsed.Round(time.Second), nil
 		}
 		previousBytes = currentBytes
 	}
+}
+
+func (s usageSnapshot) countProcesses(role launcher.Role) (count int64) {
+	for _, usage := range s.processes {
+		if usage.role == role {
+			count++
+		}
+	}
+	return count
 }
 
 func (s usageSnapshot) sumDiskBytes() (total int64) {
@@ -160,6 +178,10 @@ func (m *usageMeter) addMetrics(report *Report, first, last usageSnapshot, chang
 	}
 	report.addMetric("load_generator_cpu_s", "Load generator CPU time, not counted", (last.loadGeneratorTime - first.loadGeneratorTime).Seconds(), "s")
 	report.addMetric("disk_bytes_per_change", "Disk writes per change", float64(last.sumDiskBytes()-first.sumDiskBytes())/changeCount, "bytes")
+	if m.cluster == nil {
+		addReportedMetrics(report, first, last, changeCount, elapsed)
+		return
+	}
 	if last.sockets != nil {
 		m.addNetworkMetrics(report, first, last, changeCount)
 	}

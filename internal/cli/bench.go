@@ -66,7 +66,12 @@ is the headline figure. A run that fails a check exits with 1.
 	flags.StringVar(&options.Workload, "workload", options.Workload, "mix of changes")
 	flags.StringVar(&outputFile, "output", "bench-result.json", "`file` for the result as JSON; empty writes none")
 	flags.BoolVar(&isJSON, "json", false, "print the result as JSON instead of a table")
-	flags.StringVar(&options.Endpoint, "endpoint", "", "`URL` of the gateway of an empty cluster to use; its resource usage is not measured")
+	flags.StringVar(&options.Endpoint, "endpoint", "", "`URL` of a gateway of a running cluster to use, whose index is empty unless --start is set")
+	flags.Int64Var(&options.StartIndex, "start", 0, "continue an index that has this many changes of the stream, from end_index of the last run")
+	flags.BoolVar(&options.SkipsChecks, "skip-checks", false, "omit verify and the page checksum; the run does not count")
+	addIntegerFlag(command, &options.Partition.Count, 1, "partitions", "number of load processes that share the rates; needs --endpoint and --run-name")
+	addIntegerFlag(command, &options.Partition.Index, 0, "partition", "index of this load process, from 0, which reports for all")
+	flags.StringVar(&options.Partition.RunName, "run-name", "", "`name` under which the load processes meet, new for each run")
 
 	config := &options.Cluster
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` in which to keep the cluster's data and logs (default temporary)")

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 )
@@ -134,13 +135,16 @@ func (c *Cluster) listProcessesLocked() []Process {
 
 // KillProcess sends SIGKILL to the node with the given Process.Name. The node is
 // restarted, as after any exit.
-func (c *Cluster) KillProcess(name string) error {
+func (c *Cluster) KillProcess(name string) error { return c.SignalProcess(name, os.Kill) }
+
+// SignalProcess sends a signal to the node with the given Process.Name.
+func (c *Cluster) SignalProcess(name string, signal os.Signal) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, supervised := range c.nodes {
 		if supervised.process.Name == name {
-			if err := supervised.handle.Kill(); err != nil {
-				return fmt.Errorf("kill %s: %w", name, err)
+			if err := supervised.handle.Signal(signal); err != nil {
+				return fmt.Errorf("send signal %q to %s: %w", signal, name, err)
 			}
 			return nil
 		}
