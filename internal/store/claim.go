@@ -16,6 +16,9 @@ import (
 type claim struct {
 	id     uint64
 	expiry atomic.Pointer[time.Time]
+	// observer and rows are set in the store's claims, for restoreClaims.
+	observer string
+	rows     []*pb.NotifiedRow
 }
 
 func (c *claim) renew() { c.expiry.Store(new(time.Now().Add(pb.ClaimTTL))) }
@@ -96,6 +99,7 @@ func (s *store) takeBatch(request *pb.ClaimRequest) *pb.ClaimResponse {
 	if len(response.Rows) == 0 {
 		return nil
 	}
+	lease.observer, lease.rows = request.Observer, response.Rows
 	s.claims.Store(lease.id, lease)
 	return response
 }

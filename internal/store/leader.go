@@ -76,6 +76,7 @@ func newLeader(r *replica, term uint64) *leader {
 		}
 	}
 	l.addNotifications(r.writer.ListNotifications())
+	l.restoreClaims()
 	l.ctx, l.cancel = context.WithCancel(r.store.ctx)
 	return l
 }

@@ -32,6 +32,8 @@ func (s *store) serve(c call, l *leader, response *pb.Response) (err error) {
 		response.Claim = s.claimRows(c, body.Claim)
 	case *pb.Request_RenewClaim:
 		s.renewClaim(body.RenewClaim)
+	case *pb.Request_HandOverClaims:
+		s.acceptClaims(body.HandOverClaims)
 	case *pb.Request_AwaitFreeze:
 		err = s.confirmFreeze(body.AwaitFreeze)
 	case *pb.Request_AwaitChecksum:
@@ -143,12 +145,12 @@ func (l *leader) move(request *pb.MoveRequest) error {
 }
 
 func (l *leader) transferLeadership(nodeID uint64) error {
-	switch {
-	case nodeID == l.store.GetID():
+	if nodeID == l.store.GetID() {
 		return nil
-	case l.replica.group.TransferLeadership(nodeID):
-		return errPending
-	default:
-		return pb.NewFailure(pb.Failure_INVALID, "shard %d has no caught-up voter on store %x", l.shard.Id, nodeID)
 	}
+	l.handOverClaims(nodeID)
+	if l.replica.group.TransferLeadership(nodeID) {
+		return errPending
+	}
+	return pb.NewFailure(pb.Failure_INVALID, "shard %d has no caught-up voter on store %x", l.shard.Id, nodeID)
 }

@@ -309,6 +309,7 @@ type Request struct {
 	//	*Request_RenewClaim
 	//	*Request_AwaitFreeze
 	//	*Request_AwaitChecksum
+	//	*Request_HandOverClaims
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -534,6 +535,15 @@ func (x *Request) GetAwaitChecksum() *ChecksumCommand {
 	return nil
 }
 
+func (x *Request) GetHandOverClaims() *HandOverClaimsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_HandOverClaims); ok {
+			return x.HandOverClaims
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -612,6 +622,10 @@ type Request_AwaitChecksum struct {
 	AwaitChecksum *ChecksumCommand `protobuf:"bytes,21,opt,name=await_checksum,json=awaitChecksum,proto3,oneof"`
 }
 
+type Request_HandOverClaims struct {
+	HandOverClaims *HandOverClaimsRequest `protobuf:"bytes,30,opt,name=hand_over_claims,json=handOverClaims,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Body() {}
 
 func (*Request_Prewrite) isRequest_Body() {}
@@ -647,6 +661,8 @@ func (*Request_RenewClaim) isRequest_Body() {}
 func (*Request_AwaitFreeze) isRequest_Body() {}
 
 func (*Request_AwaitChecksum) isRequest_Body() {}
+
+func (*Request_HandOverClaims) isRequest_Body() {}
 
 type Response struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1694,6 +1710,52 @@ func (x *FinishClaimRequest) GetRows() []*NotifiedRow {
 	return nil
 }
 
+// HandOverClaimsRequest precedes a transfer of leadership to the addressed store.
+type HandOverClaimsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The running claims, with their rows as they were claimed.
+	Claims        []*FinishClaimRequest `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOverClaimsRequest) Reset() {
+	*x = HandOverClaimsRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOverClaimsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOverClaimsRequest) ProtoMessage() {}
+
+func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
+func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *HandOverClaimsRequest) GetClaims() []*FinishClaimRequest {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 type ProgressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be empty.
@@ -1704,7 +1766,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1778,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1791,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -1756,7 +1818,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1830,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1843,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -1839,7 +1901,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1913,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1926,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -1905,7 +1967,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +1979,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +1992,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -1950,7 +2012,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2024,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2037,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -2000,7 +2062,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2074,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2087,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -2065,7 +2127,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2139,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2152,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -2108,7 +2170,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\"A\n" +
 	"\rResponseBatch\x120\n" +
-	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\xc6\b\n" +
+	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\x93\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2133,7 +2195,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\vrenew_claim\x18\x13 \x01(\v2\x1b.cutwater.RenewClaimRequestH\x00R\n" +
 	"renewClaim\x12:\n" +
 	"\fawait_freeze\x18\x14 \x01(\v2\x15.cutwater.MergeIntentH\x00R\vawaitFreeze\x12B\n" +
-	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksumB\x06\n" +
+	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksum\x12K\n" +
+	"\x10hand_over_claims\x18\x1e \x01(\v2\x1f.cutwater.HandOverClaimsRequestH\x00R\x0ehandOverClaimsB\x06\n" +
 	"\x04body\"\x80\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
@@ -2236,7 +2299,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x12FinishClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
-	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"-\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"M\n" +
+	"\x15HandOverClaimsRequest\x124\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"-\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xad\x02\n" +
 	"\x10ProgressResponse\x12)\n" +
@@ -2283,7 +2348,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),             // 0: cutwater.Failure.Code
 	(DecideRequest_Action)(0),     // 1: cutwater.DecideRequest.Action
@@ -2306,21 +2371,22 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*NotifiedRow)(nil),           // 18: cutwater.NotifiedRow
 	(*RenewClaimRequest)(nil),     // 19: cutwater.RenewClaimRequest
 	(*FinishClaimRequest)(nil),    // 20: cutwater.FinishClaimRequest
-	(*ProgressRequest)(nil),       // 21: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),      // 22: cutwater.ProgressResponse
-	(*BlockedRow)(nil),            // 23: cutwater.BlockedRow
-	(*SplitRequest)(nil),          // 24: cutwater.SplitRequest
-	(*MergeRequest)(nil),          // 25: cutwater.MergeRequest
-	(*MoveRequest)(nil),           // 26: cutwater.MoveRequest
-	(*TransferLeaderRequest)(nil), // 27: cutwater.TransferLeaderRequest
-	(*ObservedColumn)(nil),        // 28: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),      // 29: cutwater.SafePointCommand
-	(*MergeCommand)(nil),          // 30: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 31: cutwater.ChecksumCommand
-	(*MergeIntent)(nil),           // 32: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),       // 33: cutwater.ShardDescriptor
-	(*TimestampRequest)(nil),      // 34: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),     // 35: cutwater.TimestampResponse
+	(*HandOverClaimsRequest)(nil), // 21: cutwater.HandOverClaimsRequest
+	(*ProgressRequest)(nil),       // 22: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),      // 23: cutwater.ProgressResponse
+	(*BlockedRow)(nil),            // 24: cutwater.BlockedRow
+	(*SplitRequest)(nil),          // 25: cutwater.SplitRequest
+	(*MergeRequest)(nil),          // 26: cutwater.MergeRequest
+	(*MoveRequest)(nil),           // 27: cutwater.MoveRequest
+	(*TransferLeaderRequest)(nil), // 28: cutwater.TransferLeaderRequest
+	(*ObservedColumn)(nil),        // 29: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),      // 30: cutwater.SafePointCommand
+	(*MergeCommand)(nil),          // 31: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 32: cutwater.ChecksumCommand
+	(*MergeIntent)(nil),           // 33: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),       // 34: cutwater.ShardDescriptor
+	(*TimestampRequest)(nil),      // 35: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),     // 36: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	5,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -2330,47 +2396,49 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	13, // 4: cutwater.Request.decide:type_name -> cutwater.DecideRequest
 	15, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
 	20, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	21, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	28, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	29, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	24, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	25, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	30, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	26, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	27, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	31, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	22, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	29, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	30, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	25, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	26, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	31, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	27, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	28, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	32, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
 	16, // 16: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
 	19, // 17: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	32, // 18: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	31, // 19: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	7,  // 20: cutwater.Response.failure:type_name -> cutwater.Failure
-	11, // 21: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	14, // 22: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	22, // 23: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	17, // 24: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	33, // 25: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	0,  // 26: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	8,  // 27: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	9,  // 28: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	33, // 29: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	9,  // 30: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	9,  // 31: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	9,  // 32: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 33: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	2,  // 34: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	18, // 35: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	18, // 36: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	23, // 37: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	33, // 38: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	3,  // 39: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	34, // 40: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	4,  // 41: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	35, // 42: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	41, // [41:43] is the sub-list for method output_type
-	39, // [39:41] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	33, // 18: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	32, // 19: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	21, // 20: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	7,  // 21: cutwater.Response.failure:type_name -> cutwater.Failure
+	11, // 22: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	14, // 23: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	23, // 24: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	17, // 25: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	34, // 26: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	0,  // 27: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	8,  // 28: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	9,  // 29: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	34, // 30: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	9,  // 31: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	9,  // 32: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	9,  // 33: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 34: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	2,  // 35: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	18, // 36: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	18, // 37: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	20, // 38: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	24, // 39: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	34, // 40: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	3,  // 41: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	35, // 42: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	4,  // 43: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	36, // 44: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	43, // [43:45] is the sub-list for method output_type
+	41, // [41:43] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -2399,6 +2467,7 @@ func file_cutwater_store_proto_init() {
 		(*Request_RenewClaim)(nil),
 		(*Request_AwaitFreeze)(nil),
 		(*Request_AwaitChecksum)(nil),
+		(*Request_HandOverClaims)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2406,7 +2475,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

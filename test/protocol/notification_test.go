@@ -128,6 +128,34 @@ func TestNotifiedRowsAreOfferedAfterLeaderChange(t *testing.T) {
 	})
 }
 
+// A new leader that offered the rows of a running claim would start a second run of
+// them, and one of the two transactions would abort.
+func TestRunningClaimSurvivesPlannedLeaderChange(t *testing.T) {
+	t.Parallel()
+	for name, changeLeader := range map[string]func(*fixture){
+		"split":    func(f *fixture) { f.splitAt(fmt.Sprint("t:l", f.allocateTimestamp())) },
+		"transfer": func(f *fixture) { f.rotateLeader("t:m") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, clustertest.Options{StoreCount: 3})
+			f.subscribe()
+			// A queue that forgets the claim always offers row m first. One that keeps it
+			// does so only if a stall lets the claim expire during the change.
+			f.waitUntil("the new leader skips the claimed row", func() bool {
+				f.setCells("x", "t:m")
+				running := f.claimRows(10)
+				committed := f.setCells("x", "t:n")
+				changeLeader(f)
+				next := f.claimRows(1)
+				f.reportResult(running, client.RowResult{Row: "m", ProcessedThrough: committed})
+				f.reportResult(next, client.RowResult{Row: "n", ProcessedThrough: committed})
+				return next.Rows[0].Row == "n"
+			})
+		})
+	}
+}
+
 // Cleared notifications that stayed in the engine would be loaded by every leader.
 func TestClearedNotificationsAreDeleted(t *testing.T) {
 	t.Parallel()
