@@ -55,6 +55,7 @@ type Client struct {
 	router *routing.Router
 	// cleanups is held for reading while a finished transaction unlocks its rows.
 	cleanups sync.RWMutex
+	polls    sharedPolls
 }
 
 // Open returns a client, which connects on first use.

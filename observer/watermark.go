@@ -68,7 +68,7 @@ func Wait(ctx context.Context, c *client.Client, observer Observer, through clie
 	var blockedRows []client.BlockedRow
 	err := pollUntil(ctx, func() (bool, error) {
 		var err error
-		if progress, err = c.GetProgress(ctx, observer.getSubscription()); err != nil {
+		if progress, err = c.PollProgress(ctx, observer.getSubscription()); err != nil {
 			return false, err
 		}
 		blockedRows = slices.DeleteFunc(slices.Clone(progress.BlockedRows), func(row client.BlockedRow) bool { return row.Timestamp > through })
@@ -90,7 +90,7 @@ func Wait(ctx context.Context, c *client.Client, observer Observer, through clie
 		return Watermark{}, err
 	}
 	return watermark, pollUntil(ctx, func() (bool, error) {
-		stable, err := c.GetStableTimestamp(ctx)
+		stable, err := c.PollStableTimestamp(ctx)
 		return stable >= watermark.Visible, err
 	})
 }

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+const (
+	// pollTimeout bounds a shared poll, which outlives the callers that give up. It
+	// exceeds the time after which a shard counts as unavailable.
+	pollTimeout  = 10 * time.Second
+	maxPollDelay = 250 * time.Millisecond
+)
+
+// sharedPolls merges the polls of concurrent waiters. Each poll asks many shards, so
+// its successor waits for as long as it took.
+type sharedPolls struct {
+	calls singleflight.Group
+	// nextStartTimes has a time.Time for each key of calls.
+	nextStartTimes sync.Map
+}
+
+// PollProgress is GetProgress for a caller that repeats it until a timestamp is
+// reached. Concurrent callers share one poll, which may have begun before the call.
+// They must not modify the result's BlockedRows.
+func (c *Client) PollProgress(ctx context.Context, subscription Subscription) (Progress, error) {
+	return joinPoll(ctx, &c.polls, fmt.Sprintf("%q", subscription), func(ctx context.Context) (Progress, error) { return c.GetProgress(ctx, subscription) })
+}
+
+// PollStableTimestamp is to GetStableTimestamp what PollProgress is to GetProgress.
+func (c *Client) PollStableTimestamp(ctx context.Context) (Timestamp, error) {
+	return joinPoll(ctx, &c.polls, "", c.GetStableTimestamp)
+}
+
+func joinPoll[Result any](ctx context.Context, polls *sharedPolls, key string, poll func(context.Context) (Result, error)) (Result, error) {
+	shared := polls.calls.DoChan(key, func() (any, error) {
+		ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), pollTimeout, ErrUnavailable)
+		defer cancel()
+		if nextStart, exists := polls.nextStartTimes.Load(key); exists {
+			_ = rpc.Sleep(ctx, time.Until(nextStart.(time.Time)))
+		}
+		startTime := time.Now()
+		result, err := poll(ctx)
+		polls.nextStartTimes.Store(key, time.Now().Add(min(time.Since(startTime), maxPollDelay)))
+		return result, err
+	})
+	select {
+	case result := <-shared:
+		return result.Val.(Result), result.Err
+	case <-ctx.Done():
+		return *new(Result), fmt.Errorf("wait for the shards' progress: %w", context.Cause(ctx))
+	}
+}
