@@ -2,6 +2,7 @@
 
 GO ?= go
 PYTHON ?= python3
+CHROMIUM ?= chromium
 # Extra arguments of go test, such as TEST_FLAGS='-run TestIngest -count=1'.
 TEST_FLAGS ?=
 PACKAGES ?= ./...
@@ -27,7 +28,7 @@ CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build test test-race check-links check-parquet check-crawlers check-model lint format check-format vet generate check-generated tools clean help
+.PHONY: build test test-race check-links check-parquet check-crawlers check-console check-model lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -53,6 +54,9 @@ $(VENV)/installed $(CLIENTS_VENV)/installed:
 	$(PYTHON) -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
 	touch $@
+
+check-console: ## Test the console in Chromium. CUTWATER_SCREENSHOT_DIR, if set, receives screenshots.
+	CUTWATER_CHROMIUM="$(CHROMIUM)" $(GO) test -count=1 -run TestConsole $(TEST_FLAGS) ./internal/gateway
 
 check-model: ## Check the protocol models, which needs Spin and gcc.
 	test/model/run.sh

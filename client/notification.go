@@ -215,6 +215,8 @@ type Progress struct {
 	Backlog int
 	// BlockedRows has the oldest such rows of each shard.
 	BlockedRows []BlockedRow
+	// BlockedCount counts all blocked rows, and QuarantinedCount the quarantined ones.
+	BlockedCount, QuarantinedCount int
 }
 
 // GetProgress asks every shard of the observed table.
@@ -229,6 +231,8 @@ func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Pr
 		progress.ProcessedExceptQuarantined = min(progress.ProcessedExceptQuarantined, Timestamp(shard.ProcessedExceptQuarantined))
 		progress.Stable = min(progress.Stable, Timestamp(shard.StableTimestamp))
 		progress.Backlog += int(shard.Backlog)
+		progress.BlockedCount += int(shard.BlockedCount)
+		progress.QuarantinedCount += int(shard.QuarantinedCount)
 		for _, row := range shard.BlockedRows {
 			progress.BlockedRows = append(progress.BlockedRows, BlockedRow{decodeKey(row.Row, nil).Row, row.Cause, row.IsQuarantined, Timestamp(row.Timestamp)})
 		}

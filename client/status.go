@@ -70,6 +70,9 @@ type ShardStatus struct {
 	Leader   string   `json:"leader"`
 	Replicas []string `json:"replicas"`
 	Learners []string `json:"learners,omitempty"`
+	// ReplicaStoreIDs has the StoreStatus.ID of each of Replicas. A lost store and
+	// its replacement have the same name.
+	ReplicaStoreIDs []string `json:"-"`
 	// SizeBytes is the size before compression.
 	SizeBytes     int64   `json:"size_bytes"`
 	RowsPerSecond float64 `json:"rows_per_second"`
@@ -171,6 +174,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 				target.Learners = append(target.Learners, store.Name)
 			} else {
 				target.Replicas = append(target.Replicas, store.Name)
+				target.ReplicaStoreIDs = append(target.ReplicaStoreIDs, store.ID)
 			}
 		}
 		status.Shards = append(status.Shards, target)

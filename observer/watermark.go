@@ -23,6 +23,8 @@ type Watermark struct {
 	Backlog int
 	// BlockedRows hold Processed back. Each shard lists its oldest.
 	BlockedRows []client.BlockedRow
+	// BlockedCount counts all blocked rows, and QuarantinedCount the quarantined ones.
+	BlockedCount, QuarantinedCount int
 }
 
 // GetWatermark returns the observer's current watermark.
@@ -44,7 +46,10 @@ func newWatermark(ctx context.Context, c *client.Client, progress client.Progres
 	// Allocated after every shard has reported, it is above the commit timestamp
 	// of each run that the reports account for.
 	visible, err := c.AllocateTimestamp(ctx)
-	return Watermark{Processed: progress.Processed, Visible: visible, Backlog: progress.Backlog, BlockedRows: progress.BlockedRows}, err
+	return Watermark{
+		Processed: progress.Processed, Visible: visible, Backlog: progress.Backlog,
+		BlockedRows: progress.BlockedRows, BlockedCount: progress.BlockedCount, QuarantinedCount: progress.QuarantinedCount,
+	}, err
 }
 
 // BlockedError reports the rows that keep a Wait from finishing.

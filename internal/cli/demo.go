@@ -146,6 +146,7 @@ func (d *demo) startCluster(ctx context.Context, dataDirectory string) (err erro
 	}
 	d.stderr.printLine("   3 coordinators, %d stores, %d workers and a gateway, each its own process", launcher.DefaultStoreCount, launcher.DefaultWorkerCount)
 	d.stderr.printLine("   serving at %s after %s; every commit is fsynced on a majority of 3 replicas", d.cluster.Endpoint(), formatDuration(time.Since(startTime)))
+	d.stderr.printLine("   watch it in the console at %s", d.stderr.applyStyle(styleCyan, d.cluster.Endpoint()+"/"))
 	return nil
 }
 

@@ -63,7 +63,7 @@ func TestStatusShowsUnavailableShardsAndBlockedPages(t *testing.T) {
 				{ID: 2, Start: "page:" + strings.Repeat("x", 40), Replicas: []string{"store-1"}, Learners: []string{"store-2"}},
 			},
 		},
-		Index: &api.IndexStatus{LagMilliseconds: 2500, Backlog: 1200, BlockedRows: []api.BlockedRow{{URL: "https://a.example/", Cause: "corrupt version", Quarantined: true}}},
+		Index: &api.IndexStatus{LagMilliseconds: 2500, Backlog: 1200, QuarantinedCount: 1, BlockedRows: []api.BlockedRow{{URL: "https://a.example/", Cause: "corrupt version", Quarantined: true}}},
 	})
 	require.Equal(t, `index    lag 2.5 s, backlog 1,200 pages, 1 quarantined
 shards   1 of 2 available, 1.0 MiB, 4 locks

@@ -50,14 +50,8 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 	if index := status.Index; index == nil {
 		rows.addRow("index", "unknown: "+status.IndexError)
 	} else {
-		quarantinedCount := 0
-		for _, row := range index.BlockedRows {
-			if row.Quarantined {
-				quarantinedCount++
-			}
-		}
 		rows.addRow("index", fmt.Sprintf("lag %s, backlog %s, %d quarantined",
-			formatDuration(time.Duration(index.LagMilliseconds)*time.Millisecond), formatCount(index.Backlog, "page"), quarantinedCount))
+			formatDuration(time.Duration(index.LagMilliseconds)*time.Millisecond), formatCount(index.Backlog, "page"), index.QuarantinedCount))
 	}
 
 	var unavailableCount, lockCount int

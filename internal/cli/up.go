@@ -90,6 +90,7 @@ func printLocalCluster(output io.Writer, cluster *launcher.Cluster) error {
 	}
 	rows.addRow()
 	rows.addRow("Logs are in " + filepath.Dir(processes[0].LogFile) + ".")
+	rows.addRow("The console is at " + cluster.Endpoint() + "/")
 	rows.addRow("Serving at " + cluster.Endpoint() + "; Ctrl-C stops the cluster.")
 	if cluster.Endpoint() != defaultEndpoint {
 		rows.addRow("For client commands: export " + endpointVariable + "=" + cluster.Endpoint())

@@ -95,10 +95,12 @@ func startSystem(t *testing.T) (*testGateway, *clustertest.Cluster) {
 	return startGateway(t, cluster, defaultIngestLimits), cluster
 }
 
-// waitUntil polls condition. Its timeout only turns a hang into a failure.
+// conditionTimeout only turns a hang into a failure.
+const conditionTimeout = 2 * time.Minute
+
 func waitUntil(t *testing.T, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, 2*time.Minute, 5*time.Millisecond)
+	require.Eventually(t, condition, conditionTimeout, 5*time.Millisecond)
 }
 
 // formatLine returns a JSON line with a fetch time of fetchSecond Unix seconds.

@@ -359,6 +359,58 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/overview:
+    get:
+      operationId: getOverview
+      tags: [operations]
+      summary: Get cluster-wide rates, the nodes and the totals of the shards
+      description: |
+        The gateway samples the cluster only for this request and for `/v1/shards`, and
+        at most once per `interval_ms` for all callers. It keeps 15 minutes of samples.
+      parameters:
+        - name: since_ms
+          in: query
+          description: Return only the samples after this `time_ms`.
+          schema: {$ref: "#/components/schemas/Count"}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The newest sample, healthy or not.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OverviewResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/shards:
+    get:
+      operationId: listShards
+      tags: [operations]
+      summary: List the shards of the newest sample
+      parameters:
+        - name: filter
+          in: query
+          description: A shard's ID, a store's name, or a prefix of the start key.
+          schema: {type: string}
+        - name: state
+          in: query
+          schema: {$ref: "#/components/schemas/ShardState"}
+        - name: order
+          in: query
+          description: All but `key` put the worst or largest first.
+          schema: {type: string, enum: [key, state, size, load, locks], default: key}
+        - name: offset
+          in: query
+          schema: {type: integer, minimum: 0, maximum: 2147483647, default: 0}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page of the matching shards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShardsResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/ready:
     get:
       operationId: checkReady
@@ -874,12 +926,77 @@ components:
         stable_timestamp: {$ref: "#/components/schemas/Timestamp"}
     IndexStatus:
       type: object
-      required: [processed, lag_ms, backlog, blocked_rows]
+      required: [processed, lag_ms, backlog, blocked_count, quarantined_count, blocked_rows]
       properties:
         processed: {$ref: "#/components/schemas/Timestamp", description: "The watermark: the views reflect every change at or below it."}
         lag_ms: {type: integer, format: int64, description: How far `processed` is behind the oracle.}
         backlog: {$ref: "#/components/schemas/Count", description: Pages that wait to be indexed.}
+        blocked_count: {$ref: "#/components/schemas/Count", description: Pages whose last run failed. They are not part of `backlog`.}
+        quarantined_count: {$ref: "#/components/schemas/Count", description: Those of them that are quarantined.}
         blocked_rows: {type: array, items: {$ref: "#/components/schemas/BlockedRow"}, description: The oldest 20 of each shard.}
+    ShardState:
+      type: string
+      enum: [unavailable, degraded, moving, healthy]
+      description: No leader answered; a voter is on a store that is not heard from; a learner is catching up; or none of these.
+    ShardsResponse:
+      type: object
+      required: [match_count, shards]
+      properties:
+        match_count: {$ref: "#/components/schemas/Count", description: The matching shards in all pages.}
+        shards:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/ShardStatus"
+              - {type: object, required: [state], properties: {state: {$ref: "#/components/schemas/ShardState"}}}
+    Sample:
+      type: object
+      required: [time_ms]
+      properties:
+        time_ms: {$ref: "#/components/schemas/Count", description: Unix milliseconds by the gateway's clock.}
+        per_second:
+          type: object
+          description: Summed over all stores. Absent if no sample precedes this one closely enough.
+          required: [ingested, indexed, commits, conflicts]
+          properties:
+            ingested: {type: number, minimum: 0, description: "Page changes written, through any gateway. Replays write nothing."}
+            indexed: {type: number, minimum: 0, description: Page changes that workers have finished.}
+            commits: {type: number, minimum: 0, description: Transactions.}
+            conflicts: {type: number, minimum: 0, description: Prewrites refused for a conflict.}
+        lag_ms: {$ref: "#/components/schemas/Count", description: "Absent, like `backlog`, if the watermark could not be read."}
+        backlog: {$ref: "#/components/schemas/Count"}
+    OverviewResponse:
+      type: object
+      required: [interval_ms, refresh_after_ms, samples, coordinators, workers, stores, shards, safe_point, index]
+      properties:
+        interval_ms: {$ref: "#/components/schemas/Count", description: "The least time between samples: 1 s, or 1 s per 4,000 shards."}
+        refresh_after_ms: {$ref: "#/components/schemas/Count", description: The time until a request takes the next sample.}
+        samples: {type: array, items: {$ref: "#/components/schemas/Sample"}, description: In time order.}
+        workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}, description: Those of the link index.}
+        coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
+        stores:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/StoreStatus"
+              - type: object
+                required: [size_bytes, rows_per_second]
+                properties:
+                  size_bytes: {$ref: "#/components/schemas/Count", description: Of the shards in which it votes.}
+                  rows_per_second: {type: number, description: Of the shards that it leads.}
+        shards:
+          type: object
+          required: [count, count_by_state, size_bytes, lock_count]
+          properties:
+            count: {$ref: "#/components/schemas/Count"}
+            count_by_state: {$ref: "#/components/schemas/CountByName"}
+            size_bytes: {$ref: "#/components/schemas/Count", description: Of one copy.}
+            lock_count: {$ref: "#/components/schemas/Count"}
+        safe_point: {$ref: "#/components/schemas/Timestamp"}
+        index:
+          description: As in StatusResponse, with at most 1,000 blocked rows, the quarantined ones first.
+          oneOf: [{$ref: "#/components/schemas/IndexStatus"}, {type: "null"}]
+        index_error: {type: string}
     StatusResponse:
       type: object
       required: [cluster, index, ingest, usage]

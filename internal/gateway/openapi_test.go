@@ -28,6 +28,8 @@ var typeBySchemaName = map[string]any{
 	"InlinksResponse":    api.InlinksResponse{},
 	"LookupRequest":      api.LookupRequest{},
 	"LookupResponse":     api.LookupResponse{},
+	"OverviewResponse":   api.OverviewResponse{},
+	"ShardsResponse":     api.ShardsResponse{},
 	"PageResponse":       api.PageResponse{},
 	"StatusResponse":     api.StatusResponse{},
 	"VerifyResponse":     api.VerifyResponse{},
@@ -126,6 +128,8 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	for _, target := range []string{
 		"/v1/ready",
 		"/v1/status",
+		"/v1/overview?since_ms=1",
+		"/v1/shards?filter=pg&state=healthy&order=size&offset=1&limit=2",
 		"/v1/count?url=http://target.com/&indexed_through=" + timestamp,
 		"/v1/inlinks?url=http://target.com/&limit=1&fresh=true",
 		"/v1/duplicates?url=http://b.org/&limit=1&min_snapshot=" + timestamp,

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -10,23 +11,43 @@ import (
 	"github.com/cutwater/cutwater/observer"
 )
 
-// statusWatermarkTimeout bounds the watermark's part of a status request. The
-// watermark needs every shard, and status matters most when one is unavailable.
-const statusWatermarkTimeout = 2 * time.Second
+const (
+	// statusWatermarkTimeout bounds the watermark's part of a status request. The
+	// watermark needs every shard, and status matters most when one is unavailable.
+	statusWatermarkTimeout = 2 * time.Second
+	// statusCoordinatorTimeout outlasts an election of the coordinators.
+	statusCoordinatorTimeout = 5 * time.Second
+)
 
 func (s *service) handleReady(context.Context, *request) (any, error) {
 	return api.ReadyResponse{IndexID: s.index.GetCreationTimestamp()}, nil
 }
 
 func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {
+	return s.readStatus(ctx)
+}
+
+func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
+	// GetStatus would retry the coordinators for as long as ctx lasts.
+	coordinatorContext, cancel := context.WithTimeout(ctx, statusCoordinatorTimeout)
+	defer cancel()
+	if _, err := s.cluster.AllocateTimestamp(coordinatorContext); err != nil {
+		return nil, fmt.Errorf("no leader of the coordinators is reachable: %w", err)
+	}
+	response := &api.StatusResponse{Ingest: s.getIngestStatus(), Usage: client.ReadProcessUsage()}
+	var group sync.WaitGroup
+	group.Go(func() {
+		var err error
+		if response.Index, err = s.getIndexStatus(ctx); err != nil {
+			response.IndexError = fmt.Sprintf("read watermark: %v", err)
+		}
+	})
 	cluster, err := s.cluster.GetStatus(ctx)
+	group.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("read cluster status: %w", err)
 	}
-	response := api.StatusResponse{Cluster: cluster, Ingest: s.getIngestStatus(), Usage: client.ReadProcessUsage()}
-	if response.Index, err = s.getIndexStatus(ctx); err != nil {
-		response.IndexError = fmt.Sprintf("read watermark: %v", err)
-	}
+	response.Cluster = cluster
 	return response, nil
 }
 
@@ -38,10 +59,12 @@ func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) 
 		return nil, err
 	}
 	return &api.IndexStatus{
-		Processed:       watermark.Processed,
-		LagMilliseconds: watermark.Visible.Time().Sub(watermark.Processed.Time()).Milliseconds(),
-		Backlog:         watermark.Backlog,
-		BlockedRows:     convertBlockedRows(watermark.BlockedRows),
+		Processed:        watermark.Processed,
+		LagMilliseconds:  watermark.Visible.Time().Sub(watermark.Processed.Time()).Milliseconds(),
+		Backlog:          watermark.Backlog,
+		BlockedCount:     watermark.BlockedCount,
+		QuarantinedCount: watermark.QuarantinedCount,
+		BlockedRows:      convertBlockedRows(watermark.BlockedRows),
 	}, nil
 }
 

@@ -75,6 +75,26 @@ func (r *request) getBool(name string) (bool, error) {
 	return value, nil
 }
 
+func (r *request) getInteger(name string, defaultValue, minimum, maximum int64) (int64, error) {
+	if !r.parameters.Has(name) {
+		return defaultValue, nil
+	}
+	value, err := strconv.ParseInt(r.parameters.Get(name), 10, 64)
+	if err != nil || value < minimum || value > maximum {
+		return 0, newInvalidRequestError("parameter %s is %.100q, expected %d to %d", name, r.parameters.Get(name), minimum, maximum)
+	}
+	return value, nil
+}
+
+// getChoice returns one of choices, or "" for an absent parameter.
+func (r *request) getChoice(name string, choices []string) (string, error) {
+	value := r.parameters.Get(name)
+	if r.parameters.Has(name) && !slices.Contains(choices, value) {
+		return "", newInvalidRequestError("parameter %s is %.100q, expected one of: %s", name, value, strings.Join(choices, ", "))
+	}
+	return value, nil
+}
+
 // getTimestamp returns zero for an absent parameter.
 func (r *request) getTimestamp(name string) (client.Timestamp, error) {
 	if !r.parameters.Has(name) {
@@ -125,12 +145,11 @@ func (r *request) getListQuery(view string) (query listQuery, err error) {
 	if query.options, err = r.getReadOptions(); err != nil {
 		return query, err
 	}
-	query.limit = api.DefaultListLimit
-	if text := r.parameters.Get("limit"); r.parameters.Has("limit") {
-		if query.limit, err = strconv.Atoi(text); err != nil || query.limit < 1 || query.limit > api.MaxListLimit {
-			return query, newInvalidRequestError("parameter limit is %.100q, expected 1 to %d", text, api.MaxListLimit)
-		}
+	limit, err := r.getInteger("limit", api.DefaultListLimit, 1, api.MaxListLimit)
+	if err != nil {
+		return query, err
 	}
+	query.limit = int(limit)
 	if cursor := r.parameters.Get("cursor"); cursor != "" {
 		query.options = api.ReadOptions{}
 		query.options.Exact, query.after, err = decodeCursor(cursor, view, query.url)

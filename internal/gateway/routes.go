@@ -42,6 +42,8 @@ type service struct {
 	ingestSlots      *semaphore.Weighted
 	largeRecordSlots *semaphore.Weighted
 	counters         ingestCounters
+
+	sampler sampler
 }
 
 // newService returns a service whose ingest transactions run until ctx ends.
@@ -60,6 +62,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		return progress.ProcessedExceptQuarantined, err
 	})
 	s.floor.raise(floor)
+	s.sampler.readStatus, s.sampler.observer = s.readStatus, index.Observer().Name
 	return s
 }
 
@@ -97,6 +100,7 @@ func listRoutes() []route {
 	const get, post = http.MethodGet, http.MethodPost
 	queries := newConcurrencyLimit("queries", 1024)
 	waits := newConcurrencyLimit("waits and operator commands", 1024)
+	samples := newConcurrencyLimit("overview and shard list requests", 256)
 	reading := func(names ...string) []string {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through")
 	}
@@ -114,6 +118,8 @@ func listRoutes() []route {
 		{get, "/v1/changes", (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
 		{post, "/v1/verify", (*service).handleVerify, []string{"replicas"}, 0, newConcurrencyLimit("verifications", 4)},
 		{get, "/v1/status", (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
+		{get, "/v1/overview", (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
+		{get, "/v1/shards", (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},
 		{post, "/v1/drain", (*service).handleDrain, []string{"store"}, 0, waits},
 		{post, "/v1/declare-lost", (*service).handleDeclareLost, []string{"store"}, queryTimeout, waits},
 	}

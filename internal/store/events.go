@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -54,7 +55,7 @@ type eventCounts struct {
 	counts [eventCount]atomic.Uint64
 
 	mutex          sync.Mutex
-	observerCounts map[observerEvent]uint64
+	observerCounts map[observerEvent]*uint64
 }
 
 func (c *eventCounts) record(kind event, count int) { c.counts[kind].Add(uint64(count)) }
@@ -63,10 +64,16 @@ func (c *eventCounts) record(kind event, count int) { c.counts[kind].Add(uint64(
 func (c *eventCounts) recordForObserver(name, observer string, count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.observerCounts == nil {
-		c.observerCounts = map[observerEvent]uint64{}
+	total := c.observerCounts[observerEvent{name, observer}]
+	if total == nil {
+		if c.observerCounts == nil {
+			c.observerCounts = map[observerEvent]*uint64{}
+		}
+		// observer may share the buffer of a whole request.
+		total = new(uint64)
+		c.observerCounts[observerEvent{name, strings.Clone(observer)}] = total
 	}
-	c.observerCounts[observerEvent{name, observer}] += uint64(count)
+	*total += uint64(count)
 }
 
 func (c *eventCounts) getTotals() map[string]uint64 {
@@ -77,7 +84,7 @@ func (c *eventCounts) getTotals() map[string]uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for key, count := range c.observerCounts {
-		totals[pb.FormatObserverEvent(key.name, key.observer)] = count
+		totals[pb.FormatObserverEvent(key.name, key.observer)] = *count
 	}
 	return totals
 }

@@ -191,9 +191,12 @@ func (q *notificationQueue) fillProgress(start, end string, response *pb.Progres
 			response.Backlog++
 			continue
 		}
+		isQuarantined := row.blockage.failureCount >= quarantineFailureCount
+		if response.BlockedCount++; isQuarantined {
+			response.QuarantinedCount++
+		}
 		response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{
-			Row: []byte(row.row), Cause: row.blockage.cause, Timestamp: slices.Min(row.timestamps),
-			IsQuarantined: row.blockage.failureCount >= quarantineFailureCount,
+			Row: []byte(row.row), Cause: row.blockage.cause, Timestamp: slices.Min(row.timestamps), IsQuarantined: isQuarantined,
 		})
 	}
 	slices.SortFunc(response.BlockedRows, func(first, second *pb.BlockedRow) int { return cmp.Compare(first.Timestamp, second.Timestamp) })

@@ -1812,8 +1812,11 @@ type ProgressResponse struct {
 	LockedRowCount uint64        `protobuf:"varint,5,opt,name=locked_row_count,json=lockedRowCount,proto3" json:"locked_row_count,omitempty"`
 	// As processed_timestamp, but ignoring quarantined rows.
 	ProcessedExceptQuarantined uint64 `protobuf:"varint,12,opt,name=processed_except_quarantined,json=processedExceptQuarantined,proto3" json:"processed_except_quarantined,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// All the rows that have failed, and those of them that are quarantined.
+	BlockedCount     uint64 `protobuf:"varint,14,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
+	QuarantinedCount uint64 `protobuf:"varint,15,opt,name=quarantined_count,json=quarantinedCount,proto3" json:"quarantined_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProgressResponse) Reset() {
@@ -1884,6 +1887,20 @@ func (x *ProgressResponse) GetLockedRowCount() uint64 {
 func (x *ProgressResponse) GetProcessedExceptQuarantined() uint64 {
 	if x != nil {
 		return x.ProcessedExceptQuarantined
+	}
+	return 0
+}
+
+func (x *ProgressResponse) GetBlockedCount() uint64 {
+	if x != nil {
+		return x.BlockedCount
+	}
+	return 0
+}
+
+func (x *ProgressResponse) GetQuarantinedCount() uint64 {
+	if x != nil {
+		return x.QuarantinedCount
 	}
 	return 0
 }
@@ -2303,14 +2320,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x15HandOverClaimsRequest\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"-\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
-	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xad\x02\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xff\x02\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +
 	"\abacklog\x18\x03 \x01(\x04R\abacklog\x127\n" +
 	"\fblocked_rows\x18\x04 \x03(\v2\x14.cutwater.BlockedRowR\vblockedRows\x12(\n" +
 	"\x10locked_row_count\x18\x05 \x01(\x04R\x0elockedRowCount\x12@\n" +
-	"\x1cprocessed_except_quarantined\x18\f \x01(\x04R\x1aprocessedExceptQuarantined\"y\n" +
+	"\x1cprocessed_except_quarantined\x18\f \x01(\x04R\x1aprocessedExceptQuarantined\x12#\n" +
+	"\rblocked_count\x18\x0e \x01(\x04R\fblockedCount\x12+\n" +
+	"\x11quarantined_count\x18\x0f \x01(\x04R\x10quarantinedCount\"y\n" +
 	"\n" +
 	"BlockedRow\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x14\n" +

@@ -697,6 +697,8 @@ func (m *ProgressResponse) CloneVT() *ProgressResponse {
 	r.Backlog = m.Backlog
 	r.LockedRowCount = m.LockedRowCount
 	r.ProcessedExceptQuarantined = m.ProcessedExceptQuarantined
+	r.BlockedCount = m.BlockedCount
+	r.QuarantinedCount = m.QuarantinedCount
 	if rhs := m.BlockedRows; rhs != nil {
 		tmpContainer := make([]*BlockedRow, len(rhs))
 		for k, v := range rhs {
@@ -1975,6 +1977,12 @@ func (this *ProgressResponse) EqualVT(that *ProgressResponse) bool {
 		return false
 	}
 	if this.ProcessedExceptQuarantined != that.ProcessedExceptQuarantined {
+		return false
+	}
+	if this.BlockedCount != that.BlockedCount {
+		return false
+	}
+	if this.QuarantinedCount != that.QuarantinedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3672,6 +3680,16 @@ func (m *ProgressResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuarantinedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedCount))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.BlockedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockedCount))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ProcessedExceptQuarantined != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessedExceptQuarantined))
 		i--
@@ -4662,6 +4680,12 @@ func (m *ProgressResponse) SizeVT() (n int) {
 	}
 	if m.ProcessedExceptQuarantined != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcessedExceptQuarantined))
+	}
+	if m.BlockedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockedCount))
+	}
+	if m.QuarantinedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuarantinedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8460,6 +8484,44 @@ func (m *ProgressResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProcessedExceptQuarantined |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedCount", wireType)
+			}
+			m.BlockedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedCount", wireType)
+			}
+			m.QuarantinedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12658,6 +12720,44 @@ func (m *ProgressResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProcessedExceptQuarantined |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockedCount", wireType)
+			}
+			m.BlockedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedCount", wireType)
+			}
+			m.QuarantinedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuarantinedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -62,8 +62,11 @@ type IndexStatus struct {
 	// LagMilliseconds is how far Processed is behind the oracle.
 	LagMilliseconds int64 `json:"lag_ms"`
 	// Backlog counts the pages that wait to be indexed.
-	Backlog     int          `json:"backlog"`
-	BlockedRows []BlockedRow `json:"blocked_rows"`
+	Backlog int `json:"backlog"`
+	// BlockedCount counts all blocked pages, of which BlockedRows has the oldest.
+	BlockedCount     int          `json:"blocked_count"`
+	QuarantinedCount int          `json:"quarantined_count"`
+	BlockedRows      []BlockedRow `json:"blocked_rows"`
 }
 
 // IngestStatus holds the ingest counters of one gateway since it started.

@@ -1,0 +1,29 @@
+import { formatQuery } from "./route.js";
+
+// This outlasts the gateway's own timeout of 30 s, whose error names the cause.
+const REQUEST_TIMEOUT_MS = 35_000;
+
+export class GatewayError extends Error {
+  /** code is one of the API's error codes, or "unreachable". */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+/** Calls /v1/endpoint, with POST if there is a body. The path is relative, so a proxy may add a prefix. */
+export async function callGateway(endpoint, parameters, signal, body) {
+  let response, content;
+  try {
+    response = await fetch(`v1/${endpoint}${formatQuery(parameters)}`, {
+      signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+      cache: "no-store",
+      ...(body && { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) }),
+    });
+    content = await response.json();
+  } catch {
+    throw new GatewayError("unreachable", response ? `The response has HTTP status ${response.status} and no JSON body.` : "The gateway does not answer.");
+  }
+  if (!response.ok) throw new GatewayError(content.error?.code, content.error?.message ?? `HTTP status ${response.status}`);
+  return content;
+}

@@ -1,0 +1,111 @@
+import {
+  PAGE_SIZE, renderAlert, renderBadge, renderCard, renderChoices, renderCountedLabel, renderEmptyState, renderHeading, renderLoadingState,
+  renderPagedTable, renderPager, renderSearchLink, renderStatistics, renderTable,
+} from "./components.js";
+import { createElement } from "./dom.js";
+import { formatClock, formatCount, formatInteger, getTimestampTime } from "./format.js";
+import { formatRoute, getOffset } from "./route.js";
+import { loadSearchResult } from "./search_query.js";
+
+// A cursor leads only forward, so Previous needs those of the pages already seen.
+const cursorByListPage = new Map();
+
+function listLinkColumns(title, getURL) {
+  return [
+    { title, renderCell: (link) => renderSearchLink(getURL(link)) },
+    { title: "Anchor text", renderCell: (link) => createElement("span.crawled", link.anchor) },
+    { title: "Rel", renderCell: (link) => link.rel.map((name) => renderBadge(name)) },
+  ];
+}
+
+function renderCursorPage(route, result, columns, rows, totalCount) {
+  const getKey = (offset) => `${result.snapshot} ${result.tab} ${result.selected.url} ${offset}`;
+  cursorByListPage.set(getKey(getOffset(route)), route.parameters.cursor).set(getKey(getOffset(route) + PAGE_SIZE), result.list.next_cursor);
+  const getChanges = (offset) => {
+    const cursor = offset > 0 && cursorByListPage.get(getKey(offset));
+    return (cursor || offset === 0) && { offset, cursor };
+  };
+  return [renderTable(columns, rows), renderPager(route, rows.length, totalCount, getChanges)];
+}
+
+function renderList(route, result) {
+  const { list, selected } = result;
+  if (result.tab === "outlinks") {
+    return list.links.length > 0
+      ? renderPagedTable(listLinkColumns("Target", (link) => link.url), list.links, route)
+      : renderEmptyState("No outlinks", selected.page.state === "live" ? "The indexed version has no links." : "Only live pages have links.");
+  }
+  if (result.tab === "duplicates") {
+    const columns = [
+      { title: "Page with the same content hash", renderCell: renderSearchLink },
+      { title: "Role", renderCell: (url) => [url === list.canonical_url && renderBadge("canonical"), url === selected.url && renderBadge("this page")] },
+    ];
+    return list.size > 1
+      ? renderCursorPage(route, result, columns, list.members, list.size)
+      : renderEmptyState("No duplicates", list.size > 0 ? "No other live page has this content hash." : "Only live pages with a content hash are in a cluster.");
+  }
+  return list.count > 0
+    ? renderCursorPage(route, result, listLinkColumns("Source", (link) => link.source), list.inlinks, list.count)
+    : renderEmptyState("No inlinks", "No indexed page links to this URL.");
+}
+
+function renderDomain({ selected: { domain }, isDomainQuery }) {
+  const share = domain.inlinks > 0 && `${Math.round((100 * domain.external_inlinks) / domain.inlinks)}% of its inlinks`;
+  return renderCard(["Domain ", isDomainQuery ? domain.domain : renderSearchLink(domain.domain)], null, renderStatistics([
+    { label: "Live pages", value: formatInteger(domain.pages) },
+    { label: "Inlinks", value: formatInteger(domain.inlinks) },
+    { label: "External inlinks", value: formatInteger(domain.external_inlinks), detail: share },
+    { label: "Outlinks", value: formatInteger(domain.outlinks) },
+  ]));
+}
+
+function renderPage({ selected: { url, count, page, duplicates }, variants, isDomainQuery }) {
+  const facts = [
+    isDomainQuery && ["URL", renderSearchLink(url)],
+    ["State", [renderBadge(page.state, page.state === "absent" ? "not crawled" : page.state),
+      page.pending && renderBadge("pending", "newer version not yet indexed"), page.truncated && renderBadge("truncated", "links truncated")]],
+    ["Inlinks", formatInteger(count)],
+    page.fetched_at && ["Fetched", page.fetched_at],
+    page.redirect_to && ["Redirects to", renderSearchLink(page.redirect_to)],
+    page.content_hash && ["Content hash", createElement("code.crawled", page.content_hash)],
+    duplicates.size > 1 && ["Canonical URL", renderSearchLink(duplicates.canonical_url)],
+    variants.length > 0 && ["Also indexed", variants.map((variant) => createElement("div", renderSearchLink(variant.url), ` (${formatCount(variant.count, "inlink")})`))],
+  ];
+  return renderCard(isDomainQuery ? "Home page" : "Page", createElement("a", { href: url, target: "_blank", rel: "noopener noreferrer" }, "Open the site ↗"),
+    createElement("dl", facts.filter(Boolean).map(([name, value]) => [createElement("dt", name), createElement("dd", value)])));
+}
+
+function renderFailure(route, error) {
+  if (error.code === "snapshot_too_old") {
+    return renderAlert("warning", "The snapshot of this link has expired",
+      createElement("a", { href: formatRoute("search", { q: route.parameters.q, tab: route.parameters.tab }) }, "Show the current data"));
+  }
+  return error.code === "invalid_request"
+    ? renderAlert("warning", "The search is not valid", error.message)
+    : renderAlert("critical", "The search failed", error.message, " ", createElement("button.button", { name: "retry" }, "Try again"));
+}
+
+export const searchPage = {
+  title: "Search",
+  loadResult: loadSearchResult,
+  needsNoOverview: true,
+  render({ route, result, resultRoute, resultError }) {
+    const query = route.parameters.q?.trim();
+    if (!query) return renderEmptyState("Search the index", "Type a URL or a domain into the search box.");
+    if (!result || result.query !== query) {
+      return [renderHeading(createElement("span.crawled", query), ""), resultError ? renderFailure(route, resultError) : renderLoadingState()];
+    }
+    const { selected, snapshot, isDomainQuery } = result;
+    // Tabs and pages stay on the snapshot. The link of the first view has none, so it does not expire.
+    const pinnedRoute = { ...resultRoute, parameters: { ...resultRoute.parameters, snapshot } };
+    const tabs = [["", "Inlinks", selected.count], ["duplicates", "Duplicates", selected.duplicates.size > 1 ? selected.duplicates.size : 0], ["outlinks", "Outlinks", selected.page.link_count]]
+      .map(([name, label, count]) => [name, renderCountedLabel(label, count)]);
+    const cards = [renderPage(result), renderDomain(result)];
+    return [
+      renderHeading(createElement("span.crawled", isDomainQuery ? query : selected.url), `At snapshot ${snapshot}, ${formatClock(getTimestampTime(snapshot))}`,
+        createElement("button.button", { name: "refresh" }, "Refresh")),
+      createElement("div.columns", isDomainQuery ? cards.toReversed() : cards),
+      renderCard(null, [renderChoices(pinnedRoute, "tab", tabs, result.tab), isDomainQuery && createElement("p", "of the home page")], renderList(pinnedRoute, result)),
+    ];
+  },
+};
