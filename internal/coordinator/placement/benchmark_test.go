@@ -57,3 +57,16 @@ func BenchmarkGrowth(b *testing.B) {
 		b.ReportMetric(float64(slices.Max(leaderCounts)-slices.Min(leaderCounts)), "leader-spread")
 	}
 }
+
+// BenchmarkSpreading spreads the load of a new cluster of 400 stores, and reports
+// the quality of the result.
+func BenchmarkSpreading(b *testing.B) {
+	for b.Loop() {
+		s := newSimulator(b, 1, 3)
+		s.spreadLoad(400, 0)
+		b.ReportMetric(s.computeMeanPeerCount(), "peers")
+		b.ReportMetric(float64(s.plannedCounts[MoveReplica]), "moves")
+		b.ReportMetric(float64(s.roundCount), "rounds")
+		b.ReportMetric(s.getLoadImbalance(), "max/mean-load")
+	}
+}

@@ -32,7 +32,7 @@ func countDomains(stores []Store) int {
 	domains := map[Store]bool{}
 	for _, store := range stores {
 		if store.FailureDomain != "" {
-			store.ID = 0
+			store.ID, store.IsSlow = 0, false
 		}
 		domains[store] = true
 	}
@@ -68,6 +68,7 @@ func TestConvergesAfterRandomFailures(t *testing.T) {
 		s.failurePercent = 10
 		for range 10 {
 			s.stores[s.random.IntN(len(s.stores))].State = StoreState(max(0, s.random.IntN(6)-2))
+			s.stores[s.random.IntN(len(s.stores))].IsSlow = s.random.IntN(4) == 0
 			s.addStores(s.random.IntN(5)/4, s.random.IntN(3))
 			for range s.random.IntN(15) {
 				s.runRound()
@@ -188,4 +189,61 @@ func TestPeerSetsStaySmall(t *testing.T) {
 	s.growCluster(96, 20, 3)
 	// Random placement would give each store about 54 of its 64 possible peers.
 	require.Less(t, s.computeMeanPeerCount(), 20.0)
+}
+
+// getLoadImbalance returns the greatest replica load of a store, divided by the mean.
+func (s *simulator) getLoadImbalance() float64 {
+	loads, total := make([]float64, len(s.stores)), 0.0
+	for _, shard := range s.shards {
+		for _, replica := range shard.Replicas {
+			loads[replica.Store-1], total = loads[replica.Store-1]+shard.Load, total+shard.Load
+		}
+	}
+	return slices.Max(loads) * float64(len(loads)) / total
+}
+
+// spreadLoad places three loaded shards per store, which all start on three stores.
+func (s *simulator) spreadLoad(storeCount, domainCount int) {
+	s.addStores(storeCount, domainCount)
+	s.addShards(3*storeCount, 1, 2, 3)
+	for i := range s.shards {
+		s.shards[i].Load = 5000 + 5000*s.random.Float64()
+	}
+	s.runToConvergence()
+}
+
+func TestNewClusterSpreadsLoadOverFewPeers(t *testing.T) {
+	for _, domainCount := range []int{0, 3} {
+		s := newSimulator(t, 1, 3)
+		s.spreadLoad(48, domainCount)
+		require.Less(t, s.getLoadImbalance(), 1.15)
+		// Random placement would give each store about 15 peers.
+		require.Less(t, s.computeMeanPeerCount(), 10.0)
+		require.Less(t, s.plannedCounts[MoveReplica], 3*len(s.shards))
+	}
+}
+
+func TestHeavyShardsSpreadAmongEvenCounts(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.growCluster(12, 20, 3)
+	for i, heavyCount := 0, 0; heavyCount < 24; i++ {
+		if findReplica(&s.shards[i], 1) >= 0 {
+			s.shards[i].Load, heavyCount = 5000, heavyCount+1
+		}
+	}
+	s.runToConvergence()
+	require.Less(t, s.getLoadImbalance(), 1.2)
+	replicaCounts, _ := s.countPerStore()
+	require.LessOrEqual(t, slices.Max(replicaCounts)-slices.Min(replicaCounts), 6)
+}
+
+func TestSlowStoreLosesItsLeadersAndKeepsItsReplicas(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.addStores(3, 0)
+	s.addShards(30, 1, 2, 3)
+	s.shards[0].Load, s.stores[0].IsSlow = 5000, true
+	s.runToConvergence()
+	_, leaderCounts := s.countPerStore()
+	require.Equal(t, []int{0, 15, 15}, leaderCounts)
+	require.Zero(t, s.plannedCounts[MoveReplica])
 }

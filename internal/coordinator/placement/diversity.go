@@ -16,7 +16,7 @@ func (p *planner) planDiversity() {
 		}
 		s.settled = !p.canImproveDiversity(s, liveDomains)
 		if !s.settled && !s.occupied {
-			p.planReplacement(s, p.chooseLeastUsefulVoter(s), maxOptionalMovesPerStore)
+			p.planReplacement(s, p.chooseLeastUsefulVoter(s), maxOptionalMoveCost)
 		}
 	}
 }

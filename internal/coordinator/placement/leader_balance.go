@@ -28,7 +28,7 @@ type leaderBalancer struct {
 	counts, hotLoads []float64
 }
 
-// planLeaderBalance transfers leaders off draining stores and between live ones.
+// planLeaderBalance transfers leaders off draining and slow stores, and between live ones.
 func (p *planner) planLeaderBalance() {
 	var totalLoad float64
 	for i := range p.shards {
@@ -82,16 +82,16 @@ func (b *leaderBalancer) addLeader(s *shardView, sign float64) {
 	}
 }
 
-// chooseLeader returns the live voter of s with the lowest value in totals,
-// provided that the leader is draining or its value is higher by more than
-// tolerance. Otherwise it returns noStore.
+// chooseLeader returns the voter of s that may lead and has the lowest value in
+// totals, provided that the leader may not lead or its value is higher by more
+// than tolerance. Otherwise it returns noStore.
 func (b *leaderBalancer) chooseLeader(s *shardView, totals []float64, tolerance float64) storeIndex {
 	if s.occupied || s.leader == noStore {
 		return noStore
 	}
-	best, draining := noStore, b.stores[s.leader].state == StoreDraining
+	best, mustMove := noStore, !b.stores[s.leader].mayLead()
 	for _, voter := range s.voters {
-		if (draining || totals[s.leader]-totals[voter] > tolerance) && b.stores[voter].state == StoreLive &&
+		if (mustMove || totals[s.leader]-totals[voter] > tolerance) && b.stores[voter].mayLead() &&
 			(best == noStore || totals[voter] < totals[best]) {
 			best = voter
 		}

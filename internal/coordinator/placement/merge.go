@@ -49,7 +49,7 @@ func (p *planner) planColocation(left, right *shardView) {
 		for _, to := range left.voters {
 			if !right.occupied && !left.hasReplica(from) && !right.hasReplica(to) &&
 				p.computeConflictChange(right, from, to) <= 0 {
-				p.planMove(right, from, to, maxOptionalMovesPerStore)
+				p.planMove(right, from, to, maxOptionalMoveCost)
 			}
 		}
 	}

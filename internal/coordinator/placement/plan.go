@@ -6,12 +6,16 @@ import "slices"
 // move involves its To, its From unless that is dead, and the shard's leader,
 // which sends the snapshot.
 const (
-	// maxUrgentMovesPerStore applies to repair and drain.
-	maxUrgentMovesPerStore = 4
-	// maxOptionalMovesPerStore applies to all other moves, and leaves room for repair.
-	maxOptionalMovesPerStore = 2
-	maxTransfersPerStore     = 8
-	maxMergesPerStore        = 4
+	// A move costs one for each moveCostBytes of its shard, up to fullMoveCost. Small
+	// moves take round trips and not bandwidth, so more of them can run at once.
+	moveCostBytes = 8 << 20
+	fullMoveCost  = 8
+	// maxUrgentMoveCost applies to repair and drain.
+	maxUrgentMoveCost = 4 * fullMoveCost
+	// maxOptionalMoveCost applies to all other moves, and leaves room for repair.
+	maxOptionalMoveCost  = 2 * fullMoveCost
+	maxTransfersPerStore = 32
+	maxMergesPerStore    = 4
 )
 
 // ChooseInitialStores returns replicaCount live stores for the first shard,
@@ -24,7 +28,7 @@ func ChooseInitialStores(stores []Store, replicaCount int) []uint64 {
 	var chosen shardView
 	var ids []uint64
 	for range replicaCount {
-		store := p.chooseTarget(&chosen, noStore, maxUrgentMovesPerStore)
+		store := p.chooseTarget(&chosen, noStore, maxUrgentMoveCost)
 		chosen.voters = append(chosen.voters, store)
 		ids = append(ids, p.stores[store].id)
 	}
@@ -37,7 +41,7 @@ func ChooseInitialStores(stores []Store, replicaCount int) []uint64 {
 // lists the operations that have been started and have not ended.
 //
 // The priorities are repair, drain, failure-domain diversity, merges, replica
-// balance and leader balance. Plan returns at most one operation per shard, and
+// balance by load and by count, and leader balance. Plan returns at most one operation per shard, and
 // none for a shard that is Busy, is named by running or lacks a quorum. It
 // never gives a replica or a leader to a store that is not live. While its input
 // changes only through its own operations, it returns nothing after finitely
@@ -50,6 +54,7 @@ func Plan(stores []Store, shards []Shard, running []Operation, replicaCount int)
 	p.planRepairs()
 	p.planDiversity()
 	p.planMerges()
+	p.planLoadBalance()
 	p.planReplicaBalance()
 	p.planLeaderBalance()
 	return p.operations

@@ -61,6 +61,7 @@ func TestRepairPrecedesDrainWithinMoveLimit(t *testing.T) {
 	var shards []Shard
 	for id := uint64(1); id <= 20; id++ {
 		shards = append(shards, newShard(id, 1, 2, 3+id/11))
+		shards[id-1].SizeBytes = 512 << 20
 	}
 	stores := newStores("lldxl")
 	var moves []Operation
@@ -70,14 +71,14 @@ func TestRepairPrecedesDrainWithinMoveLimit(t *testing.T) {
 			moves = append(moves, operation)
 		}
 	}
-	require.Len(t, moves, maxUrgentMovesPerStore)
+	require.Len(t, moves, maxUrgentMoveCost/fullMoveCost)
 	for _, operation := range Plan(stores, shards, moves, 3) {
 		require.Equal(t, TransferLeader, operation.Kind)
 	}
 }
 
 func TestChooseInitialStores(t *testing.T) {
-	stores := []Store{{1, "a", StoreLive}, {2, "a", StoreLive}, {3, "b", StoreLive}, {4, "c", StoreSuspect}, {5, "d", StoreLive}}
+	stores := []Store{{1, "a", StoreLive, false}, {2, "a", StoreLive, false}, {3, "b", StoreLive, false}, {4, "c", StoreSuspect, false}, {5, "d", StoreLive, false}}
 	require.Equal(t, []uint64{1, 3, 5}, ChooseInitialStores(stores, 3))
 	require.Equal(t, []uint64{1, 2, 3}, ChooseInitialStores(stores[:4], 3))
 	require.Nil(t, ChooseInitialStores(stores, 5))

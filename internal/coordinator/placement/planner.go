@@ -12,16 +12,20 @@ type storeView struct {
 	id     uint64
 	state  StoreState
 	domain int
+	isSlow bool
 	// The totals omit shards that are about to be merged into their
 	// predecessors, so that colocating those provokes no balancing.
 	replicaCount, sizeBytes int64
-	replicaLoad             float64
+	// heavyLoad is the part of replicaLoad that is in heavy shards.
+	replicaLoad, heavyLoad float64
 
-	moveCount, transferCount, mergeCount int
+	moveCost, transferCount, mergeCount int
 }
 
 // isAvailable reports whether the store's voters count toward a quorum.
 func (s *storeView) isAvailable() bool { return s.state == StoreLive || s.state == StoreDraining }
+
+func (s *storeView) mayLead() bool { return s.state == StoreLive && !s.isSlow }
 
 // shardView is a shard with its store IDs resolved.
 type shardView struct {
@@ -42,6 +46,8 @@ func (s *shardView) hasReplica(store storeIndex) bool {
 	return slices.Contains(s.voters, store) || slices.Contains(s.learners, store)
 }
 
+func (s *Shard) getMoveCost() int { return int(min(1+s.SizeBytes/moveCostBytes, fullMoveCost)) }
+
 // planner holds the state of one call of Plan.
 type planner struct {
 	replicaCount int
@@ -55,7 +61,8 @@ type planner struct {
 	liveCounts []int
 	shards     []shardView
 	// replicaTolerance is the difference in replica counts that is left alone.
-	replicaTolerance int64
+	replicaTolerance   int64
+	heavyLoadThreshold float64
 	// peers is a lazily built matrix of the stores that share a shard.
 	peers      []bool
 	operations []Operation
@@ -70,8 +77,10 @@ func newPlanner(stores []Store, shards []Shard, running []Operation, replicaCoun
 			domain = p.addDomain()
 			domains[store.FailureDomain] = domain
 		}
-		p.addStore(store.ID, store.State, domain)
+		index := p.addStore(store.ID, store.State, domain)
+		p.stores[index].isSlow = store.IsSlow
 	}
+	p.heavyLoadThreshold = computeHeavyLoadThreshold(shards, replicaCount, len(p.liveStores))
 	p.addShards(shards)
 	p.applyRunning(running)
 	var total int64
@@ -165,6 +174,9 @@ func (p *planner) addReplicaTotals(s *shardView, store storeIndex, sign int64) {
 		view.replicaCount += sign
 		view.sizeBytes += sign * s.SizeBytes
 		view.replicaLoad += float64(sign) * s.Load
+		if p.isHeavy(s) {
+			view.heavyLoad += float64(sign) * s.Load
+		}
 	}
 }
 
@@ -205,10 +217,10 @@ func (p *planner) listParticipants(s *shardView, from, to storeIndex) [3]storeIn
 	return [3]storeIndex{s.leader, from, to}
 }
 
-// hasMoveCapacity reports whether each participant of a move has fewer than limit moves.
+// hasMoveCapacity reports whether each participant of a move has a moveCost below limit.
 func (p *planner) hasMoveCapacity(s *shardView, from, to storeIndex, limit int) bool {
 	for _, store := range p.listParticipants(s, from, to) {
-		if store != noStore && p.stores[store].moveCount >= limit {
+		if store != noStore && p.stores[store].moveCost >= limit {
 			return false
 		}
 	}
@@ -220,7 +232,7 @@ func (p *planner) applyMove(s *shardView, from, to storeIndex) {
 	s.occupied = true
 	for _, store := range p.listParticipants(s, from, to) {
 		if store != noStore {
-			p.stores[store].moveCount++
+			p.stores[store].moveCost += s.getMoveCost()
 		}
 	}
 	if s.hasReplica(from) {
@@ -250,7 +262,7 @@ func (p *planner) applyMerge(left int) {
 	}
 }
 
-// planMove plans a move unless a participant already has limit moves.
+// planMove plans a move unless the moveCost of a participant has reached limit.
 func (p *planner) planMove(s *shardView, from, to storeIndex, limit int) {
 	if !p.hasMoveCapacity(s, from, to, limit) {
 		return

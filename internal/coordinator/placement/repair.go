@@ -65,7 +65,7 @@ func (p *planner) planSurplusRemoval(s *shardView, availableCount int) {
 			from = p.chooseLeastUsefulVoter(s)
 		}
 	}
-	p.planMove(s, from, noStore, maxUrgentMovesPerStore)
+	p.planMove(s, from, noStore, maxUrgentMoveCost)
 }
 
 // chooseLeastUsefulVoter returns a live voter in the most used failure domain,
@@ -86,7 +86,7 @@ func (p *planner) chooseLeastUsefulVoter(s *shardView) storeIndex {
 // data; the voter that it replaces is then removed as a surplus.
 func (p *planner) planVoterAddition(s *shardView) {
 	if learner := p.findStore(s.learners, StoreLive); learner != noStore {
-		p.planMove(s, noStore, learner, maxUrgentMovesPerStore)
+		p.planMove(s, noStore, learner, maxUrgentMoveCost)
 		s.occupied = true // Keep the learner even if its promotion has to wait.
 		return
 	}
@@ -94,14 +94,14 @@ func (p *planner) planVoterAddition(s *shardView) {
 	if from == noStore && len(s.voters) == p.replicaCount {
 		from = p.findStore(s.voters, StoreDraining)
 	}
-	p.planReplacement(s, from, maxUrgentMovesPerStore)
+	p.planReplacement(s, from, maxUrgentMoveCost)
 }
 
 // planLearnerRemoval removes a learner that an interrupted move left behind.
 func (p *planner) planLearnerRemoval(s *shardView) {
 	for _, learner := range s.learners {
 		if p.stores[learner].state != StoreSuspect {
-			p.planMove(s, learner, noStore, maxUrgentMovesPerStore)
+			p.planMove(s, learner, noStore, maxUrgentMoveCost)
 			return
 		}
 	}

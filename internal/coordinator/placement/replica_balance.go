@@ -7,7 +7,7 @@ import (
 
 // maxBalanceMovesPerPlan bounds the time of one call, since choosing a move can
 // visit every replica.
-const maxBalanceMovesPerPlan = 32
+const maxBalanceMovesPerPlan = 128
 
 // planReplicaBalance moves replicas to stores that have more than
 // replicaTolerance fewer than their source. Each move lowers the sum of the
@@ -25,7 +25,7 @@ func (p *planner) planReplicaBalance() {
 	exhaustedDomains := make([]bool, len(p.liveCounts))
 	for moveCount := 0; moveCount < maxBalanceMovesPerPlan; {
 		i := slices.IndexFunc(stores, func(store storeIndex) bool {
-			return !exhaustedDomains[p.stores[store].domain] && p.stores[store].moveCount < maxOptionalMovesPerStore
+			return !exhaustedDomains[p.stores[store].domain] && p.stores[store].moveCost < maxOptionalMoveCost
 		})
 		if i < 0 || !p.isImbalanced(stores[len(stores)-1], stores[i]) {
 			return
@@ -36,7 +36,7 @@ func (p *planner) planReplicaBalance() {
 			exhaustedDomains[p.stores[to].domain] = true
 			continue
 		}
-		p.planMove(s, from, to, maxOptionalMovesPerStore)
+		p.planMove(s, from, to, maxOptionalMoveCost)
 		p.sortByReplicaCount(stores)
 		moveCount++
 	}
@@ -52,6 +52,11 @@ func (p *planner) isImbalanced(from, to storeIndex) bool {
 	return p.stores[from].replicaCount-p.stores[to].replicaCount > p.replicaTolerance
 }
 
+// isMovable reports whether balancing may move the shard at index.
+func (p *planner) isMovable(index int) bool {
+	return p.shards[index].settled && !p.shards[index].occupied && !p.isMergePending(index)
+}
+
 // listMovableShards returns, for each store, the indexes of its shards that the
 // balancer may move.
 func (p *planner) listMovableShards() [][]int32 {
@@ -60,7 +65,7 @@ func (p *planner) listMovableShards() [][]int32 {
 		movable[store] = make([]int32, 0, p.stores[store].replicaCount)
 	}
 	for i := range p.shards {
-		if s := &p.shards[i]; s.settled && !s.occupied && !p.isMergePending(i) {
+		if s := &p.shards[i]; p.isMovable(i) && !p.isHeavy(s) {
 			for _, voter := range s.voters {
 				movable[voter] = append(movable[voter], int32(i))
 			}
@@ -90,7 +95,7 @@ func (p *planner) chooseBalanceMove(stores []storeIndex, movable [][]int32, to s
 			// A source that is only busy still sets the bar: taking from emptier
 			// stores meanwhile would force further moves to refill them.
 			minCount = max(minCount, count-p.replicaTolerance+1)
-			if !p.hasMoveCapacity(s, from, to, maxOptionalMovesPerStore) {
+			if !p.hasMoveCapacity(s, from, to, maxOptionalMoveCost) {
 				continue
 			}
 			rank := [3]float64{float64(p.countNewPeers(s, from, to)), -float64(count), p.computeResidualSkew(s, from, to)}

@@ -163,21 +163,21 @@ func (s *simulator) checkOperation(operation Operation) {
 }
 
 func (s *simulator) checkConcurrency() {
-	shardCounts, incomingCounts := map[uint64]int{}, map[uint64]int{}
+	shardCounts, incomingCosts := map[uint64]int{}, map[uint64]int{}
 	for _, operation := range s.running {
 		shardCounts[operation.Shard]++
 		if operation.Kind == MergeWithNext {
 			shardCounts[s.shards[s.findShard(operation.Shard)+1].ID]++
 		}
 		if operation.Kind == MoveReplica && operation.To != 0 {
-			incomingCounts[operation.To]++
+			incomingCosts[operation.To] += s.shards[s.findShard(operation.Shard)].getMoveCost()
 		}
 	}
 	for shard, count := range shardCounts {
 		require.True(s.t, count == 1, "shard %d has %d operations", shard, count)
 	}
-	for store, count := range incomingCounts {
-		require.True(s.t, count <= maxUrgentMovesPerStore, "store %d receives %d replicas", store, count)
+	for store, cost := range incomingCosts {
+		require.True(s.t, cost < maxUrgentMoveCost+fullMoveCost, "store %d receives moves of cost %d", store, cost)
 	}
 }
 

@@ -59,7 +59,7 @@ func (p *planner) addPeers(s *shardView, from, to storeIndex) {
 
 // chooseTarget returns the live store that should replace from, which may be
 // noStore, in s. It considers only the least used failure domains, and returns
-// noStore rather than a worse domain if their stores all have limit moves.
+// noStore rather than a worse domain if the moveCost of all their stores has reached limit.
 // Among stores that are not noticeably fuller than the emptiest, it prefers
 // those that already share shards with the remaining voters.
 func (p *planner) chooseTarget(s *shardView, from storeIndex, limit int) storeIndex {
@@ -76,7 +76,7 @@ func (p *planner) chooseTarget(s *shardView, from storeIndex, limit int) storeIn
 	best, bestRank := noStore, [3]int64{}
 	for _, store := range p.liveStores {
 		view := &p.stores[store]
-		if view.moveCount >= limit || s.hasReplica(store) || p.countConflicts(s, from, store) > minConflicts {
+		if view.moveCost >= limit || s.hasReplica(store) || p.countConflicts(s, from, store) > minConflicts {
 			continue
 		}
 		excess := max(0, view.replicaCount+1-minCount-p.replicaTolerance)

@@ -22,6 +22,8 @@ type Store struct {
 	ID            uint64
 	FailureDomain string
 	State         StoreState
+	// IsSlow takes the leaders off a live store, which keeps its replicas.
+	IsSlow bool
 }
 
 // Replica is a member of a shard's Raft group. A replica on a store that the
