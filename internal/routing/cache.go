@@ -15,6 +15,13 @@ import (
 const (
 	// lookupShardCount is how many shards one lookup fetches.
 	lookupShardCount = 256
+	// repairShardCount is that number for a lookup after a failed call.
+	repairShardCount = 16
+	// Repairs of one route are as far apart as its outage is long, within these bounds.
+	minRepairInterval = 20 * time.Millisecond
+	maxRepairInterval = time.Second
+	// electionTimeout is how long an election is waited for without a repair.
+	electionTimeout = 3 * time.Second
 	// unavailableTimeout is how long a shard may have no leader before calls to
 	// it fail. It is well above the time of an election.
 	unavailableTimeout = 5 * time.Second
@@ -26,6 +33,8 @@ type route struct {
 	leaderNodeID atomic.Uint64
 	// outage is nil if the last call to the shard reached its leader.
 	outage atomic.Pointer[outage]
+	// confirmTime is when a store last described the shard as the route does.
+	confirmTime, nextRepairTime atomic.Pointer[time.Time]
 }
 
 type outage struct{ start, lastFailure time.Time }
@@ -44,6 +53,24 @@ func (r *route) recordFailure() time.Duration {
 func (r *route) recordSuccess() {
 	if r.outage.Load() != nil {
 		r.outage.Store(nil)
+	}
+}
+
+// isRepairDue reports whether to ask the coordinator about a shard whose members have
+// all refused a call. While they agree with the route, they are only electing a leader,
+// and all the clients of a failed store would ask about all its shards at once.
+func (r *route) isRepairDue(now time.Time, outageDuration time.Duration) bool {
+	confirmTime, due := r.confirmTime.Load(), r.nextRepairTime.Load()
+	if outageDuration < electionTimeout && confirmTime != nil && now.Sub(*confirmTime) < maxRepairInterval {
+		return false
+	}
+	return (due == nil || !now.Before(*due)) && r.nextRepairTime.CompareAndSwap(due, new(now.Add(min(max(outageDuration, minRepairInterval), maxRepairInterval))))
+}
+
+// repairRoute may start a lookup of row, and does not wait for it.
+func (r *Router) repairRoute(cached *route, row []byte, outageDuration time.Duration) {
+	if cached.isRepairDue(time.Now(), outageDuration) {
+		r.startRefresh(row, repairShardCount)
 	}
 }
 
@@ -92,7 +119,7 @@ func (r *Router) FindShardEnd(ctx context.Context, row []byte) ([]byte, error) {
 // Refresh asks the coordinator, once, for the stores and the shards from row on.
 func (r *Router) Refresh(ctx context.Context, row []byte) error {
 	select {
-	case result := <-r.startRefresh(row):
+	case result := <-r.startRefresh(row, lookupShardCount):
 		return result.Err
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -118,7 +145,16 @@ func (r *Router) learnLocations(locations []*pb.ShardLocation, isFromStore bool)
 		if location.LeaderNodeId != 0 {
 			cached.leaderNodeID.Store(location.LeaderNodeId)
 		}
+		// Only the coordinator can supply the address of a new store.
+		if isFromStore && !cached.shard.Supersedes(shard) && r.hasAddresses(shard.Membership) {
+			cached.confirmTime.Store(new(time.Now()))
+		}
 	}
+}
+
+func (r *Router) hasAddresses(membership *pb.Membership) bool {
+	stores := r.GetDirectory().Stores
+	return !slices.ContainsFunc(membership.Members, func(member *pb.Member) bool { return stores[member.NodeId] == nil })
 }
 
 // ListShards returns the coordinator's current shards that overlap [start, end).
@@ -126,7 +162,7 @@ func (r *Router) learnLocations(locations []*pb.ShardLocation, isFromStore bool)
 func (r *Router) ListShards(ctx context.Context, start, end []byte) ([]*pb.ShardDescriptor, error) {
 	var shards []*pb.ShardDescriptor
 	for {
-		response, err := CallCoordinator(ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(start))
+		response, err := CallCoordinator(ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(start, lookupShardCount))
 		if err != nil {
 			return nil, err
 		}
@@ -143,8 +179,8 @@ func (r *Router) ListShards(ctx context.Context, start, end []byte) ([]*pb.Shard
 	}
 }
 
-func (r *Router) newLookup(row []byte) *pb.LocateShardsRequest {
-	return &pb.LocateShardsRequest{Start: row, Limit: lookupShardCount, DirectoryVersion: r.GetDirectory().Version}
+func (r *Router) newLookup(row []byte, shardCount uint32) *pb.LocateShardsRequest {
+	return &pb.LocateShardsRequest{Start: row, Limit: shardCount, DirectoryVersion: r.GetDirectory().Version}
 }
 
 func (r *Router) learnLookup(response *pb.LocateShardsResponse) {
@@ -153,7 +189,7 @@ func (r *Router) learnLookup(response *pb.LocateShardsResponse) {
 }
 
 // startRefresh joins the lookups of rows in the same gap or cached shard.
-func (r *Router) startRefresh(row []byte) <-chan singleflight.Result {
+func (r *Router) startRefresh(row []byte, shardCount uint32) <-chan singleflight.Result {
 	key := ""
 	r.mutex.RLock()
 	for shard := range r.shards.ListFrom(row) {
@@ -162,7 +198,7 @@ func (r *Router) startRefresh(row []byte) <-chan singleflight.Result {
 	}
 	r.mutex.RUnlock()
 	return r.lookups.DoChan(key, func() (any, error) {
-		response, _, err := tryCoordinators(r.ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(row))
+		response, _, err := tryCoordinators(r.ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(row, shardCount))
 		r.learnLookup(response)
 		return nil, err
 	})

@@ -56,7 +56,7 @@ func (r *Router) Call(ctx context.Context, start []byte, build func(shardEnd []b
 			if failureCount++; failureCount%len(route.shard.Membership.Members) != 0 {
 				continue
 			}
-			r.startRefresh(start)
+			r.repairRoute(route, start, outageDuration)
 			if outageDuration > unavailableTimeout && failureCount > len(route.shard.Membership.Members) {
 				return nil, fmt.Errorf("%w: shard %d has had no leader for %.0f s (last error: %s)", ErrUnavailable, route.shard.Id, outageDuration.Seconds(), err.Error())
 			}
