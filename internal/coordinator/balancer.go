@@ -32,8 +32,14 @@ type balancer struct {
 	running map[placement.Operation]*runningOperation
 	// loads has the recent peak load of each shard. A new leader measures from
 	// zero, and a hot shard that looked idle after a transfer would be moved again.
-	loads map[uint64]float64
+	loads map[shardEpoch]float64
+	// totalLoad is the recent peak of the sum of the reported loads.
+	totalLoad  float64
+	slowStores slowStoreDetector
 }
+
+// shardEpoch identifies a range of rows: a split leaves a shard less load than it had.
+type shardEpoch struct{ id, epoch uint64 }
 
 type runningOperation struct {
 	ctx    context.Context
@@ -55,6 +61,7 @@ func (b *balancer) run() {
 
 func (b *balancer) plan() {
 	stores := b.listPlacementStores()
+	b.markSlowStores(stores)
 	states := map[uint64]placement.StoreState{}
 	for _, store := range stores {
 		states[store.ID] = store.State
@@ -74,16 +81,22 @@ func (b *balancer) plan() {
 	statuses := b.listShardStatuses(nil, math.MaxInt)
 	shards := make([]placement.Shard, len(statuses))
 	indexes := make(map[uint64]int, len(statuses))
-	loads := make(map[uint64]float64, len(statuses))
+	loads, totalLoad := map[shardEpoch]float64{}, 0.0
 	for index, status := range statuses {
 		shard := newPlacementShard(status, statuses[max(index-1, 0)].Report)
-		shard.Busy, shard.Load = isBusy[shard.ID], max(shard.Load, loadDecay*b.loads[shard.ID])
+		totalLoad += shard.Load
+		key := shardEpoch{shard.ID, status.Report.Shard.Epoch}
+		shard.Busy, shard.Load = isBusy[shard.ID], max(shard.Load, loadDecay*b.loads[key])
+		if shard.Load >= 1 {
+			loads[key] = shard.Load
+		}
 		if state := states[shard.Leader]; state == placement.StoreSuspect || state == placement.StoreDead {
 			shard.Leader = 0
 		}
-		shards[index], indexes[shard.ID], loads[shard.ID] = shard, index, shard.Load
+		shards[index], indexes[shard.ID] = shard, index
 	}
-	b.loads = loads
+	b.loads, b.totalLoad = loads, max(totalLoad, loadDecay*b.totalLoad)
+	b.splitLoad.Store(int64(placement.ComputeSplitLoad(stores, b.totalLoad, b.config.ReplicaCount)))
 	b.mutex.Lock()
 	maps.DeleteFunc(b.reports, func(shardID uint64, status *pb.ShardStatus) bool {
 		_, exists := indexes[shardID]

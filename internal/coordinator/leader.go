@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/assignment"
@@ -22,6 +23,9 @@ type leader struct {
 	oracle    *oracle
 	collector *collector
 	workers   assignment.Table
+
+	// splitLoad is the balancer's value for pb.HeartbeatResponse.
+	splitLoad atomic.Int64
 
 	// directoryMutex is held from reading the directory until its change is applied.
 	directoryMutex sync.Mutex

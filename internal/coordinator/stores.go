@@ -17,6 +17,7 @@ import (
 const suspectTimeout = 2 * time.Second
 
 type heartbeat struct {
+	delay              time.Duration
 	time               time.Time
 	events             map[string]uint64
 	uptimeMilliseconds int64
@@ -44,6 +45,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 		return nil, err
 	}
 	response := &pb.HeartbeatResponse{ClusterId: c.GetClusterID(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
+	response.SplitLoad = float64(l.splitLoad.Load())
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)
 	}
@@ -97,7 +99,7 @@ func (l *leader) registerStore(store *pb.StoreRecord) error {
 func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) error {
 	command := &pb.CoordinatorCommand{}
 	l.mutex.Lock()
-	l.heartbeats[nodeID] = heartbeat{time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage}
+	l.heartbeats[nodeID] = heartbeat{time: time.Now(), delay: time.Duration(request.DelayUs) * time.Microsecond, events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage}
 	for _, report := range request.Reports {
 		if previous := l.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {
 			report.IsUnderused = report.IsUnderused || isStillUnderused(previous, report)

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -84,26 +85,31 @@ type Host struct {
 	closing   chan struct{}
 	// tasks counts snapshot transfers and truncations; loops, the two goroutines.
 	tasks, loops sync.WaitGroup
+	// writeStart is nil unless the log is being written. longestWrite is a time.Duration.
+	writeStart   atomic.Pointer[time.Time]
+	longestWrite atomic.Int64
+	// snapshotSlots is a semaphore of the snapshots being sent.
+	snapshotSlots chan struct{}
 
 	// The event loop owns the remaining fields.
-	groups            map[uint64]*Group
-	changedGroups     []*Group
-	pendingWrites     []logWrite
-	tickCount         uint64
-	prober            prober
-	snapshotSendCount int
-	isTruncating      bool
+	groups        map[uint64]*Group
+	changedGroups []*Group
+	pendingWrites []logWrite
+	tickCount     uint64
+	prober        prober
+	isTruncating  bool
 }
 
 // NewHost starts a host with no groups.
 func NewHost(config Config) *Host {
 	h := &Host{
-		config:  config,
-		events:  queue.New[func()](),
-		writes:  queue.New[logWrite](),
-		closing: make(chan struct{}),
-		groups:  map[uint64]*Group{},
-		prober:  prober{peers: map[uint64]*probedPeer{}},
+		config:        config,
+		events:        queue.New[func()](),
+		writes:        queue.New[logWrite](),
+		closing:       make(chan struct{}),
+		groups:        map[uint64]*Group{},
+		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
+		prober:        prober{peers: map[uint64]*probedPeer{}},
 	}
 	h.transport = newTransport(h)
 	h.loops.Go(h.runEventLoop)

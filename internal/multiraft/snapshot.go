@@ -63,11 +63,6 @@ func (g *Group) seedAbsentVoter(replicaID uint64) {
 
 func (g *Group) startSnapshot(replicaID uint64) {
 	h := g.host
-	if h.snapshotSendCount == maxConcurrentSnapshots {
-		g.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
-		return
-	}
-	h.snapshotSendCount++
 	g.snapshotSendCount++
 	g.snapshotIndexes[replicaID] = g.appliedIndex
 	nodeID := g.findNodeID(replicaID)
@@ -79,7 +74,6 @@ func (g *Group) startSnapshot(replicaID uint64) {
 			g.logger.Debug("snapshot was not installed", "to_replica", replicaID, "error", err)
 			status = raft.SnapshotFailure
 		}
-		h.events.Push(func() { h.snapshotSendCount-- })
 		g.post(func() {
 			g.snapshotSendCount--
 			g.node.ReportSnapshot(replicaID, status)
@@ -88,6 +82,12 @@ func (g *Group) startSnapshot(replicaID uint64) {
 }
 
 func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
+	select {
+	case g.host.snapshotSlots <- struct{}{}:
+		defer func() { <-g.host.snapshotSlots }()
+	case <-g.ctx.Done():
+		return g.ctx.Err()
+	}
 	config := g.host.config
 	snapshot, err := g.stateMachine.OpenSnapshot()
 	if err != nil {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -80,7 +81,7 @@ func (h *Host) runLogWriter() {
 			}
 		}
 		if err == nil && len(updates) > 0 {
-			if err = h.config.Log.Write(updates, mustSync); err != nil {
+			if err = h.writeUpdates(updates, mustSync); err != nil {
 				err = fmt.Errorf("write the Raft log: %w", err)
 				h.config.Owner.Fail(err)
 			}
@@ -93,6 +94,24 @@ func (h *Host) runLogWriter() {
 			h.events.Push(h.takeCheckpoint)
 		}
 	}
+}
+
+func (h *Host) writeUpdates(updates []raftlog.Update, mustSync bool) error {
+	startTime := time.Now()
+	h.writeStart.Store(&startTime)
+	err := h.config.Log.Write(updates, mustSync)
+	h.longestWrite.Store(max(h.longestWrite.Load(), int64(time.Since(startTime))))
+	h.writeStart.Store(nil)
+	return err
+}
+
+// TakeLongestWrite returns the duration of the longest log write since the last
+// call, counting one that has not finished.
+func (h *Host) TakeLongestWrite() (duration time.Duration) {
+	if startTime := h.writeStart.Load(); startTime != nil {
+		duration = time.Since(*startTime)
+	}
+	return max(duration, time.Duration(h.longestWrite.Swap(0)))
 }
 
 func (h *Host) completeWrites(writes []logWrite, err error) {

@@ -22,6 +22,8 @@ const (
 	reportTolerance = 0.1
 	// minReportedLoad keeps nearly idle shards from reporting every fluctuation.
 	minReportedLoad = 100
+	// peakDelayDuration is how long a delay is reported, unless a longer one follows.
+	peakDelayDuration = time.Second
 )
 
 // heartbeater tells the coordinator what has changed on the store.
@@ -32,18 +34,25 @@ type heartbeater struct {
 	coordinatorTerm uint64
 	reported        map[uint64]*pb.ShardReport
 	leaderlessSince map[*replica]time.Time
+	// peakDelay is the longest log write or heartbeat round trip since peakDelayTime.
+	peakDelay     time.Duration
+	peakDelayTime time.Time
 }
 
 func newHeartbeater(s *store) *heartbeater { return &heartbeater{store: s, startTime: time.Now()} }
 
 func (h *heartbeater) run() {
 	for {
+		startTime := time.Now()
 		response, err := h.exchange()
 		if err != nil {
 			if h.ctx.Err() == nil {
 				h.Fail(err)
 			}
 			return
+		}
+		if delay := max(time.Since(startTime), h.host.TakeLongestWrite()); delay >= h.peakDelay || startTime.Sub(h.peakDelayTime) >= peakDelayDuration {
+			h.peakDelay, h.peakDelayTime = delay, startTime
 		}
 		if response.FirstShard != nil {
 			h.createFirstReplica(response.FirstShard)
@@ -71,11 +80,13 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		LeaderlessRows:   h.listLeaderlessRows(),
 		Events:           h.events.getTotals(),
 		UptimeMs:         time.Since(h.startTime).Milliseconds(),
+		DelayUs:          h.peakDelay.Microseconds(),
 		Usage:            rpc.ReadUsage(),
 	}
-	reported := map[uint64]*pb.ShardReport{}
+	reported, leaderLoad := map[uint64]*pb.ShardReport{}, 0.0
 	for _, l := range h.listLeaders() {
 		report, previous := l.newReport(), h.reported[l.shard.Id]
+		leaderLoad += report.Load
 		if reported[l.shard.Id] = previous; previous == nil || isWorthReporting(previous, report) {
 			reported[l.shard.Id], request.Reports = report, append(request.Reports, report)
 		}
@@ -93,6 +104,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		return nil, err
 	}
 	h.router.UpdateDirectory(response.Directory)
+	h.setSplitLoad(response.SplitLoad, leaderLoad)
 	return response, nil
 }
 

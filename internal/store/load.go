@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,11 +14,21 @@ import (
 const (
 	// requestLoad is the cost of a request apart from its rows, in rows.
 	requestLoad = 10
-	// One row in loadSampleInterval is sampled, and the last loadSampleCount are kept.
-	loadSampleInterval = 1024
-	loadSampleCount    = 128
+	// bytesPerLoad is how many written bytes cost as much as a row.
+	bytesPerLoad = 512
+	// The last loadSampleCount sampled rows are kept. They cover about loadSampleSeconds.
+	loadSampleCount   = 256
+	loadSampleSeconds = 2
+	// minSampleInterval is the mean load between two samples of a shard that was idle.
+	minSampleInterval = 16
+	// maxSplitPieceCount bounds the shards into which one overload splits a shard.
+	maxSplitPieceCount = 8
+	// A store splits its load into no more than about maxLoadedLeaderCount shards. It
+	// would have to move them all, whereas the stores that receive one split it further.
+	maxLoadedLeaderCount = 16
+	splitTimeout         = 10 * time.Second
 	// overloadDuration is how long a shard's load must stay high before it splits.
-	overloadDuration = 3 * time.Second
+	overloadDuration = 2 * time.Second
 	// A shard is underused below these fractions of the size and load that split it.
 	underusedSizeDivisor = 8
 	underusedLoadDivisor = 50
@@ -47,7 +58,9 @@ func newLoadMeter() loadMeter {
 // record counts load. getRow returns the row to which the unit at index is due.
 func (m *loadMeter) record(load int, getRow func(index int) []byte) {
 	m.windowLoad += load
-	for ; m.loadUntilSample < load; m.loadUntilSample += 1 + rand.N(2*loadSampleInterval) {
+	// The window's own load limits the samples of a sudden rise.
+	interval := max(max(int(m.rowsPerSecond), m.windowLoad)*loadSampleSeconds/loadSampleCount, minSampleInterval)
+	for ; m.loadUntilSample < load; m.loadUntilSample += 1 + rand.N(2*interval) {
 		if m.samples = append(m.samples, bytes.Clone(getRow(m.loadUntilSample))); len(m.samples) > loadSampleCount {
 			m.samples = m.samples[1:]
 		}
@@ -55,34 +68,67 @@ func (m *loadMeter) record(load int, getRow func(index int) []byte) {
 	m.loadUntilSample -= load
 }
 
-func (m *loadMeter) update(now time.Time, byteCount int64, config *Config) {
+// setSplitLoad takes the coordinator's threshold, which may be zero, and the load of
+// all the shards that the store leads.
+func (s *store) setSplitLoad(clusterSplitLoad, leaderLoad float64) {
+	splitLoad := s.config.SplitLoad
+	if clusterSplitLoad > 0 {
+		splitLoad = min(splitLoad, max(clusterSplitLoad, leaderLoad/maxLoadedLeaderCount))
+	}
+	s.splitLoad.Store(&splitLoad)
+}
+
+func (m *loadMeter) update(now time.Time, byteCount int64, s *store) {
 	elapsed := now.Sub(m.windowStart)
 	if elapsed < time.Second {
 		return
 	}
-	m.rowsPerSecond = (m.rowsPerSecond + float64(m.windowLoad)/elapsed.Seconds()) / 2
-	m.windowStart, m.windowLoad = now, 0
-	if m.rowsPerSecond < config.SplitLoad {
+	rate, splitLoad := float64(m.windowLoad)/elapsed.Seconds(), *s.splitLoad.Load()
+	if m.rowsPerSecond != 0 {
+		rate = (m.rowsPerSecond + rate) / 2
+	}
+	m.rowsPerSecond, m.windowStart, m.windowLoad = rate, now, 0
+	if m.rowsPerSecond < splitLoad {
 		m.overloadedSince = now
 	}
-	if byteCount >= config.SplitBytes/underusedSizeDivisor || m.rowsPerSecond >= config.SplitLoad/underusedLoadDivisor {
+	if byteCount >= s.config.SplitBytes/underusedSizeDivisor || m.rowsPerSecond >= splitLoad/underusedLoadDivisor {
 		m.underusedSince = now
 	}
 }
 
-// findSplitRow returns the row that halves a lasting high load, or nil. There is
-// none if most of the load falls on one row.
-func (m *loadMeter) findSplitRow(now time.Time, shard *pb.ShardDescriptor) []byte {
-	if m.windowStart.Sub(m.overloadedSince) < overloadDuration || len(m.samples) < loadSampleCount {
+// findSplitRows returns, in order, the rows that cut a lasting high load into equal
+// pieces below splitLoad. A row that has most of the load yields fewer pieces, or none.
+func (m *loadMeter) findSplitRows(now time.Time, splitLoad float64) (rows [][]byte) {
+	if m.windowStart.Sub(m.overloadedSince) < overloadDuration || len(m.samples) < loadSampleCount/2 {
 		return nil
 	}
 	m.overloadedSince = now
 	sorted := slices.SortedFunc(slices.Values(m.samples), bytes.Compare)
-	median := sorted[len(sorted)/2]
-	if bytes.Equal(median, sorted[len(sorted)/4]) || !shard.ContainsRow(median) {
-		return nil
+	pieceCount := int(min(max(m.rowsPerSecond/splitLoad+1, 2), maxSplitPieceCount))
+	minPieceSize := len(sorted) / (2 * pieceCount)
+	for piece, start := 1, 0; piece < pieceCount; piece++ {
+		quantile := sorted[piece*len(sorted)/pieceCount]
+		// The cut is before the quantile's row, or else after it.
+		for _, row := range [][]byte{quantile, mvcc.GetSuccessor(quantile)} {
+			if cut, _ := slices.BinarySearchFunc(sorted, row, bytes.Compare); cut-start >= minPieceSize && len(sorted)-cut >= minPieceSize {
+				rows, start = append(rows, sorted[cut]), cut
+				break
+			}
+		}
 	}
-	return median
+	return rows
+}
+
+// splitByLoad splits off the last piece first, so that this store leads all the splits.
+// It goes through the router because each split replaces the leader's memory.
+func (l *leader) splitByLoad(rows [][]byte) {
+	ctx, cancel := context.WithTimeout(l.store.ctx, splitTimeout)
+	defer cancel()
+	for _, row := range slices.Backward(rows) {
+		if _, err := l.store.router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Split{Split: &pb.SplitRequest{}}}); err != nil {
+			return
+		}
+	}
 }
 
 // sampleWrites feeds a prewrite to the load meter and the rollup trigger.
@@ -100,5 +146,5 @@ func (l *leader) sampleWrites(lock *mvcc.Lock) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.load.record(requestLoad+len(rows), func(index int) []byte { return rows[index%len(rows)] })
+	l.load.record(requestLoad+len(rows)+len(lock.Rows)/bytesPerLoad, func(index int) []byte { return rows[index%len(rows)] })
 }

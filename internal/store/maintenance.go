@@ -33,7 +33,7 @@ func (l *leader) maintain(now time.Time) {
 	for _, q := range l.notifications {
 		q.expire(now)
 	}
-	l.load.update(now, byteCount, &l.store.config)
+	l.load.update(now, byteCount, l.store)
 	if len(l.rollups) > 0 && l.stableTimestamp != 0 {
 		l.startJob(&l.isRollingUp, l.writeRollups)
 	}
@@ -43,8 +43,8 @@ func (l *leader) maintain(now time.Time) {
 	case byteCount >= max(l.store.config.SplitBytes, l.load.unsplittableBytes):
 		l.startJob(&l.isScanning, l.splitBySize)
 	default:
-		if row := l.load.findSplitRow(now, l.shard); row != nil {
-			l.startJob(&l.isScanning, func() { _ = l.split(row, false) })
+		if rows := l.load.findSplitRows(now, *l.store.splitLoad.Load()); rows != nil {
+			l.startJob(&l.isScanning, func() { l.splitByLoad(rows) })
 		}
 	}
 }

@@ -34,7 +34,8 @@ type Config struct {
 	MemoryBytes int64
 	// SplitBytes is the uncompressed size at which a shard splits. The default is 512 MiB.
 	SplitBytes int64
-	// SplitLoad is the rows per second at which a shard splits. The default is 100,000.
+	// SplitLoad is the rows per second at which a shard splits, even if the load is
+	// already spread over all stores. The default is 100,000.
 	SplitLoad float64
 	// MergeDelay is how long a shard must be nearly empty and idle before it is
 	// merged. The default is 5 minutes.
@@ -72,9 +73,11 @@ type store struct {
 	dispatchers, claims, checksums               sync.Map
 	snapshotSlots                                chan struct{}
 	heartbeatSignal, stableSignal, storageSignal chan struct{}
-	busyRoundsLeft                               atomic.Int32
-	prewriteBytes                                atomic.Int64
-	isCompactionLagging                          atomic.Bool
+	// splitLoad is Config.SplitLoad, or less if the coordinator asks for more shards.
+	splitLoad           atomic.Pointer[float64]
+	busyRoundsLeft      atomic.Int32
+	prewriteBytes       atomic.Int64
+	isCompactionLagging atomic.Bool
 }
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.

@@ -600,6 +600,8 @@ type HeartbeatRequest struct {
 	LeaderlessRows [][]byte `protobuf:"bytes,5,rep,name=leaderless_rows,json=leaderlessRows,proto3" json:"leaderless_rows,omitempty"`
 	// Event counts since the store started.
 	Events map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The longest recent log write or heartbeat round trip.
+	DelayUs int64 `protobuf:"varint,7,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
 	// The store's age when it read events, so that rates need no other clock.
 	UptimeMs      int64         `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	Usage         *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
@@ -679,6 +681,13 @@ func (x *HeartbeatRequest) GetEvents() map[string]uint64 {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetDelayUs() int64 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
+}
+
 func (x *HeartbeatRequest) GetUptimeMs() int64 {
 	if x != nil {
 		return x.UptimeMs
@@ -702,7 +711,10 @@ type HeartbeatResponse struct {
 	// The shards that hold leaderless_rows.
 	CurrentShards []*ShardDescriptor `protobuf:"bytes,4,rep,name=current_shards,json=currentShards,proto3" json:"current_shards,omitempty"`
 	// The shard with which the cluster began, if this store was a member.
-	FirstShard    *ShardDescriptor `protobuf:"bytes,5,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	FirstShard *ShardDescriptor `protobuf:"bytes,5,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	// The rows per second at which a shard should split to spread the cluster's
+	// load, or zero if no split is needed for that.
+	SplitLoad     float64 `protobuf:"fixed64,6,opt,name=split_load,json=splitLoad,proto3" json:"split_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +782,13 @@ func (x *HeartbeatResponse) GetFirstShard() *ShardDescriptor {
 		return x.FirstShard
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetSplitLoad() float64 {
+	if x != nil {
+		return x.SplitLoad
+	}
+	return 0
 }
 
 // AssignmentRequest asks from which stores a worker is to claim the rows of one
@@ -1699,7 +1718,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
-	"\fis_underused\x18\x05 \x01(\bR\visUnderused\"\xab\x03\n" +
+	"\fis_underused\x18\x05 \x01(\bR\visUnderused\"\xc6\x03\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -1707,12 +1726,13 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12/\n" +
 	"\areports\x18\x04 \x03(\v2\x15.cutwater.ShardReportR\areports\x12'\n" +
 	"\x0fleaderless_rows\x18\x05 \x03(\fR\x0eleaderlessRows\x12>\n" +
-	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\x1b\n" +
+	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\x19\n" +
+	"\bdelay_us\x18\a \x01(\x03R\adelayUs\x12\x1b\n" +
 	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
 	"\x05usage\x18\x14 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1720,7 +1740,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12@\n" +
 	"\x0ecurrent_shards\x18\x04 \x03(\v2\x19.cutwater.ShardDescriptorR\rcurrentShards\x12:\n" +
 	"\vfirst_shard\x18\x05 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
-	"firstShard\"\xc2\x02\n" +
+	"firstShard\x12\x1d\n" +
+	"\n" +
+	"split_load\x18\x06 \x01(\x01R\tsplitLoad\"\xc2\x02\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +

@@ -223,6 +223,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ClusterId = m.ClusterId
 	r.Store = m.Store.CloneVT()
 	r.DirectoryVersion = m.DirectoryVersion
+	r.DelayUs = m.DelayUs
 	r.UptimeMs = m.UptimeMs
 	r.Usage = m.Usage.CloneVT()
 	if rhs := m.Reports; rhs != nil {
@@ -268,6 +269,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.Term = m.Term
 	r.Directory = m.Directory.CloneVT()
 	r.FirstShard = m.FirstShard.CloneVT()
+	r.SplitLoad = m.SplitLoad
 	if rhs := m.CurrentShards; rhs != nil {
 		tmpContainer := make([]*ShardDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -912,6 +914,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			return false
 		}
 	}
+	if this.DelayUs != that.DelayUs {
+		return false
+	}
 	if this.UptimeMs != that.UptimeMs {
 		return false
 	}
@@ -961,6 +966,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		}
 	}
 	if !this.FirstShard.EqualVT(that.FirstShard) {
+		return false
+	}
+	if this.SplitLoad != that.SplitLoad {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2010,6 +2018,11 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.DelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Events) > 0 {
 		for k := range m.Events {
 			v := m.Events[k]
@@ -2101,6 +2114,12 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SplitLoad != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.SplitLoad))))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.FirstShard != nil {
 		size, err := m.FirstShard.MarshalToSizedBufferVT(dAtA[:i])
@@ -3214,6 +3233,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.DelayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayUs))
+	}
 	if m.UptimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
 	}
@@ -3250,6 +3272,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.FirstShard != nil {
 		l = m.FirstShard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SplitLoad != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4995,6 +5020,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Events[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayUs", wireType)
+			}
+			m.DelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
@@ -5236,6 +5280,17 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SplitLoad = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8832,6 +8887,25 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Events[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayUs", wireType)
+			}
+			m.DelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
@@ -9073,6 +9147,17 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SplitLoad = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

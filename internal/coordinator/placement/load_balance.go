@@ -13,7 +13,27 @@ const (
 	heavyLoadFraction = 1.0 / 32
 	// replicaLoadMargin is to replicas what storeLoadMargin is to leaders.
 	replicaLoadMargin = 0.1
+
+	// Load is split into at least loadedShardsPerStore shards per store, but not below
+	// minSplitLoad rows per second: every shard costs each transaction a request.
+	loadedShardsPerStore = 2
+	minSplitLoad         = 2000
 )
+
+// ComputeSplitLoad returns the rows per second at which a shard should split, so that
+// totalLoad can be balanced. It is zero if every store holds every shard anyway.
+func ComputeSplitLoad(stores []Store, totalLoad float64, replicaCount int) float64 {
+	spareCount := -replicaCount
+	for _, store := range stores {
+		if store.State == StoreLive || store.State == StoreSuspect {
+			spareCount++
+		}
+	}
+	if spareCount <= 0 {
+		return 0
+	}
+	return max(minSplitLoad, totalLoad/float64(loadedShardsPerStore*spareCount))
+}
 
 // loadBalancer spreads the replicas of heavy shards by load. It ignores the other
 // shards, and planReplicaBalance moves no heavy one, so neither undoes the other.
