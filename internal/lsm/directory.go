@@ -22,7 +22,8 @@ type Options struct {
 	Schema Schema
 	// CacheBytes bounds the indexes and Bloom filters in memory.
 	CacheBytes int64
-	// BlockBytes is about what a point read decodes in one run. The default is 8 KiB.
+	// BlockBytes is about what a point read decodes in one run, or half of that in a
+	// compressed run. The default is 4 KiB.
 	BlockBytes int
 	// SectionBytes is how much of a file one index and filter cover. The default is
 	// 256 KiB.
@@ -47,7 +48,7 @@ type Directory struct {
 // OpenDirectory opens or creates a directory; the caller syncs its parent. Open all
 // stored runs, and then call RemoveUnusedFiles, before any file is created.
 func OpenDirectory(options Options) (d *Directory, err error) {
-	options.BlockBytes, options.SectionBytes = cmp.Or(options.BlockBytes, 8<<10), cmp.Or(options.SectionBytes, 256<<10)
+	options.BlockBytes, options.SectionBytes = cmp.Or(options.BlockBytes, 4<<10), cmp.Or(options.SectionBytes, 256<<10)
 	d = &Directory{options: options, cache: indexCache{capacityBytes: options.CacheBytes}, files: map[uint64]*file{}}
 	if err := options.FS.MkdirAll(options.Path, 0o700); err != nil {
 		return nil, err

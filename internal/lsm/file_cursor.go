@@ -67,7 +67,7 @@ func (c *fileCursor) seek(target *seekTarget) bool {
 	if !c.enterSection(number) {
 		return false
 	}
-	if target.isOneGroup && !c.index.filter.mayContain(target.groupHash) {
+	if target.group != nil && !c.index.filter.mayContain(target.groupHash) {
 		// The group may still begin in the next section.
 		if !c.enterSection(c.sectionNumber + 1) {
 			return false

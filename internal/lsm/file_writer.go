@@ -24,6 +24,8 @@ type FileWriter struct {
 	output    vfs.File
 	err       error
 
+	isCompressed bool
+	blockBytes   int
 	// Keys at or below collectedTimestamp do not count as uncollected.
 	collectedTimestamp uint64
 	summary            Summary
@@ -45,7 +47,12 @@ type FileWriter struct {
 // CreateFile starts a run whose keys have been collected up to collectedTimestamp,
 // which may be zero. Cancelling ctx makes the writer fail.
 func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *FileWriter {
-	return &FileWriter{ctx: ctx, directory: d, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp}
+	w := &FileWriter{ctx: ctx, directory: d, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp, blockBytes: d.options.BlockBytes}
+	// Other runs are soon rewritten, and compressing them costs more than writing them.
+	if collectedTimestamp != 0 {
+		w.isCompressed, w.blockBytes = true, 2*w.blockBytes
+	}
+	return w
 }
 
 // Add appends an entry. It fails unless key is above all earlier keys.
@@ -55,7 +62,7 @@ func (w *FileWriter) Add(key, value []byte) error {
 		return fmt.Errorf("key %q is not above key %q", key, w.lastKey)
 	}
 	options := &w.directory.options
-	if len(w.block) > 0 && len(w.block)+len(value) > options.BlockBytes {
+	if len(w.block) > 0 && len(w.block)+len(value) > w.blockBytes {
 		w.endBlock()
 	}
 	if sharedLength < w.groupLength || w.groupLength == 0 {
@@ -94,8 +101,7 @@ func countSharedBytes(first, second []byte) (count int) {
 func (w *FileWriter) endBlock() {
 	start := len(w.data)
 	var compressed []byte
-	// Other runs are soon rewritten, and compressing them costs more than writing them.
-	if w.collectedTimestamp != 0 && len(w.block) <= minlz.MaxBlockSize {
+	if w.isCompressed && len(w.block) <= minlz.MaxBlockSize {
 		compressed = minlz.TryEncode(slices.Grow(w.data, minlz.MaxEncodedLen(len(w.block)))[start:], w.block, minlz.LevelFastest)
 	}
 	if compressed != nil && len(compressed) < len(w.block)-len(w.block)/8 {

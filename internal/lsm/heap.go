@@ -8,9 +8,9 @@ type entry struct{ key, value []byte }
 // seekTarget selects the keys [key, upper). A nil upper is no bound.
 type seekTarget struct {
 	key, upper []byte
-	// isOneGroup is set if those keys are all in the group with groupHash.
-	isOneGroup bool
-	groupHash  uint64
+	// group is nil unless those keys are all in that group.
+	group     []byte
+	groupHash uint64
 }
 
 // cursor is a position in one run. Both methods report whether it has an entry.

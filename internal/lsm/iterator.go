@@ -51,7 +51,7 @@ func (v *View) NewIterator(options IteratorOptions) *Iterator {
 	for _, table := range v.memtables {
 		for _, run := range table.runs {
 			if isSelected(run.maxTimestamp) {
-				it.memoryCursors = append(it.memoryCursors, memoryCursor{table: table, locations: run.locations})
+				it.memoryCursors = append(it.memoryCursors, memoryCursor{schema: v.schema, table: table, run: run})
 			}
 		}
 	}
@@ -90,7 +90,7 @@ func (it *Iterator) SeekInGroup(key []byte) bool {
 	if it.options.Upper != nil && bytes.Compare(it.options.Upper, upper) < 0 {
 		upper = it.options.Upper
 	}
-	return it.seek(seekTarget{key: key, upper: upper, isOneGroup: true, groupHash: hashGroup(group)})
+	return it.seek(seekTarget{key: key, upper: upper, group: group, groupHash: hashGroup(group)})
 }
 
 func (it *Iterator) seek(target seekTarget) bool {

@@ -15,8 +15,10 @@ const (
 	locationBytes    = 8
 	// Entries that arrive in shorter ascending sequences are sorted together.
 	minSequenceLength = 32
-	// memoryFanIn is how many memory runs of similar length are merged at once.
-	memoryFanIn = 8
+	// These are how many memory runs of similar length are merged at once. A read
+	// visits each run, so merging early pays only in a tree that is read.
+	readFanIn   = 8
+	unreadFanIn = 128
 )
 
 // location is the index of an entry's chunk and its offset there.
@@ -25,6 +27,7 @@ type location struct{ chunk, offset uint32 }
 type memoryRun struct {
 	locations    []location
 	maxTimestamp uint64
+	groups       groupIndex
 }
 
 // memtable holds entries in arrival order, and sorted runs of their locations.
@@ -34,7 +37,7 @@ type memoryRun struct {
 type memtable struct {
 	chunks [][]byte
 	// runs are in descending order of length.
-	runs    []memoryRun
+	runs    []*memoryRun
 	summary Summary
 	// heapBytes is the memory that the memtable holds.
 	heapBytes int64
@@ -55,6 +58,7 @@ func (m *memtable) getKey(l location) []byte {
 // memtableBuilder adds entries to a memtable.
 type memtableBuilder struct {
 	memtable
+	fanIn int64
 	// usedBytes is the length of the filled part of the last chunk.
 	usedBytes int
 	// sequence has the last entries, which ascend. unsorted has earlier ones that
@@ -92,7 +96,7 @@ func (b *memtableBuilder) endSequence() {
 	if len(b.sequence) < minSequenceLength {
 		b.unsorted = append(b.unsorted, b.sequence...)
 	} else {
-		b.addRun(memoryRun{slices.Clone(b.sequence), b.maxTimestamp})
+		b.addRun(&memoryRun{locations: slices.Clone(b.sequence), maxTimestamp: b.maxTimestamp})
 	}
 	b.sequence, b.lastKey = b.sequence[:0], nil
 }
@@ -102,7 +106,7 @@ func (b *memtableBuilder) build() *memtable {
 	if b.endSequence(); len(b.unsorted) > 0 {
 		slices.SortFunc(b.unsorted, func(first, second location) int { return bytes.Compare(b.getKey(first), b.getKey(second)) })
 		distinct := slices.CompactFunc(b.unsorted, func(first, second location) bool { return bytes.Equal(b.getKey(first), b.getKey(second)) })
-		b.addRun(memoryRun{slices.Clone(distinct), b.maxTimestamp})
+		b.addRun(&memoryRun{locations: slices.Clone(distinct), maxTimestamp: b.maxTimestamp})
 		b.unsorted = b.unsorted[:0]
 	}
 	b.maxTimestamp = 0
@@ -111,10 +115,10 @@ func (b *memtableBuilder) build() *memtable {
 }
 
 // addRun keeps the number of runs logarithmic in the number of entries.
-func (b *memtableBuilder) addRun(run memoryRun) {
+func (b *memtableBuilder) addRun(run *memoryRun) {
 	index := sort.Search(len(b.runs), func(index int) bool { return len(b.runs[index].locations) < len(run.locations) })
-	b.runs = slices.Concat(b.runs[:index], []memoryRun{run}, b.runs[index:])
-	if count := countMergeable(len(b.runs), memoryFanIn, func(index int) int64 { return int64(len(b.runs[index].locations)) }); count > 0 {
+	b.runs = slices.Concat(b.runs[:index], []*memoryRun{run}, b.runs[index:])
+	if count := countMergeable(len(b.runs), b.fanIn, func(index int) int64 { return int64(len(b.runs[index].locations)) }); count > 0 {
 		inputs := b.runs[len(b.runs)-count:]
 		b.runs = b.runs[:len(b.runs)-count]
 		b.addRun(b.mergeRuns(inputs))
@@ -135,11 +139,12 @@ func countMergeable(runCount int, growth int64, getSize func(index int) int64) (
 	return count
 }
 
-func (m *memtable) mergeRuns(inputs []memoryRun) (merged memoryRun) {
+func (m *memtable) mergeRuns(inputs []*memoryRun) *memoryRun {
+	merged := &memoryRun{}
 	cursors, length := make([]memoryCursor, len(inputs)), 0
 	heap := mergingHeap{items: make([]heapItem, 0, len(inputs))}
 	for index, input := range inputs {
-		cursors[index] = memoryCursor{table: m, locations: input.locations}
+		cursors[index] = memoryCursor{table: m, run: input}
 		cursors[index].seek(&seekTarget{})
 		heap.items = append(heap.items, heapItem{&cursors[index].entry, &cursors[index]})
 		length, merged.maxTimestamp = length+len(input.locations), max(merged.maxTimestamp, input.maxTimestamp)
@@ -155,13 +160,19 @@ func (m *memtable) mergeRuns(inputs []memoryRun) (merged memoryRun) {
 // memoryCursor is a position in a memory run.
 type memoryCursor struct {
 	entry
-	table     *memtable
+	schema *Schema
+	table  *memtable
+	run    *memoryRun
+	// locations are those of the run that the last seek can reach.
 	locations []location
 	index     int
 	upper     []byte
 }
 
 func (c *memoryCursor) seek(target *seekTarget) bool {
+	if c.locations = c.run.locations; target.group != nil {
+		c.locations = c.run.groups.narrow(c, target)
+	}
 	c.index = sort.Search(len(c.locations), func(index int) bool { return bytes.Compare(c.table.getKey(c.locations[index]), target.key) >= 0 }) - 1
 	c.upper = target.upper
 	return c.advance()

@@ -122,6 +122,7 @@ func TestTreeMatchesSet(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := openFixture(t, vfs.NewMem())
 		m := &treeModel{fixture: f, tree: f.directory.NewTree(nil), keys: map[string]bool{}}
+		m.tree.ExpectReads(rapid.Bool().Draw(t, "is read"))
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.check, "add": m.addBatch, "add again": m.addBatch, "collect": m.collect, "split": m.split,
 			"freeze": func(*rapid.T) { m.tree.Freeze() },
@@ -166,6 +167,7 @@ func TestMergesBoundRunsAndRewrites(t *testing.T) {
 func TestSmallBatchesMakeFewMemoryRuns(t *testing.T) {
 	t.Parallel()
 	tree := openFixture(t, vfs.NewMem()).directory.NewTree(nil)
+	tree.ExpectReads(true)
 	for index := range 20_000 {
 		addKeys(tree, encodeKey(fmt.Sprint(index*7919%100_000), "", 1))
 		require.Less(t, len(tree.builder.runs), 40)

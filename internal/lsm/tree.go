@@ -8,7 +8,7 @@ import (
 
 // Tree is the entries of one shard.
 //
-// Add, Publish and Freeze need one caller at a time, and so do Flush, Replace and
+// Add, Publish, ExpectReads and Freeze need one caller at a time, and so do Flush, Replace and
 // Close. Everything else may run concurrently.
 type Tree struct {
 	directory *Directory
@@ -25,7 +25,7 @@ type Tree struct {
 
 // NewTree returns a tree that starts with runs, which it retains.
 func (d *Directory) NewTree(runs Runs) *Tree {
-	t := &Tree{directory: d, memtables: []*memtable{{}}}
+	t := &Tree{directory: d, memtables: []*memtable{{}}, builder: memtableBuilder{fanIn: unreadFanIn}}
 	t.Replace(runs)
 	return t
 }
@@ -67,12 +67,19 @@ func (t *Tree) Publish() {
 	t.setMemtables(append(slices.Clip(t.memtables[:len(t.memtables)-1]), active))
 }
 
+// ExpectReads tells whether views will be searched often.
+func (t *Tree) ExpectReads(isExpected bool) {
+	if t.builder.fanIn = unreadFanIn; isExpected {
+		t.builder.fanIn = readFanIn
+	}
+}
+
 // Mark is a point in the sequence of a tree's entries. A later one is greater.
 type Mark int
 
 // Freeze marks the present end of the entries, all of which must be published.
 func (t *Tree) Freeze() Mark {
-	t.builder = memtableBuilder{}
+	t.builder = memtableBuilder{fanIn: t.builder.fanIn}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.setMemtables(append(slices.Clip(t.memtables), &memtable{}))

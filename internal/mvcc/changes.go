@@ -42,8 +42,7 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 	}
 	r.err = cmp.Or(r.err, r.iterator.Close())
 	r.iterator = r.view.NewIterator(lsm.IteratorOptions{Lower: r.span.Lower, Upper: r.span.Upper, AfterTimestamp: options.Since})
-	r.isInGroup = r.isOneGroup
-	r.seek(r.span.Lower)
+	r.startScan()
 	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)

@@ -115,17 +115,19 @@ func (k Keyspace) appendRow(key, row []byte) []byte {
 
 // appendEscaped appends text and a terminator.
 func appendEscaped(key, text []byte) []byte {
-	if bytes.IndexByte(text, 0) < 0 && bytes.IndexByte(text, 1) < 0 {
-		return append(append(key, text...), 0)
-	}
-	start := 0
-	for index, character := range text {
-		if character <= 1 {
-			key = append(append(key, text[start:index]...), 1, character+1)
-			start = index + 1
+	for {
+		index := bytes.IndexByte(text, 0)
+		if index < 0 {
+			index = len(text)
 		}
+		if one := bytes.IndexByte(text[:index], 1); one >= 0 {
+			index = one
+		}
+		if key = append(key, text[:index]...); index == len(text) {
+			return append(key, 0)
+		}
+		key, text = append(key, 1, text[index]+1), text[index+1:]
 	}
-	return append(append(key, text[start:]...), 0)
 }
 
 // cutEscaped returns a copy of the text that appendEscaped wrote at the start

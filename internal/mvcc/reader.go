@@ -34,7 +34,8 @@ type Reader struct {
 	OnLongSum func(row, column []byte)
 
 	iterator *lsm.Iterator
-	// referenceIterator follows references without moving iterator.
+	// While isScanning, referenceIterator follows references without moving iterator.
+	isScanning        bool
 	referenceIterator *lsm.Iterator
 	view              *lsm.View
 	span              lsm.IteratorOptions
@@ -127,8 +128,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 	}
 	var rowPrefix []byte
 	byteCount := 0
-	r.isInGroup, r.seekKey = r.isOneGroup, r.seekKey[:0]
-	r.seek(r.span.Lower)
+	r.startScan()
 	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)
@@ -152,6 +152,11 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
 	}
 	return cells, nil
+}
+
+func (r *Reader) startScan() {
+	r.isScanning, r.isInGroup, r.seekKey = true, r.isOneGroup, r.seekKey[:0]
+	r.seek(r.span.Lower)
 }
 
 // advanceTo moves forward to the first key at or above target, and reports
@@ -178,7 +183,7 @@ func (r *Reader) seek(target []byte) {
 
 // seekVersion moves to the newest version of a column at or below timestamp.
 func (r *Reader) seekVersion(family Family, row, column []byte, timestamp uint64) bool {
-	r.columnPrefix = appendColumnPrefix(r.columnPrefix[:0], row, family, column)
+	r.isScanning, r.columnPrefix = false, appendColumnPrefix(r.columnPrefix[:0], row, family, column)
 	// A later column of the last row is usually a step or two away.
 	isAhead := r.isInGroup && len(r.seekKey) > 0 && isSameGroup(r.seekKey, r.columnPrefix) && bytes.Compare(r.seekKey, r.columnPrefix) < 0
 	target := appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)
@@ -222,15 +227,21 @@ func (r *Reader) readColumn(family Family) *pb.Cell {
 
 // followReference returns a copy of the value that the current version refers to.
 func (r *Reader) followReference() []byte {
-	if r.referenceIterator == nil {
-		r.referenceIterator = r.view.NewIterator(r.span)
+	key, iterator := Reference(r.getValue()).encodeKey(r.getKey()), r.iterator
+	if r.isScanning {
+		if r.referenceIterator == nil {
+			r.referenceIterator = r.view.NewIterator(r.span)
+		}
+		iterator = r.referenceIterator
+		iterator.SeekInGroup(key)
+	} else {
+		r.advanceTo(key)
 	}
-	key := Reference(r.getValue()).encodeKey(r.getKey())
-	if !r.referenceIterator.SeekInGroup(key) || !bytes.Equal(r.referenceIterator.GetKey(), key) {
-		r.err = cmp.Or(r.err, fmt.Errorf("%w: %q", ErrDanglingReference, r.getKey()))
+	if !iterator.IsValid() || !bytes.Equal(iterator.GetKey(), key) {
+		r.err = cmp.Or(r.err, fmt.Errorf("%w: %q", ErrDanglingReference, key))
 		return nil
 	}
-	return bytes.Clone(r.referenceIterator.GetValue())
+	return bytes.Clone(iterator.GetValue())
 }
 
 // sumDeltas sets r.sum to the current and older entries down to the first

@@ -28,6 +28,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 	}
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
+	r.tree.ExpectReads(r.leader.Load() != nil)
 	a := &applier{replica: r}
 	a.begin()
 	for index := range entries {

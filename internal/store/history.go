@@ -9,7 +9,7 @@ import (
 // kept, so a transaction shorter than one never has to consult the engine.
 const (
 	historyGenerationDuration = 3 * time.Second
-	historyGenerationSize     = 256 << 10
+	historyGenerationSize     = 200_000
 )
 
 // commitHistory remembers a shard's recent commits by cell, and its recent
@@ -22,7 +22,7 @@ type commitHistory struct {
 }
 
 type historyGeneration struct {
-	timestamps   map[cellHash]uint64
+	timestamps   cellTable[uint64]
 	maxTimestamp uint64
 	startTime    time.Time
 }
@@ -47,7 +47,7 @@ func (h *commitHistory) isComplete(startTimestamp uint64) bool {
 func (h *commitHistory) findSince(cell cellHash, minTimestamp uint64) uint64 {
 	for _, generation := range [...]*historyGeneration{&h.current, &h.previous} {
 		if generation.maxTimestamp >= minTimestamp {
-			if timestamp := generation.timestamps[cell]; timestamp >= minTimestamp {
+			if timestamp := generation.timestamps.get(cell); timestamp >= minTimestamp {
 				return timestamp
 			}
 		}
@@ -56,15 +56,11 @@ func (h *commitHistory) findSince(cell cellHash, minTimestamp uint64) uint64 {
 }
 
 func (h *commitHistory) record(timestamp uint64, cells ...cellHash) {
-	if len(h.current.timestamps) >= historyGenerationSize {
+	if h.current.timestamps.count >= historyGenerationSize {
 		h.rotate(time.Now())
 	}
-	if h.current.timestamps == nil {
-		h.current.timestamps = make(map[cellHash]uint64, len(h.previous.timestamps))
-	}
-	for _, cell := range cells {
-		h.current.timestamps[cell] = timestamp
-	}
+	h.current.timestamps.reserve(h.previous.timestamps.count)
+	h.current.timestamps.set(cells, timestamp)
 	h.current.maxTimestamp = max(h.current.maxTimestamp, timestamp)
 }
 

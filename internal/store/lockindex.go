@@ -87,18 +87,16 @@ func (h *heldLock) markApplied() {
 // no entry by cell, since they conflict with nothing.
 type lockIndex struct {
 	byTransaction map[uint64][]*heldLock
-	byCell        map[cellHash]*heldLock
+	byCell        cellTable[*heldLock]
 }
 
 func newLockIndex() lockIndex {
-	return lockIndex{byTransaction: map[uint64][]*heldLock{}, byCell: map[cellHash]*heldLock{}}
+	return lockIndex{byTransaction: map[uint64][]*heldLock{}}
 }
 
 func (x *lockIndex) add(held *heldLock) {
 	x.byTransaction[held.StartTimestamp] = append(x.byTransaction[held.StartTimestamp], held)
-	for _, cell := range held.cells {
-		x.byCell[cell] = held
-	}
+	x.byCell.set(held.cells, held)
 }
 
 func (x *lockIndex) remove(held *heldLock) {
@@ -106,9 +104,7 @@ func (x *lockIndex) remove(held *heldLock) {
 	if x.byTransaction[held.StartTimestamp] = others; len(others) == 0 {
 		delete(x.byTransaction, held.StartTimestamp)
 	}
-	for _, cell := range held.cells {
-		delete(x.byCell, cell)
-	}
+	x.byCell.remove(held.cells)
 	if !held.isApplied {
 		close(held.settled)
 	}

@@ -128,7 +128,7 @@ func (l *leader) admitLock(held *heldLock) (admitted *heldLock, retry func(call)
 				func(row, column []byte) bool { return isCommitted(hashCell(row, column)) })
 		}
 		if holder == nil {
-			holder = l.locks.byCell[cell]
+			holder = l.locks.byCell.get(cell)
 		}
 	}
 	if holder != nil {
@@ -160,7 +160,7 @@ func (l *leader) awaitHolder(c call, lock *mvcc.Lock, holder *heldLock) error {
 	if l.locks.find(holder.StartTimestamp, func(held *heldLock) bool { return held == holder }) == nil {
 		return nil
 	}
-	return l.newConflict("an older transaction holds the lock", lock, func(row, column []byte) bool { return l.locks.byCell[hashCell(row, column)] == holder })
+	return l.newConflict("an older transaction holds the lock", lock, func(row, column []byte) bool { return l.locks.byCell.get(hashCell(row, column)) == holder })
 }
 
 // checkEngineForConflicts is for a transaction older than the history. Its lock

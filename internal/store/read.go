@@ -159,7 +159,7 @@ func (l *leader) listBlockingLocks(c call, request *pb.ReadRequest, timestamp ui
 	l.mutex.Lock()
 	if isCellGet {
 		for _, key := range request.Keys {
-			if held := l.locks.byCell[hashCell(key.Row, key.Column)]; !slices.Contains(candidates, held) {
+			if held := l.locks.byCell.get(hashCell(key.Row, key.Column)); !slices.Contains(candidates, held) {
 				consider(held)
 			}
 		}
