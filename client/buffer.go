@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -243,11 +241,12 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte,
 	return append(merged, stored...)
 }
 
-// encodedRows is a Batch with the position of each row. It does not alias the buffer.
+// encodedRows has the key and the mutations of each row. It does not alias the buffer.
 type encodedRows struct {
-	batch mvcc.Batch
-	rows  [][]byte
-	// offsets has one more element than rows.
+	// data has each row's key, and then its mutations.
+	data []byte
+	rows [][]byte
+	// offsets are those of the rows in data, and its length.
 	offsets []int
 	// primaryIndex is the first row that sets or deletes a cell, or else zero.
 	primaryIndex int
@@ -260,7 +259,7 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 	b.sortWrites()
 	const maxFramingBytes = 12
 	encoded := &encodedRows{
-		batch:        make(mvcc.Batch, 0, len(b.arena)+maxFramingBytes*len(b.writes)),
+		data:         make([]byte, 0, len(b.arena)+maxFramingBytes*len(b.writes)),
 		rows:         make([][]byte, 0, len(b.writes)),
 		offsets:      make([]int, 1, len(b.writes)+1),
 		primaryIndex: -1,
@@ -277,11 +276,23 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 		if len(mutations) > MaxRowWriteBytes {
 			return nil, fmt.Errorf("%w: it writes %d bytes to the row of %s; the limit is %d", ErrTooLarge, len(mutations), decodeKey(row, mutation.Column), MaxRowWriteBytes)
 		}
-		rowStart := len(encoded.batch) + protowire.SizeVarint(uint64(len(row)))
-		encoded.batch, mutations = encoded.batch.Append(row, mutations), mutations[:0]
-		encoded.rows = append(encoded.rows, slices.Clip(encoded.batch[rowStart:rowStart+len(row)]))
-		encoded.offsets = append(encoded.offsets, len(encoded.batch))
+		rowStart := len(encoded.data)
+		encoded.data, mutations = append(append(encoded.data, row...), mutations...), mutations[:0]
+		encoded.rows = append(encoded.rows, slices.Clip(encoded.data[rowStart:rowStart+len(row)]))
+		encoded.offsets = append(encoded.offsets, len(encoded.data))
 	}
 	encoded.primaryIndex = max(encoded.primaryIndex, 0)
 	return encoded, nil
+}
+
+// buildBatch returns the batch of rows[low:high].
+func (e *encodedRows) buildBatch(low, high int) mvcc.Batch {
+	const framingBytes = 4
+	batch := make(mvcc.Batch, 0, e.offsets[high]-e.offsets[low]+framingBytes*(high-low+1))
+	var previousRow []byte
+	for index := low; index < high; index++ {
+		row := e.rows[index]
+		batch, previousRow = batch.Append(previousRow, row, e.data[e.offsets[index]+len(row):e.offsets[index+1]]), row
+	}
+	return batch
 }

@@ -61,7 +61,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 		}
 	}
 	call.Build = func(low, high int) *pb.Request {
-		request := &pb.PrewriteRequest{StartTimestamp: c.startTimestamp, PrimaryRow: c.getPrimaryRow(), Rows: c.batch[c.offsets[low]:c.offsets[high]]}
+		request := &pb.PrewriteRequest{StartTimestamp: c.startTimestamp, PrimaryRow: c.getPrimaryRow(), Rows: c.buildBatch(low, high)}
 		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}
 	}
 	return c.client.router.CallRows(ctx, call)

@@ -57,7 +57,7 @@ func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *
 
 // Add appends an entry. It fails unless key is above all earlier keys.
 func (w *FileWriter) Add(key, value []byte) error {
-	sharedLength := countSharedBytes(w.lastKey, key)
+	sharedLength := CountSharedBytes(w.lastKey, key)
 	if sharedLength == len(key) || (sharedLength < len(w.lastKey) && key[sharedLength] < w.lastKey[sharedLength]) {
 		return fmt.Errorf("key %q is not above key %q", key, w.lastKey)
 	}
@@ -85,7 +85,8 @@ func (w *FileWriter) Add(key, value []byte) error {
 	return w.err
 }
 
-func countSharedBytes(first, second []byte) (count int) {
+// CountSharedBytes returns the length of the longest common prefix.
+func CountSharedBytes(first, second []byte) (count int) {
 	length := min(len(first), len(second))
 	for ; count+8 <= length; count += 8 {
 		if difference := binary.LittleEndian.Uint64(first[count:]) ^ binary.LittleEndian.Uint64(second[count:]); difference != 0 {

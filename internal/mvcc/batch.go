@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+
+	"github.com/cutwater/cutwater/internal/lsm"
 )
 
 // Operation is the kind of a mutation. The values are part of the stored format.
@@ -84,71 +86,94 @@ func (m Mutations) All() iter.Seq[Mutation] {
 	}
 }
 
-// Batch is the encoded writes of one transaction to some rows: for each row in
-// ascending order, a length-prefixed row key and length-prefixed Mutations. It
-// is the same in a request, in the Raft log and in a lock record, and any run
-// of whole rows is itself a Batch.
+// MaxBatchRowBytes bounds the row keys of a batch once they are decoded.
+const MaxBatchRowBytes = 64 << 20
+
+// Batch is the encoded writes of one transaction to some rows. For each row, in
+// ascending order, it has the number of leading bytes that the key shares with the
+// previous one, the length-prefixed rest of the key, and length-prefixed Mutations.
+// It is the same in a request, in the Raft log and in a lock record.
 type Batch []byte
 
 // Append returns the batch with one more row, which must be its greatest.
-func (b Batch) Append(row []byte, mutations Mutations) Batch {
-	return appendField(appendField(b, row), mutations)
+// previousRow is the batch's last row, or nil.
+func (b Batch) Append(previousRow, row []byte, mutations Mutations) Batch {
+	sharedLength := lsm.CountSharedBytes(previousRow, row)
+	return appendField(appendField(binary.AppendUvarint(b, uint64(sharedLength)), row[sharedLength:]), mutations)
 }
 
-// All yields the rows, which alias the batch.
+// All yields the rows. A key is valid only until the next; mutations alias the batch.
 func (b Batch) All() iter.Seq2[[]byte, Mutations] {
 	return func(yield func([]byte, Mutations) bool) {
-		for rest := b; len(rest) > 0; {
-			var row []byte
-			var mutations Mutations
-			row, mutations, rest = rest.cutFirstRow()
-			if !yield(row, mutations) {
-				return
-			}
+		for c := (batchCursor{rest: b}); c.advance() && yield(c.row, c.mutations); {
 		}
 	}
 }
 
-func (b Batch) cutFirstRow() (row []byte, mutations Mutations, rest Batch) {
-	row, rest = cutField(b)
-	mutations, rest = cutField(rest)
-	return row, mutations, rest
+type batchCursor struct {
+	row       []byte
+	mutations Mutations
+	rest      Batch
+	// isCopied is set once row has stopped aliasing the batch.
+	isCopied bool
 }
 
-// Cut returns the rows below boundary and the remaining rows.
-func (b Batch) Cut(boundary []byte) (below, rest Batch) {
-	for rest = b; len(rest) > 0; {
-		row, _, next := rest.cutFirstRow()
-		if bytes.Compare(row, boundary) >= 0 {
-			break
-		}
-		rest = next
+// advance moves to the next row. A malformed one is the last, and has no mutations.
+func (c *batchCursor) advance() bool {
+	if len(c.rest) == 0 {
+		return false
 	}
-	length := len(b) - len(rest)
-	return b[:length:length], rest
+	sharedLength, width := binary.Uvarint(c.rest)
+	if width <= 0 || sharedLength > uint64(len(c.row)) {
+		c.mutations, c.rest = nil, nil
+		return true
+	}
+	unshared, rest := cutField(c.rest[width:])
+	c.mutations, c.rest = cutField(rest)
+	switch {
+	case c.isCopied:
+		c.row = append(c.row[:sharedLength], unshared...)
+	case sharedLength == 0:
+		c.row = unshared
+	default:
+		c.row, c.isCopied = append(append(make([]byte, 0, 2*len(c.row)+len(unshared)), c.row[:sharedLength]...), unshared...), true
+	}
+	return true
 }
 
-// Exclude returns the rows of b that other lacks. It returns b itself if the
-// two have no row in common.
-func (b Batch) Exclude(other Batch) Batch {
-	var kept Batch
-	rest, hasCommonRow := b, false
-	for row := range other.All() {
-		_, atRow := rest.Cut(row)
-		if len(atRow) == 0 {
-			break
-		}
-		if candidate, _, next := atRow.cutFirstRow(); bytes.Equal(candidate, row) {
-			kept = append(kept, b[:len(b)-len(atRow)]...)
-			b, rest, hasCommonRow = next, next, true
-		} else {
-			rest = atRow
+// GetRow returns the key of the row at index, or that of the last row.
+func (b Batch) GetRow(index int) []byte {
+	c := batchCursor{rest: b}
+	for c.advance() && index > 0 {
+		index--
+	}
+	return c.row
+}
+
+// Select returns a batch of the rows for which isSelected, which is called in row
+// order, returns true.
+func (b Batch) Select(isSelected func(row []byte) bool) (selected Batch) {
+	var previousRow []byte
+	for row, mutations := range b.All() {
+		if isSelected(row) {
+			selected = selected.Append(previousRow, row, mutations)
+			previousRow = append(previousRow[:0], row...)
 		}
 	}
-	if !hasCommonRow {
-		return b
-	}
-	return append(kept, b...)
+	return selected
+}
+
+// Exclude returns the rows of b that other lacks, and whether those are fewer.
+func (b Batch) Exclude(other Batch) (kept Batch, hasCommonRow bool) {
+	c := batchCursor{rest: other}
+	kept = b.Select(func(row []byte) bool {
+		for bytes.Compare(c.row, row) < 0 && c.advance() {
+		}
+		isCommon := bytes.Equal(c.row, row)
+		hasCommonRow = hasCommonRow || isCommon
+		return !isCommon
+	})
+	return kept, hasCommonRow
 }
 
 // Validate checks a batch that came from a client: every other method assumes
@@ -158,6 +183,7 @@ func (b Batch) Validate(start, end []byte) error {
 		return errors.New("batch has no rows")
 	}
 	var previous []byte
+	byteCount := 0
 	for row, mutations := range b.All() {
 		if len(row) == 0 || len(mutations) == 0 {
 			return fmt.Errorf("row %q is malformed or has no mutations", row)
@@ -165,7 +191,10 @@ func (b Batch) Validate(start, end []byte) error {
 		if bytes.Compare(previous, row) >= 0 || (previous == nil && bytes.Compare(row, start) < 0) {
 			return fmt.Errorf("row %q is out of order or below the request's range", row)
 		}
-		previous = row
+		if byteCount += len(row); byteCount > MaxBatchRowBytes {
+			return fmt.Errorf("row keys exceed the limit of %d bytes", MaxBatchRowBytes)
+		}
+		previous = append(previous[:0], row...)
 		for mutation := range mutations.All() {
 			if !mutation.isValid() {
 				return fmt.Errorf("row %q has a malformed mutation", row)

@@ -19,8 +19,10 @@ var rowsGenerator = rapid.Custom(func(t *rapid.T) []string {
 
 // newBatch sets a cell of each row to the row's key.
 func newBatch(rows ...string) (batch Batch) {
+	var previousRow []byte
 	for _, row := range rows {
-		batch = batch.Append([]byte(row), Mutations(nil).Append(Mutation{Operation: OperationSet, Column: []byte("c"), Value: []byte(row)}))
+		batch = batch.Append(previousRow, []byte(row), Mutations(nil).Append(Mutation{Operation: OperationSet, Column: []byte("c"), Value: []byte(row)}))
+		previousRow = []byte(row)
 	}
 	return batch
 }
@@ -33,15 +35,14 @@ func requireBatch(t require.TestingT, expectedRows []string, actual Batch) {
 	require.Equal(t, string(newBatch(expectedRows...)), string(actual), "expected rows %q", expectedRows)
 }
 
-func TestCutPartitionsRows(t *testing.T) {
+func TestRowsDecodeWithoutChangingTheBatch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		rows, boundary := rowsGenerator.Draw(t, "rows"), generateText(0).Draw(t, "boundary")
-		below, rest := newBatch(rows...).Cut(boundary)
-		index, _ := slices.BinarySearch(rows, string(boundary))
-		requireBatch(t, rows[:index], below)
-		// Appending to the first part must not overwrite the second.
-		_ = below.Append(MaxRow, nil)
-		requireBatch(t, rows[index:], rest)
+		rows := rowsGenerator.Draw(t, "rows")
+		batch := newBatch(rows...)
+		for index, row := range rows {
+			require.Equal(t, row, string(batch.GetRow(index)))
+		}
+		requireBatch(t, rows, batch)
 	})
 }
 
@@ -49,7 +50,10 @@ func TestExcludeRemovesCommonRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rows, otherRows := rowsGenerator.Draw(t, "rows"), rowsGenerator.Draw(t, "other rows")
 		batch := newBatch(rows...)
-		requireBatch(t, filterRows(rows, func(row string) bool { return !slices.Contains(otherRows, row) }), batch.Exclude(newBatch(otherRows...)))
+		expected := filterRows(rows, func(row string) bool { return !slices.Contains(otherRows, row) })
+		kept, hasCommonRow := batch.Exclude(newBatch(otherRows...))
+		requireBatch(t, expected, kept)
+		require.Equal(t, len(expected) < len(rows), hasCommonRow)
 		requireBatch(t, rows, batch)
 	})
 }
@@ -77,6 +81,11 @@ func TestPartitionSplitsLockByRange(t *testing.T) {
 func TestValidateNamesTheDefect(t *testing.T) {
 	valid := newBatch("b", "c")
 	require.NoError(t, valid.Validate([]byte("b"), []byte("d")))
+	mutations := Mutations(nil).Append(Mutation{Operation: OperationDelete, Column: []byte("c")})
+	var expanding Batch
+	for row := bytes.Repeat([]byte("b"), 1<<20); len(row) < 1<<20+100; row = append(row, 'b') {
+		expanding = expanding.Append(row[:min(len(expanding), len(row)-1)], row, mutations)
+	}
 	for name, test := range map[string]struct {
 		batch   Batch
 		message string
@@ -85,9 +94,11 @@ func TestValidateNamesTheDefect(t *testing.T) {
 		"truncated":          {valid[:len(valid)-1], "malformed"},
 		"trailing byte":      {append(slices.Clone(valid), 0x80), "malformed"},
 		"empty row":          {newBatch(""), "malformed"},
-		"no mutations":       {Batch(nil).Append([]byte("b"), nil), "no mutations"},
-		"unknown operation":  {Batch(nil).Append([]byte("b"), Mutations(nil).Append(Mutation{Operation: OperationNotify + 1})), "malformed mutation"},
-		"truncated mutation": {Batch(nil).Append([]byte("b"), Mutations{byte(OperationSet), 1, 'c'}), "malformed mutation"},
+		"no mutations":       {Batch(nil).Append(nil, []byte("b"), nil), "no mutations"},
+		"unknown operation":  {Batch(nil).Append(nil, []byte("b"), Mutations(nil).Append(Mutation{Operation: OperationNotify + 1})), "malformed mutation"},
+		"truncated mutation": {Batch(nil).Append(nil, []byte("b"), Mutations{byte(OperationSet), 1, 'c'}), "malformed mutation"},
+		"unshared prefix":    {Batch(nil).Append([]byte("b"), []byte("bb"), mutations), "malformed"},
+		"expanding":          {expanding, "exceed the limit"},
 		"descending":         {newBatch("c", "b"), "out of order"},
 		"duplicate":          {newBatch("b", "b"), "out of order"},
 		"below start":        {newBatch("a", "b"), "below"},
@@ -107,11 +118,13 @@ func FuzzValidatedBatch(f *testing.F) {
 		if batch.Validate(nil, MaxRow) != nil {
 			return
 		}
-		below, rest := batch.Cut(boundary)
-		require.True(t, bytes.Equal(batch, slices.Concat(below, rest)))
+		below := batch.Select(func(row []byte) bool { return bytes.Compare(row, boundary) < 0 })
+		rest := batch.Select(func(row []byte) bool { return bytes.Compare(row, boundary) >= 0 })
 		require.True(t, len(below) == 0 || below.Validate(nil, boundary) == nil)
 		require.True(t, len(rest) == 0 || rest.Validate(boundary, MaxRow) == nil)
-		require.True(t, bytes.Equal(rest, batch.Exclude(below)))
-		require.True(t, bytes.Equal(below, batch.Exclude(rest)))
+		withoutBelow, _ := batch.Exclude(below)
+		withoutRest, _ := batch.Exclude(rest)
+		require.True(t, bytes.Equal(rest, withoutBelow))
+		require.True(t, bytes.Equal(below, withoutRest))
 	})
 }

@@ -29,7 +29,7 @@ type ChangeOptions struct {
 // Except to follow a reference, it reads only the runs that have a key above
 // options.Since. It must be the last read of r.
 func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []byte) {
-	var column, rowPrefix, row []byte
+	var column, rowPrefix, row, previousRow []byte
 	if len(options.Column) > 0 {
 		column = appendEscaped(nil, options.Column)
 	}
@@ -37,7 +37,8 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 	finishRow := func() {
 		if len(scan.mutations) > 0 {
 			row = appendUnescaped(row[:0], rowPrefix[1:len(rowPrefix)-1])
-			changes, scan.mutations = changes.Append(row, scan.mutations), scan.mutations[:0]
+			changes, scan.mutations = changes.Append(previousRow, row, scan.mutations), scan.mutations[:0]
+			row, previousRow = previousRow, row
 		}
 	}
 	r.err = cmp.Or(r.err, r.iterator.Close())

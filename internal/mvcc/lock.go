@@ -32,13 +32,13 @@ func (l *Lock) WithRows(rows Batch) *Lock {
 		return nil
 	}
 	lock := &Lock{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, Rows: rows}
-	for row := range rows.All() {
+	c := batchCursor{rest: rows}
+	for ; c.advance(); lock.RowCount++ {
 		if lock.RowCount == 0 {
-			lock.FirstRow = row
+			lock.FirstRow = c.row
 		}
-		lock.LastRow = row
-		lock.RowCount++
 	}
+	lock.LastRow = slices.Clip(c.row)
 	return lock
 }
 
@@ -65,12 +65,12 @@ func (l *Lock) Partition(start, end []byte) (inside, outside *Lock) {
 	if bytes.Compare(l.FirstRow, start) >= 0 && bytes.Compare(l.LastRow, end) < 0 {
 		return l, nil
 	}
-	below, rest := l.Rows.Cut(start)
-	within, above := rest.Cut(end)
+	isInside := func(row []byte) bool { return bytes.Compare(row, start) >= 0 && bytes.Compare(row, end) < 0 }
+	within := l.Rows.Select(isInside)
 	if len(within) == 0 {
 		return nil, l
 	}
-	return l.WithRows(within), l.WithRows(slices.Concat(below, above))
+	return l.WithRows(within), l.WithRows(l.Rows.Select(func(row []byte) bool { return !isInside(row) }))
 }
 
 // LockTable holds the locks of one shard by start timestamp.

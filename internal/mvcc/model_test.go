@@ -66,7 +66,7 @@ func (m *modelledEngine) flush() {
 func (m *modelledEngine) commitMutation(row string, mutation Mutation) {
 	m.lastTimestamp += 2
 	m.write(func(writer *Writer) {
-		rows := Batch(nil).Append([]byte(row), Mutations(nil).Append(mutation))
+		rows := Batch(nil).Append(nil, []byte(row), Mutations(nil).Append(mutation))
 		writer.Locks.Add(NewLock(&pb.LockRecord{StartTimestamp: m.lastTimestamp - 1, PrimaryRow: []byte(row), Rows: rows}))
 		writer.ReleaseLocks(&pb.ReleaseCommand{
 			StartTimestamp: m.lastTimestamp - 1, CommitTimestamp: m.lastTimestamp, Start: []byte(row), End: GetSuccessor([]byte(row)), IsDecision: true,

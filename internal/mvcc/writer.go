@@ -22,8 +22,7 @@ type Release struct {
 	// Original is the record as it was. Released and Remaining partition it;
 	// Remaining is nil if all its rows were released.
 	Original, Released, Remaining *Lock
-	// Notifications alias the lock's rows.
-	Notifications []Notification
+	Notifications                 []Notification
 }
 
 // Writer applies the effects of commands to the rows of one shard, without reading
@@ -144,7 +143,7 @@ func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.Observe
 			}
 			for _, column := range observed {
 				if IsObserved(column, row, mutation) {
-					notification := Notification{Observer: column.Observer, Row: row, Timestamp: timestamp}
+					notification := Notification{Observer: column.Observer, Row: bytes.Clone(row), Timestamp: timestamp}
 					w.notificationKeys[string(EncodeNotificationKey(notification))] = struct{}{}
 					notifications = append(notifications, notification)
 				}

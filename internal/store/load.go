@@ -133,9 +133,8 @@ func (l *leader) splitByLoad(rows [][]byte) {
 
 // sampleWrites feeds a prewrite to the load meter and the rollup trigger.
 func (l *leader) sampleWrites(lock *mvcc.Lock) {
-	rows := make([][]byte, 0, lock.RowCount)
 	for row, mutations := range lock.Rows.All() {
-		if rows = append(rows, row); rand.N(rollupSampleInterval) != 0 {
+		if rand.N(rollupSampleInterval) != 0 {
 			continue
 		}
 		for mutation := range mutations.All() {
@@ -146,5 +145,5 @@ func (l *leader) sampleWrites(lock *mvcc.Lock) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.load.record(requestLoad+len(rows)+len(lock.Rows)/bytesPerLoad, func(index int) []byte { return rows[index%len(rows)] })
+	l.load.record(requestLoad+lock.RowCount+len(lock.Rows)/bytesPerLoad, func(index int) []byte { return lock.Rows.GetRow(index % lock.RowCount) })
 }

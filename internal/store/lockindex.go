@@ -53,7 +53,8 @@ func newHeldLock(lock *mvcc.Lock) *heldLock {
 	return &heldLock{Lock: lock, cells: hashLockedCells(lock), settled: make(chan struct{}), released: make(chan struct{})}
 }
 
-// listLockedCells yields the row and column of each of heldLock.cells.
+// listLockedCells yields the row and column of each of heldLock.cells. A row is
+// valid only until the next.
 func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, []byte] {
 	return func(yield func(row, column []byte) bool) {
 		for row, mutations := range lock.Rows.All() {

@@ -109,9 +109,9 @@ func (l *leader) admitLock(held *heldLock) (admitted *heldLock, retry func(call)
 		if !own.Overlaps(held.FirstRow, mvcc.GetSuccessor(held.LastRow)) {
 			continue
 		}
-		rest := held.Rows.Exclude(own.Rows)
+		rest, hasCommonRow := held.Rows.Exclude(own.Rows)
 		switch {
-		case len(rest) == len(held.Rows):
+		case !hasCommonRow:
 		case !own.isApplied:
 			return nil, func(c call) error { return l.await(c, own.settled) }, nil
 		case len(rest) == 0:
@@ -192,7 +192,7 @@ func (l *leader) newConflict(reason string, lock *mvcc.Lock, matches func(row, c
 			break
 		}
 		if matches(row, column) {
-			failure.Conflicts = append(failure.Conflicts, &pb.Cell{Row: row, Column: column})
+			failure.Conflicts = append(failure.Conflicts, &pb.Cell{Row: bytes.Clone(row), Column: column})
 		}
 	}
 	return failure

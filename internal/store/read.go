@@ -177,8 +177,10 @@ func (l *leader) listBlockingLocks(c call, request *pb.ReadRequest, timestamp ui
 
 // blocksRead reports whether the lock holds a write that the request would read.
 func blocksRead(lock *mvcc.Lock, c call, request *pb.ReadRequest) bool {
-	_, rows := lock.Rows.Cut(c.Start)
-	for row, mutations := range rows.All() {
+	for row, mutations := range lock.Rows.All() {
+		if bytes.Compare(row, c.Start) < 0 {
+			continue
+		}
 		if bytes.Compare(row, c.End) >= 0 {
 			break
 		}

@@ -37,7 +37,7 @@ func (c *batchCutter) listRows(request *pb.Request) (kind string, rows [][]byte)
 	switch body := request.Body.(type) {
 	case *pb.Request_Prewrite:
 		for row := range mvcc.Batch(body.Prewrite.Rows).All() {
-			rows = append(rows, row)
+			rows = append(rows, bytes.Clone(row))
 		}
 		return "prewrite", rows
 	case *pb.Request_FinishClaim:
@@ -58,8 +58,9 @@ func (c *batchCutter) listRows(request *pb.Request) (kind string, rows [][]byte)
 func restrictRequest(request *pb.Request, rows [][]byte, low, high int) {
 	request.Start, request.End = rows[low], mvcc.GetSuccessor(rows[high-1])
 	if prewrite := request.GetPrewrite().CloneVT(); prewrite != nil {
-		_, rest := mvcc.Batch(prewrite.Rows).Cut(request.Start)
-		prewrite.Rows, _ = rest.Cut(request.End)
+		prewrite.Rows = mvcc.Batch(prewrite.Rows).Select(func(row []byte) bool {
+			return bytes.Compare(row, request.Start) >= 0 && bytes.Compare(row, request.End) < 0
+		})
 		request.Body = &pb.Request_Prewrite{Prewrite: prewrite}
 	} else if results := request.GetFinishClaim().CloneVT(); results != nil {
 		results.Rows = results.Rows[low:high]

@@ -36,7 +36,7 @@ func (f *fixture) beginRaw(primaryRow string) *rawTransaction {
 func (x *rawTransaction) tryPrewrite(writes ...rowWrite) error {
 	var batch mvcc.Batch
 	for _, write := range writes {
-		batch = batch.Append([]byte(write.row), mvcc.Mutations(nil).Append(write.mutation))
+		batch = batch.Append(nil, []byte(write.row), mvcc.Mutations(nil).Append(write.mutation))
 	}
 	request := &pb.Request{
 		Start: []byte(writes[0].row), End: mvcc.GetSuccessor([]byte(writes[len(writes)-1].row)),

@@ -210,7 +210,7 @@ func newRead(row string, timestamp uint64) *pb.Request {
 
 func newPrewrite(row, primaryRow string, startTimestamp uint64) *pb.Request {
 	mutations := mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(plainColumn), Value: []byte("prewritten")})
-	prewrite := &pb.PrewriteRequest{StartTimestamp: startTimestamp, PrimaryRow: encodeRow(primaryRow), Rows: mvcc.Batch{}.Append(encodeRow(row), mutations)}
+	prewrite := &pb.PrewriteRequest{StartTimestamp: startTimestamp, PrimaryRow: encodeRow(primaryRow), Rows: mvcc.Batch{}.Append(nil, encodeRow(row), mutations)}
 	return newRowRequest(row, &pb.Request{Body: &pb.Request_Prewrite{Prewrite: prewrite}})
 }
 
