@@ -79,6 +79,10 @@ func isLogSync(operation errorfs.Op) bool { return isSync(operation) && isLogFil
 
 func isRunSync(operation errorfs.Op) bool { return isSync(operation) && isRunFile(operation.Path) }
 
+func isCatalogSync(operation errorfs.Op) bool {
+	return isSync(operation) && isCatalogFile(operation.Path)
+}
+
 // listFiles returns the sorted paths of the files with a suffix.
 func listFiles(t *testing.T, disk vfs.FS, directory, suffix string) (paths []string) {
 	names, err := disk.List(directory)

@@ -92,7 +92,7 @@ func TestFlushFailureStopsStoreAndLosesNothing(t *testing.T) {
 	for name, matches := range map[string]func(errorfs.Op) bool{
 		"failed fsync":             isRunSync,
 		"full disk":                func(operation errorfs.Op) bool { return isWrite(operation) && isRunFile(operation.Path) },
-		"failed catalog fsync":     func(operation errorfs.Op) bool { return isSync(operation) && isCatalogFile(operation.Path) },
+		"failed catalog fsync":     isCatalogSync,
 		"full disk at the catalog": func(operation errorfs.Op) bool { return isWrite(operation) && isCatalogFile(operation.Path) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -73,7 +73,7 @@ func TestMergeAbortsWhileFreezeIsNotDurable(t *testing.T) {
 	right := f.splitShard(boundaryRow)
 	f.workload.verifyReplicas()
 
-	blockedCount, unblock := disk.blockOperations(isRunSync)
+	blockedCount, unblock := disk.blockOperations(isCatalogSync)
 	f.waitUntil("a merge has reached the flush", func() bool {
 		require.Error(t, f.requestMerge(leftRow, f.getShard(rightRow)))
 		return blockedCount.Load() > 0
