@@ -21,8 +21,10 @@ const (
 	// reportDelay keeps a finished operation on the books until its effect has
 	// been reported, so that it is not planned twice.
 	reportDelay = 500 * time.Millisecond
-	// loadDecay halves a remembered load in about 35 seconds of planning rounds.
+	// loadDecay halves the remembered total load in about 35 seconds of planning rounds.
 	loadDecay = 0.99
+	// loadWeight averages a shard's load over about 10 seconds of planning rounds.
+	loadWeight = 0.05
 )
 
 // balancer carries out what package placement plans. Operations are soft state:
@@ -30,16 +32,27 @@ const (
 type balancer struct {
 	*leader
 	running map[placement.Operation]*runningOperation
-	// loads has the recent peak load of each shard. A new leader measures from
-	// zero, and a hot shard that looked idle after a transfer would be moved again.
-	loads map[shardEpoch]float64
-	// totalLoad is the recent peak of the sum of the reported loads.
+	// loads has the average load of each shard that has any, across changes of its leader.
+	loads map[shardEpoch]loadAverage
+	// totalLoad is the recent peak of their sum.
 	totalLoad  float64
 	slowStores slowStoreDetector
 }
 
 // shardEpoch identifies a range of rows: a split leaves a shard less load than it had.
 type shardEpoch struct{ id, epoch uint64 }
+
+type loadAverage struct {
+	load        float64
+	sampleCount int
+}
+
+// addSample is a plain mean at first, so that a new shard is not taken for an idle one.
+func (a loadAverage) addSample(load float64) loadAverage {
+	a.sampleCount++
+	a.load += (load - a.load) * max(loadWeight, 1/float64(a.sampleCount))
+	return a
+}
 
 type runningOperation struct {
 	ctx    context.Context
@@ -81,15 +94,19 @@ func (b *balancer) plan() {
 	statuses := b.listShardStatuses(nil, math.MaxInt)
 	shards := make([]placement.Shard, len(statuses))
 	indexes := make(map[uint64]int, len(statuses))
-	loads, totalLoad := map[shardEpoch]float64{}, 0.0
+	loads, totalLoad := map[shardEpoch]loadAverage{}, 0.0
 	for index, status := range statuses {
 		shard := newPlacementShard(status, statuses[max(index-1, 0)].Report)
-		totalLoad += shard.Load
 		key := shardEpoch{shard.ID, status.Report.Shard.Epoch}
-		shard.Busy, shard.Load = isBusy[shard.ID], max(shard.Load, loadDecay*b.loads[key])
-		if shard.Load >= 1 {
-			loads[key] = shard.Load
+		average, isKnown := b.loads[key]
+		if status.LeaderNodeId != 0 && !status.Report.IsLoadUnknown {
+			average, isKnown = average.addSample(status.Report.Load), true
 		}
+		if average.load >= 1 {
+			loads[key] = average
+		}
+		shard.Busy, shard.Load, shard.IsLoadUnknown = isBusy[shard.ID], average.load, !isKnown
+		totalLoad += shard.Load
 		if state := states[shard.Leader]; state == placement.StoreSuspect || state == placement.StoreDead {
 			shard.Leader = 0
 		}
@@ -111,7 +128,7 @@ func (b *balancer) plan() {
 func newPlacementShard(status *pb.ShardStatus, previous *pb.ShardReport) placement.Shard {
 	report := status.Report
 	shard := placement.Shard{
-		ID: report.Shard.Id, Leader: status.LeaderNodeId, SizeBytes: report.ByteCount, Load: report.Load,
+		ID: report.Shard.Id, Leader: status.LeaderNodeId, SizeBytes: report.ByteCount,
 		MergeableWithPrevious: report.IsUnderused && previous.IsUnderused && !report.Shard.IsStartPinned && bytes.Equal(previous.Shard.End, report.Shard.Start),
 	}
 	for _, member := range report.Shard.Membership.Members {

@@ -132,13 +132,15 @@ func (l *leader) newReport() *pb.ShardReport {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return &pb.ShardReport{
-		Shard: state.Shard, Term: l.term, ByteCount: l.replica.tree.GetStatus().Total.ByteCount, Load: l.load.rowsPerSecond,
+		Shard: state.Shard, Term: l.term, ByteCount: l.replica.tree.GetStatus().Total.ByteCount,
+		Load: l.load.rowsPerSecond, IsLoadUnknown: !l.load.isMeasured,
 		IsUnderused: l.load.windowStart.Sub(l.load.underusedSince) >= l.store.config.MergeDelay,
 	}
 }
 
 func isWorthReporting(previous, report *pb.ShardReport) bool {
-	return !previous.Shard.EqualVT(report.Shard) || previous.Term != report.Term || previous.IsUnderused != report.IsUnderused ||
+	return !previous.Shard.EqualVT(report.Shard) || previous.Term != report.Term ||
+		previous.IsLoadUnknown != report.IsLoadUnknown || previous.IsUnderused != report.IsUnderused ||
 		math.Abs(float64(report.ByteCount-previous.ByteCount)) > reportTolerance*float64(previous.ByteCount) ||
 		math.Abs(report.Load-previous.Load) > reportTolerance*previous.Load+minReportedLoad
 }

@@ -39,7 +39,9 @@ const (
 
 // loadMeter measures a shard's load, and where in the shard it falls.
 type loadMeter struct {
+	// rowsPerSecond is valid once isMeasured is set.
 	rowsPerSecond float64
+	isMeasured    bool
 	windowStart   time.Time
 	windowLoad    int
 	// The load has been high, or the shard underused, ever since these times.
@@ -84,10 +86,10 @@ func (m *loadMeter) update(now time.Time, byteCount int64, s *store) {
 		return
 	}
 	rate, splitLoad := float64(m.windowLoad)/elapsed.Seconds(), *s.splitLoad.Load()
-	if m.rowsPerSecond != 0 {
+	if m.isMeasured {
 		rate = (m.rowsPerSecond + rate) / 2
 	}
-	m.rowsPerSecond, m.windowStart, m.windowLoad = rate, now, 0
+	m.rowsPerSecond, m.isMeasured, m.windowStart, m.windowLoad = rate, true, now, 0
 	if m.rowsPerSecond < splitLoad {
 		m.overloadedSince = now
 	}

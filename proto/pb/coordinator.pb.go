@@ -517,7 +517,9 @@ type ShardReport struct {
 	// Rows per second.
 	Load float64 `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`
 	// The shard has been nearly empty and idle for a while.
-	IsUnderused   bool `protobuf:"varint,5,opt,name=is_underused,json=isUnderused,proto3" json:"is_underused,omitempty"`
+	IsUnderused bool `protobuf:"varint,5,opt,name=is_underused,json=isUnderused,proto3" json:"is_underused,omitempty"`
+	// The leader is too new to have measured the load.
+	IsLoadUnknown bool `protobuf:"varint,6,opt,name=is_load_unknown,json=isLoadUnknown,proto3" json:"is_load_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,13 @@ func (x *ShardReport) GetLoad() float64 {
 func (x *ShardReport) GetIsUnderused() bool {
 	if x != nil {
 		return x.IsUnderused
+	}
+	return false
+}
+
+func (x *ShardReport) GetIsLoadUnknown() bool {
+	if x != nil {
+		return x.IsLoadUnknown
 	}
 	return false
 }
@@ -1711,14 +1720,15 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tlocations\x18\x01 \x03(\v2\x17.cutwater.ShardLocationR\tlocations\x121\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\"4\n" +
 	"\x17AllocateShardIDResponse\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\xa8\x01\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\xd0\x01\n" +
 	"\vShardReport\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
-	"\fis_underused\x18\x05 \x01(\bR\visUnderused\"\xc6\x03\n" +
+	"\fis_underused\x18\x05 \x01(\bR\visUnderused\x12&\n" +
+	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\"\xc6\x03\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +

@@ -204,6 +204,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.ByteCount = m.ByteCount
 	r.Load = m.Load
 	r.IsUnderused = m.IsUnderused
+	r.IsLoadUnknown = m.IsLoadUnknown
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -849,6 +850,9 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 		return false
 	}
 	if this.IsUnderused != that.IsUnderused {
+		return false
+	}
+	if this.IsLoadUnknown != that.IsLoadUnknown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1931,6 +1935,16 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLoadUnknown {
+		i--
+		if m.IsLoadUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsUnderused {
 		i--
@@ -3191,6 +3205,9 @@ func (m *ShardReport) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsUnderused {
+		n += 2
+	}
+	if m.IsLoadUnknown {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4725,6 +4742,26 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnderused = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoadUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoadUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8589,6 +8626,26 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnderused = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoadUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoadUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -216,7 +216,7 @@ func TestNewClusterSpreadsLoadOverFewPeers(t *testing.T) {
 	for _, domainCount := range []int{0, 3} {
 		s := newSimulator(t, 1, 3)
 		s.spreadLoad(48, domainCount)
-		require.Less(t, s.getLoadImbalance(), 1.15)
+		require.Less(t, s.getLoadImbalance(), 1.2)
 		// Random placement would give each store about 15 peers.
 		require.Less(t, s.computeMeanPeerCount(), 10.0)
 		require.Less(t, s.plannedCounts[MoveReplica], 3*len(s.shards))

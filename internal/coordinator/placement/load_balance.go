@@ -11,8 +11,10 @@ const (
 	// many and light, so balancing their count balances their load.
 	minHeavyLoad      = 500
 	heavyLoadFraction = 1.0 / 32
-	// replicaLoadMargin is to replicas what storeLoadMargin is to leaders.
-	replicaLoadMargin = 0.1
+	// A replica moves only if its store is above the mean load, or the target below it,
+	// by these fractions. They keep noise from moving data.
+	overloadMargin  = 0.15
+	underloadMargin = 0.25
 
 	// Load is split into at least loadedShardsPerStore shards per store, but not below
 	// minSplitLoad rows per second: every shard costs each transaction a request.
@@ -88,15 +90,16 @@ func (b *loadBalancer) compareLoads(x, y storeIndex) int {
 func (b *loadBalancer) chooseLoadMove(s *shardView) (from, to storeIndex) {
 	from, to = noStore, noStore
 	var bestRank [3]float64
-	minDifference := s.Load + max(replicaLoadMargin*b.meanLoad, shardLoadMargin*s.Load)
+	minDifference := s.Load + shardLoadMargin*s.Load
 	for _, source := range s.voters {
 		// Taking from a store near the mean would force another move to refill it.
-		if b.stores[source].heavyLoad-s.Load/2 <= b.meanLoad || !b.hasMoveCapacity(s, source, noStore, maxOptionalMoveCost) {
+		excess := b.stores[source].heavyLoad - b.meanLoad
+		if excess <= s.Load/2 || !b.hasMoveCapacity(s, source, noStore, maxOptionalMoveCost) {
 			continue
 		}
 		for _, target := range b.targets {
 			difference := b.stores[source].heavyLoad - b.stores[target].heavyLoad
-			if difference <= minDifference {
+			if difference <= minDifference || (excess <= overloadMargin*b.meanLoad && difference-excess <= underloadMargin*b.meanLoad) {
 				break
 			}
 			if b.stores[target].moveCost >= maxOptionalMoveCost || s.hasReplica(target) || b.computeConflictChange(s, source, target) > 0 {

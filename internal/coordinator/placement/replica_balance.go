@@ -54,7 +54,8 @@ func (p *planner) isImbalanced(from, to storeIndex) bool {
 
 // isMovable reports whether balancing may move the shard at index.
 func (p *planner) isMovable(index int) bool {
-	return p.shards[index].settled && !p.shards[index].occupied && !p.isMergePending(index)
+	s := &p.shards[index]
+	return s.settled && !s.occupied && !s.IsLoadUnknown && !p.isMergePending(index)
 }
 
 // listMovableShards returns, for each store, the indexes of its shards that the

@@ -43,6 +43,8 @@ type Shard struct {
 	// Load is in rows per second. It should be smoothed, and carried over a
 	// change of leader: a shard that seems idle after a transfer may move again.
 	Load float64
+	// IsLoadUnknown keeps the replicas of a new shard from being balanced as idle ones.
+	IsLoadUnknown bool
 	// MergeableWithPrevious is the caller's verdict that this shard and its
 	// predecessor in key order are both nearly empty and idle.
 	MergeableWithPrevious bool
