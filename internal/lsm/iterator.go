@@ -20,7 +20,7 @@ func (v *View) Close() { v.Runs.Release() }
 // IteratorOptions selects the keys [Lower, Upper). A nil Upper is no bound.
 type IteratorOptions struct {
 	Lower, Upper []byte
-	// If AfterTimestamp is not zero, the iterator may omit any key with a timestamp at
+	// If AfterTimestamp is not zero, the iterator omits every key with a timestamp at
 	// or below it. It then reads only what has been written or rewritten since.
 	AfterTimestamp uint64
 }
@@ -108,7 +108,7 @@ func (it *Iterator) seek(target seekTarget) bool {
 			items = append(items, heapItem{&c.entry, c})
 		}
 	}
-	it.heap.items = items
+	it.heap.items = it.keepRecentKeys(items)
 	it.heap.build()
 	return it.IsValid()
 }

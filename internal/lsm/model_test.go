@@ -113,8 +113,7 @@ func (m *treeModel) check(t *rapid.T) {
 	after := rapid.Uint64Range(0, 12).Draw(t, "after timestamp")
 	keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: after})
 	require.NoError(t, err)
-	isAfter := func(key string) bool { return getTimestamp(key) > after }
-	require.Equal(t, m.listKeys(isAfter), slices.DeleteFunc(keys, func(key string) bool { return m.keys[key] && !isAfter(key) }))
+	require.Equal(t, m.listKeys(func(key string) bool { return after == 0 || getTimestamp(key) > after }), keys)
 }
 
 func TestTreeMatchesSet(t *testing.T) {

@@ -3,10 +3,14 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 )
+
+const minChangeBufferBytes = 4 << 10
 
 // ChangeOptions selects the versions that ScanChanges reads.
 type ChangeOptions struct {
@@ -36,6 +40,10 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 	var scan changeScan
 	finishRow := func() {
 		if len(scan.mutations) > 0 {
+			// Quadrupling copies far less than append's growth by a quarter.
+			if cap(changes)-len(changes) < len(rowPrefix)+len(scan.mutations)+2*binary.MaxVarintLen32 {
+				changes = slices.Grow(changes, min(3*len(changes), options.MaxBytes-len(changes))+minChangeBufferBytes)
+			}
 			row = appendUnescaped(row[:0], rowPrefix[1:len(rowPrefix)-1])
 			changes, scan.mutations = changes.Append(previousRow, row, scan.mutations), scan.mutations[:0]
 			row, previousRow = previousRow, row
@@ -56,15 +64,14 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
 		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != ReservedColumnPrefix)
-		if isSelected && family != familyOutcome && key.getTimestamp() > options.Since && r.advanceToTimestamp(options.Until) {
+		if isSelected && family != familyOutcome && r.advanceToTimestamp(options.Until) {
 			scan.column = appendUnescaped(scan.column[:0], escapedColumn[:len(escapedColumn)-1])
 			if family == FamilyCell {
-				scan.addCell(r, options.Since)
+				scan.addCell(r)
 			} else {
-				scan.addCounter(r, options.Since)
+				scan.addCounter(r)
 			}
-		}
-		if r.isInColumn() {
+		} else {
 			r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
 		}
 	}
@@ -78,10 +85,10 @@ func (r *Reader) advanceToTimestamp(timestamp uint64) bool {
 	return r.getKey().getTimestamp() <= timestamp || r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup))
 }
 
-// isAboveTimestamp reports whether the iterator is on a version of the current column
-// above timestamp.
-func (r *Reader) isAboveTimestamp(timestamp uint64) bool {
-	return r.isInColumn() && r.getKey().getTimestamp() > timestamp
+// advanceInColumn moves to the next key, and reports whether that is in the current column.
+func (r *Reader) advanceInColumn() bool {
+	r.iterator.Next()
+	return r.isInColumn()
 }
 
 // changeScan collects the mutations of one row.
@@ -92,23 +99,16 @@ type changeScan struct {
 	first, last []byte
 }
 
-func (s *changeScan) addCell(r *Reader, since uint64) {
-	var first, last Mutation
-	for ; r.isAboveTimestamp(since); r.iterator.Next() {
-		if last.Operation == 0 {
-			last = s.readVersion(r, s.last[:0])
-			s.last = last.Value
-		} else {
-			first = s.readVersion(r, s.first[:0])
-			s.first = first.Value
-		}
+func (s *changeScan) addCell(r *Reader) {
+	first, last := Mutation{}, s.readVersion(r, s.last[:0])
+	for r.advanceInColumn() {
+		first = s.readVersion(r, s.first[:0])
+		s.first = first.Value
 	}
 	if first.Operation != 0 {
 		s.mutations = s.mutations.Append(first)
 	}
-	if last.Operation != 0 {
-		s.mutations = s.mutations.Append(last)
-	}
+	s.mutations, s.last = s.mutations.Append(last), last.Value
 }
 
 // readVersion returns the current version of a cell, with its value appended to buffer.
@@ -125,8 +125,9 @@ func (s *changeScan) readVersion(r *Reader, buffer []byte) Mutation {
 
 // addCounter ignores rollups: the deltas that one includes stay until the safe point
 // has passed them.
-func (s *changeScan) addCounter(r *Reader, since uint64) {
-	for r.sum = r.sum[:0]; r.isAboveTimestamp(since); r.iterator.Next() {
+func (s *changeScan) addCounter(r *Reader) {
+	r.sum = r.sum[:0]
+	for isInColumn := true; isInColumn; isInColumn = r.advanceInColumn() {
 		if r.getKey().getKind() == kindDelta {
 			r.sum = r.sum.AddEncoded(r.getValue())
 		}
