@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"strings"
 	"sync"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -37,7 +38,8 @@ type Change struct {
 // Applied to the snapshot at since, they give this snapshot. rows.Limit is ignored.
 //
 // It fails with ErrSnapshotTooOld once garbage collection has passed since, and ends
-// after yielding an error. Its memory does not depend on the number of changes.
+// after yielding an error. Its memory does not depend on the number of changes, which
+// share blocks of memory: clone what is kept for long.
 func (s *Snapshot) ScanChanges(ctx context.Context, rows Range, since Timestamp) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		start, end, err := rows.getSpan()
@@ -129,17 +131,27 @@ type changeDecoder struct {
 	table string
 	// column is the last column's name, which the next change usually shares.
 	column string
-	// deltas is the unused end of a block that many counters share.
+	// rows and deltas are the blocks that the next changes are allocated from.
+	rows   strings.Builder
 	deltas mvcc.Vector
 }
 
-// deltaBlockLength is the number of elements in such a block.
-const deltaBlockLength = 1024
+// The lengths of those blocks.
+const rowBlockLength, deltaBlockLength = 8 << 10, 1 << 10
+
+func (d *changeDecoder) copyRow(row []byte) string {
+	if d.rows.Cap()-d.rows.Len() < len(row) {
+		d.rows.Reset()
+		d.rows.Grow(max(len(row), rowBlockLength))
+	}
+	d.rows.Write(row)
+	return d.rows.String()[d.rows.Len()-len(row):]
+}
 
 // yieldChanges reports whether yield accepted all the changes of page.
 func (d *changeDecoder) yieldChanges(page mvcc.Batch, yield func(Change, error) bool) bool {
 	for rowKey, mutations := range page.All() {
-		row := string(rowKey[len(d.table)+1:])
+		row := d.copyRow(rowKey[len(d.table)+1:])
 		var change Change
 		for mutation := range mutations.All() {
 			write := Write{Value: mutation.Value, IsDelete: mutation.Operation == mvcc.OperationDelete}

@@ -10,8 +10,8 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 )
 
-// This file holds all that depends on how reverse links and inbound counts are
-// stored:
+// This file and inlinks_decoder.go hold all that depends on how reverse links and
+// inbound counts are stored:
 //
 //	target key, inlinkSeparator                      counter of links
 //	target key, inlinkSeparator, relative source key  crawl.Rel, anchor
@@ -206,41 +206,4 @@ func scanInlinks(ctx context.Context, reader client.Reader, rows client.Range) i
 
 func scanInlinkCounts(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[InlinkCount, error] {
 	return decodeRows(reader.ScanCounters(ctx, rows), new(inlinkDecoder).decodeCount)
-}
-
-// inlinkDecoder decodes the target once for all its consecutive rows.
-type inlinkDecoder struct {
-	targetKey, target string
-	isTargetValid     bool
-}
-
-// cutTarget sets d.target, and returns the rest of the row.
-func (d *inlinkDecoder) cutTarget(key client.Key) (relativeSourceKey string, ok bool) {
-	targetKey, relativeSourceKey, hasSeparator := strings.Cut(key.Row, inlinkSeparator)
-	if targetKey != d.targetKey {
-		d.targetKey = targetKey
-		d.target, d.isTargetValid = decodeURLKey(targetKey)
-	}
-	return relativeSourceKey, d.isTargetValid && hasSeparator && key.Column == valueColumn
-}
-
-// decodeLink returns only the target and the source for a deletion.
-func (d *inlinkDecoder) decodeLink(key client.Key, write client.Write) (Inlink, error) {
-	relativeSourceKey, isTargetValid := d.cutTarget(key)
-	source, isSourceValid := decodeURLKey(decodeRelativeSourceKey(d.targetKey, relativeSourceKey))
-	switch {
-	case !isTargetValid || !isSourceValid || (len(write.Value) == 0 && !write.IsDelete):
-		return Inlink{}, &MalformedRowError{Key: key}
-	case write.IsDelete:
-		return Inlink{Target: d.target, Source: source}, nil
-	default:
-		return Inlink{Target: d.target, Source: source, Rel: crawl.Rel(write.Value[0]) &^ updateFlag, Anchor: string(write.Value[1:])}, nil
-	}
-}
-
-func (d *inlinkDecoder) decodeCount(counter client.Counter) (InlinkCount, error) {
-	if rest, ok := d.cutTarget(counter.Key); !ok || rest != "" || len(counter.Values) > 1 {
-		return InlinkCount{}, &MalformedRowError{Key: counter.Key}
-	}
-	return InlinkCount{Target: d.target, Count: counter.GetValue(0)}, nil
 }

@@ -149,7 +149,8 @@ func decodeMemberKey(row string) (contentHash, url string, ok bool) {
 	return contentHash, remainder[2:], true
 }
 
-const arenaChunkBytes = 16 << 10
+// An arena's chunks double between these sizes.
+const minArenaChunkBytes, maxArenaChunkBytes = 1 << 10, 16 << 10
 
 // stringArena allocates many short immutable strings from a few large chunks.
 type stringArena struct {
@@ -161,8 +162,9 @@ type stringArena struct {
 // caller writes to it becomes the result of the next endString.
 func (a *stringArena) beginString(byteCount int) *strings.Builder {
 	if a.chunk.Cap()-a.chunk.Len() < byteCount {
+		chunkBytes := min(max(2*a.chunk.Cap(), minArenaChunkBytes), maxArenaChunkBytes)
 		a.chunk.Reset()
-		a.chunk.Grow(max(byteCount, arenaChunkBytes))
+		a.chunk.Grow(max(byteCount, chunkBytes))
 	}
 	a.start = a.chunk.Len()
 	return &a.chunk

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"strconv"
 
 	"github.com/go-faster/jx"
@@ -33,9 +34,25 @@ func (e *lineEncoder[Row]) flushRows() error {
 
 // appendStringField appends prefix, which ends in a field name, and value.
 func appendStringField(line []byte, prefix, value string) []byte {
-	writer := jx.Writer{Buf: append(line, prefix...)}
+	line = append(line, prefix...)
+	if quoted := append(append(line, '"'), value...); isPlainText(quoted[len(line)+1:]) {
+		return append(quoted, '"')
+	}
+	writer := jx.Writer{Buf: line}
 	writer.Str(value)
 	return writer.Buf
+}
+
+// isPlainText reports, eight bytes at a time, whether text has that many and none is
+// a control character, a quotation mark or a backslash.
+func isPlainText(text []byte) bool {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	var borrows uint64
+	for start := 0; start < len(text) && len(text) >= 8; start += 8 {
+		word := binary.LittleEndian.Uint64(text[min(start, len(text)-8):])
+		borrows |= ((word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)) &^ word
+	}
+	return len(text) >= 8 && borrows&highBits == 0
 }
 
 func appendNumberField(line []byte, prefix string, value int64) []byte {
