@@ -73,6 +73,10 @@ type message interface {
 	UnmarshalVTUnsafe(data []byte) error
 }
 
+// bufferPool has more sizes than gRPC's own, which clears 1 MiB for any message over
+// 32 KiB. Its constructor fails only for an exponent that overflows an int.
+var bufferPool, _ = mem.NewBinaryTieredBufferPool(8, 10, 12, 14, 15, 16, 17, 18, 19, 20, 21, 22)
+
 // codec uses the generated encoders. The byte and string fields of a decoded
 // message share one buffer, so clone a small field before keeping it for long.
 type codec struct{}
@@ -83,12 +87,11 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	source := value.(message)
 	size := source.SizeVT()
 	recordSentMessage(size)
-	pool := mem.DefaultBufferPool()
-	buffer := pool.Get(size)
+	buffer := bufferPool.Get(size)
 	if _, err := source.MarshalToSizedBufferVT((*buffer)[:size]); err != nil {
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
+	return mem.BufferSlice{mem.NewBuffer(buffer, bufferPool)}, nil
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
