@@ -44,6 +44,7 @@ type Reader struct {
 	// isInGroup is set while iterator ends with the group of its last seek.
 	isInGroup    bool
 	err          error
+	foundGaps    []foundGap
 	columnPrefix []byte
 	seekKey      []byte
 	sum          Vector
@@ -63,7 +64,12 @@ func (r *Reader) Close() error {
 	if r.referenceIterator != nil {
 		err = cmp.Or(err, r.referenceIterator.Close())
 	}
-	return cmp.Or(err, r.err)
+	if err = cmp.Or(err, r.err); err == nil {
+		for _, found := range r.foundGaps {
+			found.gaps.add(found.gap)
+		}
+	}
+	return err
 }
 
 // Get returns the value of a cell or the encoded sum of a counter at timestamp.
@@ -117,6 +123,10 @@ type ScanOptions struct {
 	Timestamp uint64
 	// The scan stops at the first row boundary after it reaches either limit.
 	MaxCells, MaxBytes int
+	// Gaps, if set, lets the scan skip deleted cells. It adds to them if IsStable is
+	// set, which says that nothing more can commit at or below Timestamp.
+	Gaps     *Gaps
+	IsStable bool
 }
 
 // Scan returns the existing cells or non-zero counters of the reader's rows.
@@ -129,20 +139,26 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 	var rowPrefix []byte
 	byteCount := 0
 	r.startScan()
-	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
+	gaps := r.startGapScan(&options, selector)
+	defer gaps.closeChanges()
+	for ; r.iterator.IsValid(); gaps.countSteps(1) {
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)
 		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
-			if len(cells) >= options.MaxCells || byteCount >= options.MaxBytes || columnCount >= maxScannedColumns {
+			if len(cells) >= options.MaxCells || byteCount >= options.MaxBytes || gaps.stepCount >= maxScannedColumns {
+				gaps.endEmptyRows(key[:rowPrefixLength])
 				return cells, DecodeRow(key)
 			}
-			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
+			if rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...); gaps.enterRow(rowPrefix) {
+				continue
+			}
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		suffix := r.columnPrefix[rowPrefixLength:]
 		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || suffix[1] != ReservedColumnPrefix)
 		if isSelected && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), options.Timestamp, kindRollup)) {
 			if cell := r.readColumn(options.Family); cell != nil {
+				gaps.endEmptyRows(rowPrefix)
 				cell.Row = DecodeRow(rowPrefix)
 				cell.Column, _ = cutEscaped(suffix[1:])
 				cells = append(cells, cell)
@@ -151,6 +167,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 		}
 		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
 	}
+	gaps.endEmptyRows(r.span.Upper)
 	return cells, nil
 }
 

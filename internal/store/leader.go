@@ -42,6 +42,7 @@ type leader struct {
 	isAdvancingStable, isRollingUp, isScanning atomic.Bool
 	latches                                    latchTable
 	proposer                                   proposer
+	gaps                                       mvcc.Gaps
 
 	mutex           sync.Mutex
 	stableTimestamp uint64

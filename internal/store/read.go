@@ -71,7 +71,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 			isLongSum = true
 			l.requestRollup(row, column)
 		}
-		fillResponse(reader, request, response)
+		l.fillResponse(reader, request, response, response.Timestamp <= stable)
 	})
 	if err == nil && isStableSum && isLongSum {
 		l.storeStableSum(request.Keys[0], stable, response.Cells[0])
@@ -99,8 +99,7 @@ func (l *leader) storeStableSum(counter *pb.Cell, timestamp uint64, sum *pb.Cell
 	}
 }
 
-// validateRead keeps seeks within the iterator's bounds: the engine reports any
-// other seek as an error, and an engine error stops the node.
+// validateRead refuses a read that the shard would answer wrongly or only in part.
 func validateRead(c call, request *pb.ReadRequest) error {
 	keys := request.Keys
 	switch {
@@ -117,7 +116,7 @@ func validateRead(c call, request *pb.ReadRequest) error {
 	}
 }
 
-func fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse) {
+func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, isStable bool) {
 	if request.SinceTimestamp != 0 {
 		response.Changes, response.ResumeRow = reader.ScanChanges(mvcc.ChangeOptions{
 			Column: request.Column, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
@@ -131,6 +130,7 @@ func fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.Rea
 	if len(request.Keys) == 0 {
 		response.Cells, response.ResumeRow = reader.Scan(mvcc.ScanOptions{
 			Family: family, Column: request.Column, Timestamp: response.Timestamp, MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
+			Gaps: &l.gaps, IsStable: isStable,
 		})
 		return
 	}

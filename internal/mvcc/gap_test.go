@@ -1,0 +1,65 @@
+package mvcc
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (m *modelledEngine) setRow(index int, operation Operation) {
+	m.commitMutation(fmt.Sprintf("group\x00%05d", index), Mutation{Operation: operation, Column: []byte("c"), Value: []byte{}})
+}
+
+func newEngineWithDeletedRows(t *testing.T, rowCount int) *modelledEngine {
+	m := newModelledEngine(t)
+	for _, operation := range []Operation{OperationSet, OperationDelete} {
+		for index := range rowCount {
+			m.setRow(index, operation)
+		}
+		m.flush()
+	}
+	m.setRow(rowCount, OperationSet)
+	return m
+}
+
+// Rows return and disappear inside the gaps, and scans go back to before that.
+func TestGapsChangeNoScan(t *testing.T) {
+	t.Parallel()
+	const rowCount = 4 * minGapSteps
+	m, gaps, random := newEngineWithDeletedRows(t, rowCount), &Gaps{}, rand.New(rand.NewPCG(1, 0))
+	timestamps := []uint64{m.lastTimestamp - 20, m.lastTimestamp}
+	for round := range 40 {
+		for _, timestamp := range []uint64{m.lastTimestamp, timestamps[random.IntN(len(timestamps))]} {
+			options := ScanOptions{Family: FamilyCell, Timestamp: timestamp, MaxCells: 1 + random.IntN(3), MaxBytes: math.MaxInt}
+			if round%5 == 4 {
+				options.Column = []byte("other")
+			}
+			expected := m.scanInPages(options)
+			options.Gaps, options.IsStable = gaps, true
+			require.Equal(t, expected, m.scanInPages(options), "round %d at %d", round, timestamp)
+		}
+		m.setRow(random.IntN(8)*rowCount/8+random.IntN(2), []Operation{OperationSet, OperationDelete, OperationDelete}[random.IntN(3)])
+		if timestamps = append(timestamps, m.lastTimestamp); round%7 == 0 {
+			m.flush()
+		}
+	}
+	require.NotEmpty(t, gaps.gaps)
+}
+
+func TestScanSkipsGapThatStableScanFound(t *testing.T) {
+	t.Parallel()
+	// Each row also has two outcome records in one column.
+	m, gaps := newEngineWithDeletedRows(t, maxScannedColumns*3/4), &Gaps{}
+	countPages := func(isStable bool) (pageCount int) {
+		for start := []byte{}; start != nil; pageCount++ {
+			m.read(start, func(reader *Reader) {
+				_, start = reader.Scan(ScanOptions{Family: FamilyCell, Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, IsStable: isStable})
+			})
+		}
+		return pageCount
+	}
+	require.Equal(t, []int{2, 2, 1}, []int{countPages(false), countPages(true), countPages(false)})
+}
