@@ -127,6 +127,12 @@ func (n *Node) GetPath(name string) string { return n.FS.PathJoin(n.DataDirector
 // Fail stops the node, and makes Run return the first such error.
 func (n *Node) Fail(err error) { n.cancel(fatalError{err}) }
 
+// HasFailed reports whether Fail has ended the context that Run gave to the role.
+func HasFailed(ctx context.Context) bool {
+	_, isFatal := errors.AsType[fatalError](context.Cause(ctx))
+	return isFatal
+}
+
 // Serve starts to accept connections.
 func (n *Node) Serve() {
 	go func() {

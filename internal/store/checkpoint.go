@@ -85,7 +85,7 @@ func (a *applier) storeNewRange(changeRuns func(runs lsm.Runs, edit *catalogEdit
 	a.catalogMutex.Lock()
 	defer a.catalogMutex.Unlock()
 	a.endRange()
-	a.rangeContext, a.endRange = context.WithCancel(a.store.ctx)
+	a.rangeContext, a.endRange = context.WithCancel(context.Background())
 	var next lsm.Runs
 	err := a.flushTree(c, func(runs lsm.Runs) (err error) {
 		edit := &catalogEdit{}

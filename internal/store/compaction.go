@@ -17,6 +17,8 @@ import (
 const (
 	// maxMemtableBytes bounds the duration of one flush.
 	maxMemtableBytes = 64 << 20
+	// A memtable of smallMemtableBytes takes a few milliseconds to flush or to replay.
+	smallMemtableBytes = 1 << 20
 	// A store refuses ingest while a shard has overloadRunCount runs that wait for a merge.
 	overloadRunCount = 64
 	// A shard is collected once this fraction of its keys or bytes has not been

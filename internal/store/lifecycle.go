@@ -84,7 +84,7 @@ func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campai
 	r := &replica{store: s, id: raftlog.ID{Group: shardID, Replica: state.Shard.Membership.FindNode(s.GetID()).GetReplicaId()}}
 	r.tree = s.directory.NewTree(s.catalog.getRuns(shardID))
 	r.writer = mvcc.NewWriter(r.tree, &stored)
-	r.rangeContext, r.endRange = context.WithCancel(s.ctx)
+	r.rangeContext, r.endRange = context.WithCancel(context.Background())
 	r.state.Store(state)
 	r.storedState.Store(state)
 	r.group, err = s.host.NewGroup(multiraft.GroupConfig{

@@ -10,13 +10,10 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxSplitFlushBytes is the size of a memtable that takes a few milliseconds to flush.
-const maxSplitFlushBytes = 1 << 20
-
 // prepareSplit flushes the shard on every replica, since a split does that with
 // the shard stopped. The other replicas take about as long as this one.
 func (l *leader) prepareSplit() error {
-	if l.replica.tree.GetStatus().ActiveBytes <= maxSplitFlushBytes {
+	if l.replica.tree.GetStatus().ActiveBytes <= smallMemtableBytes {
 		return nil
 	}
 	if err := l.proposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true}); err != nil {

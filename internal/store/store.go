@@ -136,10 +136,23 @@ func (s *store) run() (err error) {
 
 	<-s.ctx.Done()
 	s.lifecycle <- struct{}{}
-	for _, r := range s.listReplicas() {
-		s.stopReplica(r)
+	replicas := s.listReplicas()
+	for _, r := range replicas {
+		r.group.Stop()
+		r.StepDown()
 	}
 	s.Server.Stop()
+	for _, r := range replicas {
+		s.tasks.Go(func() {
+			// The checkpoint only shortens the next start, so a failed node does without.
+			if !node.HasFailed(s.ctx) && r.tree.GetStatus().ActiveBytes > smallMemtableBytes {
+				if err := r.writeCheckpoint(); err != nil {
+					s.Logger.Warn("no checkpoint was written at shutdown", "shard", r.id.Group, "error", err)
+				}
+			}
+			r.closeTree()
+		})
+	}
 	s.tasks.Wait()
 	return nil
 }
