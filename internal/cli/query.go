@@ -27,7 +27,7 @@ func newQueryCommand(command *cobra.Command, query func(ctx context.Context, con
 	command, options := newClientCommand(command, func(ctx context.Context, connection *connection, arguments []string) error {
 		err := query(ctx, connection, arguments[0], readOptions)
 		if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeInvalidRequest {
-			return newUsageError("%s", failure.Message)
+			return newUsageError("%s", escapeText(failure.Message))
 		}
 		return err
 	})

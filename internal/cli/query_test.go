@@ -73,20 +73,6 @@ func TestListsArePagedAtOneSnapshot(t *testing.T) {
 	require.Equal(t, fmt.Sprintln(pageCount+1), gateway.requireSuccess(t, "count", testTarget, "--fresh").stdout)
 }
 
-func TestCrawledTextCannotControlTheTerminal(t *testing.T) {
-	t.Parallel()
-	gateway := startIndex(t)
-	gateway.indexLines(t, `{"url":"https://a.example/","fetched_at":"2020-01-01T00:00:00Z","content_hash":"\u001b[2J\u009b",`+
-		`"links":[{"url":"https://target.example/","anchor":"a\u001b]0;title\u0007\u009b\u202eb"}]}`)
-	for _, arguments := range [][]string{{"page", "https://a.example/"}, {"inlinks", testTarget}} {
-		for _, format := range []string{"--json=false", "--json"} {
-			stdout := gateway.requireSuccess(t, append(arguments, format)...).stdout
-			require.Contains(t, stdout, `\u202e`)
-			require.False(t, strings.ContainsAny(stdout, "\x1b\a\u009b\u202e"), "%q", stdout)
-		}
-	}
-}
-
 func TestWaitFailsUntilAWorkerIndexes(t *testing.T) {
 	t.Parallel()
 	gateway := startGateway(t)

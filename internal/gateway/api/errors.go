@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -57,8 +58,11 @@ type Error struct {
 	BlockedRows []BlockedRow `json:"blocked_rows,omitempty"`
 }
 
-// Error returns the message and the HTTP status.
-func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }
+// Error returns the message and the HTTP status on one line, so that crawled text
+// in the message cannot pass for another line of a terminal or log.
+func (e *Error) Error() string {
+	return fmt.Sprintf("%s (HTTP %d)", strings.ReplaceAll(e.Message, "\n", `\n`), e.StatusCode)
+}
 
 // ErrorResponse is the body of every response whose status is not 200.
 type ErrorResponse struct {
