@@ -87,6 +87,8 @@ func Wait(ctx context.Context, c *client.Client, observer Observer, through clie
 	if err != nil {
 		if ctx.Err() != nil && len(blockedRows) > 0 {
 			err = errors.Join(err, &BlockedError{Rows: blockedRows})
+		} else if ctx.Err() != nil && progress.Backlog > 0 {
+			err = fmt.Errorf("the watermark is %s, and %d rows wait for a worker: %w", progress.Processed, progress.Backlog, err)
 		}
 		return Watermark{}, err
 	}

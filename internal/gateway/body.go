@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -28,6 +30,17 @@ func discardBody(incoming *request) {
 		// After an error the server closes the connection.
 		_, _ = io.Copy(io.Discard, incoming.Body)
 	}
+}
+
+// checkContentEncoding refuses a body that is compressed other than with one of
+// accepted, which the handler detects from its bytes.
+func (r *request) checkContentEncoding(accepted ...string) error {
+	accepted = append(accepted, "identity")
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !slices.Contains(accepted, strings.ToLower(encoding)) {
+		discardBody(r)
+		return newInvalidRequestError("Content-Encoding is %.100q, expected one of: %s", encoding, strings.Join(accepted, ", "))
+	}
+	return nil
 }
 
 // bodyReader reads a request body and fails if no byte arrives for idleTimeout.

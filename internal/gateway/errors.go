@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -51,7 +52,9 @@ func classifyError(ctx context.Context, err error) *api.Error {
 		if _, ok := errors.AsType[timeoutError](cause); ok {
 			code = api.CodeTimeout
 		}
-		return newError(code, "%v: %v", cause, err)
+		// err names the step that was interrupted, and usually ends with the cause.
+		step := strings.TrimSuffix(strings.TrimSuffix(err.Error(), cause.Error()), ctx.Err().Error())
+		return newError(code, "%s", strings.TrimRight(fmt.Sprintf("%v: %s", cause, step), ": "))
 	}
 	code := api.CodeInternal
 	switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,6 +91,13 @@ func (s *service) getIngestStatus() api.IngestStatus {
 }
 
 func (s *service) handleIngest(ctx context.Context, incoming *request) (any, error) {
+	if err := incoming.checkContentEncoding("gzip", "x-gzip", "zstd"); err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(incoming.Header.Get("Content-Type"), "multipart/") {
+		discardBody(incoming)
+		return nil, newInvalidRequestError("body is a multipart form, expected the file itself, as curl --data-binary @FILE sends it")
+	}
 	ingest := s.ingestBody
 	switch priority := api.Priority(incoming.parameters.Get("priority")); {
 	case priority == api.PriorityBulk:
@@ -118,7 +126,7 @@ func (s *service) ingestBody(ctx context.Context, incoming *request) (*api.Inges
 	submission := s.batcher.newSubmission()
 	response, err := s.submitRecords(ctx, incoming, submission)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("read and queue the records of the body: %w", err)
 	}
 	outcome, err := submission.waitForPages(ctx)
 	if err != nil {

@@ -3,10 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
-	"io"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -18,11 +14,8 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-const (
-	maxLookupBodyBytes = 8 << 20
-	// lookupParallelism bounds the lists that one lookup reads at once.
-	lookupParallelism = 16
-)
+// lookupParallelism bounds the lists that one lookup reads at once.
+const lookupParallelism = 16
 
 var lookupViews = []string{api.ViewCount, api.ViewInlinks, api.ViewDuplicates, api.ViewDomain, api.ViewPage}
 
@@ -40,7 +33,7 @@ func (s *service) handleLookup(ctx context.Context, incoming *request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	body, err := decodeLookupBody(incoming)
+	body, err := decodeLookupBody(ctx, incoming)
 	if err != nil {
 		return nil, err
 	}
@@ -71,20 +64,6 @@ func (s *service) handleLookup(ctx context.Context, incoming *request) (any, err
 		}
 	}
 	return api.LookupResponse{Results: results, Snapshot: snapshot}, nil
-}
-
-func decodeLookupBody(incoming *request) (body api.LookupRequest, err error) {
-	reader := newBodyReader(incoming)
-	defer reader.Close()
-	decoder := json.NewDecoder(http.MaxBytesReader(incoming.writer, reader, maxLookupBodyBytes))
-	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(&body); err == nil {
-		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
-			return body, nil
-		}
-		err = cmp.Or(err, errors.New("data follows the JSON object"))
-	}
-	return body, newInvalidRequestError("body is not a lookup request of at most %d bytes: %v", maxLookupBodyBytes, err)
 }
 
 func newLookup(body api.LookupRequest) (*lookup, error) {

@@ -126,6 +126,9 @@ func TestStatusAndWaitWithoutWorker(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, api.PageSummary{State: api.StateAbsent, Pending: true}, page.PageSummary)
 	require.Contains(t, gateway.requireRefusal(api.CodeTimeout, http.MethodPost, "/v1/wait?timeout=50ms", "").Message, "50ms")
+	waitUntil(t, func() bool {
+		return strings.HasSuffix(gateway.requireRefusal(api.CodeTimeout, http.MethodPost, "/v1/wait?timeout=200ms", "").Message, "4 rows wait for a worker")
+	})
 
 	startWorker(t, cluster)
 	waited, err := gateway.Wait(t.Context(), ingested.CommitTimestamp)

@@ -45,11 +45,17 @@ func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, er
 		return nil, err
 	}
 	paginateInlinks(list, query, snapshot.Timestamp)
+	if list.NextCursor != "" && query.after != "" {
+		s.cursorPins.extendPin(snapshot.Timestamp)
+	}
 	return api.InlinksResponse{Target: query.url, InlinkList: *list, Snapshot: snapshot}, nil
 }
 
 // readInlinkList reads one item more than query.limit, for paginateInlinks.
 func readInlinkList(ctx context.Context, reader client.Reader, query listQuery, count int64) (*api.InlinkList, error) {
+	if count == 0 {
+		return newInlinkList(0, nil), nil
+	}
 	links, err := linkindex.ListInlinks(ctx, reader, query.url, query.after, query.limit+1)
 	return newInlinkList(count, links), err
 }
@@ -87,6 +93,9 @@ func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any,
 		return nil, err
 	}
 	paginateMembers(cluster, query, snapshot.Timestamp)
+	if cluster.NextCursor != "" && query.after != "" {
+		s.cursorPins.extendPin(snapshot.Timestamp)
+	}
 	return api.DuplicatesResponse{URL: query.url, Cluster: *cluster, Snapshot: snapshot}, nil
 }
 
@@ -101,6 +110,10 @@ func readCluster(ctx context.Context, reader client.Reader, query listQuery, pag
 	var err error
 	if cluster.Size, err = linkindex.GetClusterSize(ctx, reader, page.ContentHash); err != nil {
 		return nil, err
+	}
+	if cluster.Size == 1 && query.after == "" {
+		cluster.Members, cluster.CanonicalURL = []string{query.url}, query.url
+		return cluster, nil
 	}
 	members, err := linkindex.ListClusterMembers(ctx, reader, page.ContentHash, query.after, query.limit+1)
 	cluster.Members = append(cluster.Members, members...)

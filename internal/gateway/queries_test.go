@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"regexp"
 	"slices"
@@ -188,6 +192,46 @@ func TestLookupReturnsSeveralViewsAtOneSnapshot(t *testing.T) {
 	require.NotZero(t, response.Timestamp)
 }
 
+func TestLookupAgreesWithSingleQueries(t *testing.T) {
+	gateway, _ := startSystem(t)
+	gateway.indexLines(formatLine("http://a.com/", 1, `"content_hash":"h","links":["/caf%E9"]`))
+	statusCode, body := gateway.sendRaw(http.MethodPost, "/v1/lookup", "\ufeff{\"urls\":[\"http://a.com/caf\xe9\",\"http://a.com/\"],\"views\":[\"inlinks\",\"duplicates\"]}")
+	require.Equal(t, http.StatusOK, statusCode, body)
+	require.Contains(t, body, `{"url":"http://a.com/caf%E9","inlinks":{"count":1,"inlinks":[{"source":"http://a.com/",`)
+	require.Contains(t, body, `"inlinks":{"count":0,"inlinks":[]},"duplicates":{"content_hash":"h","size":1,"canonical_url":"http://a.com/","members":["http://a.com/"]}`)
+	require.EqualValues(t, 1, gateway.getCount("http://a.com/caf\xe9", api.ReadOptions{}).Count)
+}
+
+func TestTimeoutInterruptsStalledBody(t *testing.T) {
+	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), defaultIngestLimits)
+	for path, expected := range map[string]string{"/v1/lookup": "read request body", "/v1/ingest": "read and queue the records of the body"} {
+		body, writer := io.Pipe()
+		defer writer.Close()
+		response, err := http.Post(gateway.endpoint+path+"?timeout=50ms", "", io.MultiReader(strings.NewReader("{"), body))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		var failure api.ErrorResponse
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&failure))
+		require.Equal(t, "request exceeded its timeout of 50ms: "+expected, failure.Error.Message)
+	}
+}
+
+func TestWaitingQueriesLeaveSlotsForOthers(t *testing.T) {
+	for _, route := range listRoutes() {
+		if route.path != "/v1/count" && route.path != "/v1/lookup" {
+			continue
+		}
+		require.True(t, route.concurrency.waiting.slots.TryAcquire(route.concurrency.waiting.limit))
+		route.handle = func(*service, context.Context, *request) (any, error) { return nil, nil }
+		serve := func(query string) *api.Error {
+			_, failure := route.serveRequest(&service{}, &request{Request: httptest.NewRequest(route.method, route.path+query, nil)})
+			return failure
+		}
+		require.Contains(t, serve("?indexed_through=1").Message, "with indexed_through")
+		require.Nil(t, serve(""))
+	}
+}
+
 func TestInvalidRequestsNameTheCause(t *testing.T) {
 	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), defaultIngestLimits)
 	const count = "/v1/count?url=" + targetURL
@@ -212,7 +256,11 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 		require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodGet, target, "").Message, expected)
 	}
 	for body, expected := range map[string]string{
-		``:                                 "not a lookup request",
+		``:                "body is empty",
+		`["a"]`:           "body is a JSON array",
+		`{"urls":"a"}`:    "field urls has a string",
+		`{"urls":["a"],}`: "not JSON at byte 15",
+		strings.Repeat(" ", maxLookupBodyBytes+1): "limit of 8388608 bytes",
 		`{"url":"a"}`:                      `"url"`,
 		`{"urls":["a"]} {}`:                "follows",
 		`{"urls":[]}`:                      "urls has 0 items",
@@ -221,6 +269,13 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 		fmt.Sprintf(`{"urls":[%s"a"]}`, strings.Repeat(`"a",`, api.MaxLookupURLs)): "1001 items",
 	} {
 		require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodPost, "/v1/lookup", body).Message, expected)
+	}
+	for expected, request := range map[string][]string{
+		`Content-Encoding is "gzip"`: {"/v1/lookup", "Content-Encoding", "gzip"},
+		"expected one of: gzip":      {"/v1/ingest", "Content-Encoding", "br"},
+		"multipart":                  {"/v1/ingest", "Content-Type", "multipart/form-data; boundary=b"},
+	} {
+		require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodPost, request[0], "body", request[1:]...).Message, expected)
 	}
 	gateway.requireRefusal(api.CodeNotFound, http.MethodGet, "/v1/unknown", "")
 	gateway.requireRefusal(api.CodeNotFound, http.MethodGet, "/v1/export/unknown.jsonl", "")

@@ -43,7 +43,8 @@ type service struct {
 	largeRecordSlots *semaphore.Weighted
 	counters         ingestCounters
 
-	sampler sampler
+	cursorPins *cursorPins
+	sampler    sampler
 }
 
 // newService returns a service whose ingest transactions run until ctx ends.
@@ -52,6 +53,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		cluster:          cluster,
 		index:            index,
 		logger:           logger,
+		cursorPins:       newCursorPins(ctx, cluster),
 		running:          running,
 		batcher:          newBatcher(ctx, index, limits),
 		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
@@ -78,6 +80,9 @@ type concurrencyLimit struct {
 	kind  string
 	limit int64
 	slots *semaphore.Weighted
+	// waiting, if not nil, applies instead to requests that have indexed_through, so
+	// that a stalled index does not let them take every slot.
+	waiting *concurrencyLimit
 }
 
 func newConcurrencyLimit(kind string, limit int64) *concurrencyLimit {
@@ -99,6 +104,9 @@ type route struct {
 func listRoutes() []route {
 	const get, post = http.MethodGet, http.MethodPost
 	queries := newConcurrencyLimit("queries", 1024)
+	queries.waiting = newConcurrencyLimit("queries with indexed_through", 1024)
+	lookups := newConcurrencyLimit("lookups", 128)
+	lookups.waiting = newConcurrencyLimit("lookups with indexed_through", 128)
 	waits := newConcurrencyLimit("waits and operator commands", 1024)
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
 	reading := func(names ...string) []string {
@@ -113,7 +121,7 @@ func listRoutes() []route {
 		{get, "/v1/duplicates", (*service).handleDuplicates, reading("url", "limit", "cursor"), queryTimeout, queries},
 		{get, "/v1/domain", (*service).handleDomain, reading("name"), queryTimeout, queries},
 		{get, "/v1/page", (*service).handlePage, reading("url"), queryTimeout, queries},
-		{post, "/v1/lookup", (*service).handleLookup, reading(), queryTimeout, newConcurrencyLimit("lookups", 128)},
+		{post, "/v1/lookup", (*service).handleLookup, reading(), queryTimeout, lookups},
 		{get, "/v1/export/{file}", (*service).handleExport, reading(), 0, newConcurrencyLimit("export streams", 40)},
 		{get, "/v1/changes", (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
 		{post, "/v1/verify", (*service).handleVerify, []string{"replicas"}, 0, newConcurrencyLimit("verifications", 4)},
@@ -188,6 +196,9 @@ func (r *route) serveRequest(s *service, incoming *request) (any, *api.Error) {
 		return nil, newError(api.CodeUnavailable, "gateway is starting: the index is not open yet")
 	}
 	if limit := r.concurrency; limit != nil {
+		if limit.waiting != nil && incoming.parameters.Has("indexed_through") {
+			limit = limit.waiting
+		}
 		if !limit.slots.TryAcquire(1) {
 			return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent %s", limit.limit, limit.kind)
 		}

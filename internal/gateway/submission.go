@@ -131,7 +131,7 @@ func (s *submission) waitForPages(ctx context.Context) (submissionOutcome, error
 	s.mutex.Unlock()
 	select {
 	case <-ctx.Done():
-		return submissionOutcome{}, ctx.Err()
+		return submissionOutcome{}, fmt.Errorf("wait until the pages are committed: %w", ctx.Err())
 	case <-s.done:
 	}
 	if s.firstErr != nil {

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+func TestCursorInUseOutlivesTheRetention(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{Retention: 5 * time.Second})
+	startWorker(t, cluster)
+	gateway := startGateway(t, cluster, defaultIngestLimits)
+	gateway.indexLines(append(sampleLines, formatLine("http://c.org/", 1, linkToTarget))...)
+	first, err := gateway.Inlinks(t.Context(), targetURL, api.ListOptions{Limit: 1})
+	require.NoError(t, err)
+	requireSecondPage := func() {
+		second, err := gateway.Inlinks(t.Context(), targetURL, api.ListOptions{Limit: 1, Cursor: first.NextCursor})
+		require.NoError(t, err)
+		require.Equal(t, "http://b.org/", second.Inlinks[0].Source)
+	}
+	// Without the pin, the safe point would pass the snapshot instead of stopping at it.
+	waitUntil(t, func() bool {
+		requireSecondPage()
+		return gateway.getStatus().Cluster.SafePoint >= first.Timestamp
+	})
+	require.Equal(t, first.Timestamp, gateway.getStatus().Cluster.SafePoint)
+	requireSecondPage()
+}
+
+func TestCursorPinsAreBoundedAndExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pinCount atomic.Int64
+		pins := newCursorPins(t.Context(), nil)
+		pins.pin = func(_ context.Context, snapshot client.Timestamp) (func(), error) {
+			if snapshot == 0 {
+				return nil, client.ErrSnapshotTooOld
+			}
+			pinCount.Add(1)
+			return func() { pinCount.Add(-1) }, nil
+		}
+		requirePinsAfter := func(delay time.Duration, expected int64) {
+			time.Sleep(delay)
+			synctest.Wait()
+			require.Equal(t, expected, pinCount.Load())
+		}
+		for snapshot := range client.Timestamp(2 * maxCursorPins) {
+			pins.extendPin(snapshot)
+			synctest.Wait()
+		}
+		requirePinsAfter(cursorPinTimeout/2, maxCursorPins)
+		pins.extendPin(1)
+		requirePinsAfter(cursorPinTimeout/2, 1)
+		requirePinsAfter(cursorPinTimeout/2, 0)
+	})
+}
