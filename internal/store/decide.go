@@ -141,8 +141,8 @@ func (l *leader) resolveLock(ctx context.Context, held *heldLock) bool {
 		return true
 	}
 	result := make(chan error, 1)
-	l.proposer.enqueue(lockChange{release: command, onDone: func(err error) { result <- err }})
-	l.startProposals()
+	l.store.proposer.enqueue(l, lockChange{release: command, onDone: func(err error) { result <- err }})
+	l.store.startProposals()
 	return <-result == nil
 }
 

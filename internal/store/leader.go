@@ -41,7 +41,6 @@ type leader struct {
 	// Each of these is set while its background job is running.
 	isAdvancingStable, isRollingUp, isScanning atomic.Bool
 	latches                                    latchTable
-	proposer                                   proposer
 	gaps                                       mvcc.Gaps
 
 	mutex           sync.Mutex

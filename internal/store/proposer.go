@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -10,16 +12,17 @@ import (
 
 const (
 	maxChangesPerEntry = 1024
-	// maxEntriesInFlight bounds the shared entries of one shard that are proposed and
-	// not applied. Further changes wait, so entries grow with the load.
-	maxEntriesInFlight = 2
+	// maxRoundWait is how long a round of proposals delays the next, and so the most
+	// that a slow shard costs the others.
+	maxRoundWait = 5 * time.Millisecond
 	// maxSharedLockBytes is the size above which a lock has an entry of its own.
 	maxSharedLockBytes = 16 << 10
 	// maxSharedEntryBytes bounds the lock records of a shared entry.
 	maxSharedEntryBytes = 1 << 20
 )
 
-// lockChange is a new lock or a release. Exactly one of held and release is set.
+// lockChange is a new lock or a release. With neither held nor release, it only
+// waits for its entry.
 type lockChange struct {
 	held    *heldLock
 	release *pb.ReleaseCommand
@@ -34,36 +37,97 @@ func (c lockChange) countBytes() int {
 	return len(c.held.Rows)
 }
 
-// proposer packs the lock changes of concurrent requests into shared log entries.
-// Changes that are in flight together may be applied in any order.
+// proposer packs the lock changes of concurrent requests into shared log entries. It
+// proposes in rounds, so that the entries of all the store's shards share messages and
+// fsyncs, and grow with the load. Changes in flight together are applied in any order.
 type proposer struct {
-	mutex         sync.Mutex
-	queued        []lockChange
-	inFlightCount int
+	mutex     sync.Mutex
+	queued    map[*leader][]lockChange
+	isRunning bool
 }
 
-func (p *proposer) enqueue(change lockChange) {
+func (p *proposer) enqueue(l *leader, change lockChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queued = append(p.queued, change)
+	if p.queued == nil {
+		p.queued = map[*leader][]lockChange{}
+	}
+	p.queued[l] = append(p.queued[l], change)
 }
 
-// takeEntry returns the changes of the next entry, or none if there is no change or
-// no free slot. It first frees the caller's slot if hasSlot is set.
-func (p *proposer) takeEntry(hasSlot bool) []lockChange {
+// joinEntry calls onDone once the next entry of l is applied. If none is queued, it
+// returns false instead.
+func (p *proposer) joinEntry(l *leader, onDone func(error)) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if hasSlot {
-		p.inFlightCount--
+	changes, isQueued := p.queued[l]
+	if isQueued {
+		p.queued[l] = append(changes, lockChange{onDone: onDone})
 	}
-	if len(p.queued) == 0 || p.inFlightCount == maxEntriesInFlight {
-		return nil
+	return isQueued
+}
+
+// takeRound returns the changes of the next round. If there are none, the caller must stop.
+func (p *proposer) takeRound() (round map[*leader][]lockChange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	round, p.queued, p.isRunning = p.queued, nil, p.queued != nil
+	return round
+}
+
+// startProposals proposes the queued changes, now or after the current round.
+func (s *store) startProposals() {
+	p := &s.proposer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queued != nil && !p.isRunning {
+		p.isRunning = true
+		s.tasks.Go(s.runProposalRounds)
 	}
-	p.inFlightCount++
-	count := queue.CountPrefix(p.queued[:min(len(p.queued), maxChangesPerEntry)], maxSharedEntryBytes, lockChange.countBytes)
-	changes := p.queued[:count]
-	p.queued = append(make([]lockChange, 0, len(p.queued)), p.queued[count:]...)
-	return changes
+}
+
+func (s *store) runProposalRounds() {
+	for round := s.proposer.takeRound(); round != nil; round = s.proposer.takeRound() {
+		// This goroutine counts as one, until every entry has been started.
+		var pendingCount atomic.Int64
+		pendingCount.Store(1)
+		done := make(chan struct{})
+		finishOne := func() {
+			if pendingCount.Add(-1) == 0 {
+				close(done)
+			}
+		}
+		for l, changes := range round {
+			for len(changes) > 0 {
+				count := queue.CountPrefix(changes[:min(len(changes), maxChangesPerEntry)], maxSharedEntryBytes, lockChange.countBytes)
+				entry := changes[:count]
+				changes = changes[count:]
+				pendingCount.Add(1)
+				s.tasks.Go(func() {
+					defer finishOne()
+					l.proposeChanges(entry)
+				})
+			}
+		}
+		finishOne()
+		select {
+		case <-done:
+		case <-time.After(maxRoundWait):
+		}
+	}
+}
+
+// confirmWithWrites is confirm, but sends no message of its own if writes are queued:
+// an entry that is proposed after the call commits only if the term has lasted.
+func (l *leader) confirmWithWrites() error {
+	result := make(chan error, 1)
+	if !l.store.proposer.joinEntry(l, func(err error) { result <- err }) {
+		return l.confirm()
+	}
+	if <-result != nil || l.ctx.Err() != nil {
+		return errWrongStore
+	}
+	return nil
 }
 
 // submitChange replicates the change of a call, and returns errSubmitted. The changes
@@ -73,24 +137,11 @@ func (l *leader) submitChange(c call, change lockChange) error {
 		l.proposeChanges([]lockChange{change})
 		return errSubmitted
 	}
-	l.proposer.enqueue(change)
+	l.store.proposer.enqueue(l, change)
 	if !c.isShared {
-		l.startProposals()
+		l.store.startProposals()
 	}
 	return errSubmitted
-}
-
-// startProposals proposes the queued changes, now or when an entry in flight is applied.
-func (l *leader) startProposals() {
-	changes := l.proposer.takeEntry(false)
-	if changes == nil {
-		return
-	}
-	l.store.tasks.Go(func() {
-		for ; changes != nil; changes = l.proposer.takeEntry(true) {
-			l.proposeChanges(changes)
-		}
-	})
 }
 
 // proposeChanges replicates one entry, and calls onDone of each change.
@@ -100,7 +151,7 @@ func (l *leader) proposeChanges(changes []lockChange) {
 	for _, change := range changes {
 		if change.held != nil {
 			locks, command.Locks = append(locks, change.held), append(command.Locks, change.held.GetRecord())
-		} else {
+		} else if change.release != nil {
 			command.Releases = append(command.Releases, change.release)
 		}
 	}

@@ -56,9 +56,10 @@ type store struct {
 	tasks  sync.WaitGroup
 	router *routing.Router
 	engine
-	host   *multiraft.Host
-	events eventCounts
-	relay  *routing.TimestampServer
+	host     *multiraft.Host
+	events   eventCounts
+	relay    *routing.TimestampServer
+	proposer proposer
 
 	// lifecycle is held to create, destroy, split, merge or replace a replica. It
 	// is a channel so that a replica that is being stopped can give up waiting.

@@ -99,7 +99,7 @@ func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.R
 // one that must wait: it delays no other.
 func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 	deadline := time.Now().Add(waitTimeout)
-	// gets has an entry for every leader with shared calls.
+	defer s.store.startProposals()
 	gets := map[*leader][]call{}
 	for _, request := range requests {
 		c := call{Request: request, clientStream: s, deadline: deadline}
@@ -109,9 +109,6 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 		}
 		switch l := s.store.findLeader(request); {
 		case l != nil && isSmallWrite(request):
-			if _, exists := gets[l]; !exists {
-				gets[l] = nil
-			}
 			c.isShared = true
 			c.run(l)
 		case l != nil && isSmallGet(request):
@@ -121,7 +118,6 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 		}
 	}
 	for l, calls := range gets {
-		l.startProposals()
 		for chunk := range slices.Chunk(calls, maxSharedGetCount) {
 			s.tasks.Go(func() { l.runGets(chunk) })
 		}
@@ -150,7 +146,7 @@ func (l *leader) runGets(calls []call) {
 	l.mutex.Lock()
 	stable := l.stableTimestamp
 	l.mutex.Unlock()
-	confirm := sync.OnceValue(l.confirm)
+	confirm := sync.OnceValue(l.confirmWithWrites)
 	for _, isAboveStable := range [...]bool{false, true} {
 		for _, c := range calls {
 			if read := c.GetRead(); isAboveStable == (max(read.Timestamp, read.MinTimestamp) > stable) {
