@@ -2,6 +2,7 @@ package routing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,14 +33,22 @@ func GetFailureCode(err error) (code pb.Failure_Code, isFailure bool) {
 // A refusal is returned as a *pb.Failure. After any other error, the request may
 // or may not have taken effect.
 func (r *Router) Call(ctx context.Context, start []byte, build func(shardEnd []byte) *pb.Request) (*pb.Response, error) {
+	return r.continueCall(ctx, start, build, nil)
+}
+
+// continueCall is Call. If attempt is not nil, it is the finished first attempt.
+func (r *Router) continueCall(ctx context.Context, start []byte, build func(shardEnd []byte) *pb.Request, attempt *exchange) (*pb.Response, error) {
 	backoff := newBackoff()
-	for failureCount := 0; ; {
-		route, err := r.findRoute(ctx, start)
-		if err != nil {
-			return nil, err
+	for failureCount := 0; ; attempt = nil {
+		if attempt == nil {
+			route, err := r.findRoute(ctx, start)
+			if err != nil {
+				return nil, err
+			}
+			attempt = &exchange{route: route, nodeID: route.leaderNodeID.Load()}
+			attempt.response, attempt.err = r.CallStore(ctx, attempt.nodeID, build(route.shard.End))
 		}
-		nodeID := route.leaderNodeID.Load()
-		response, err := r.CallStore(ctx, nodeID, build(route.shard.End))
+		route, nodeID, response, err := attempt.route, attempt.nodeID, attempt.response, attempt.err
 		failure, isFailure := errors.AsType[*pb.Failure](err)
 		switch {
 		case ctx.Err() != nil && err != nil && !isFailure:
@@ -118,43 +127,108 @@ type RowsCall struct {
 	Handle func(low, high int, response *pb.Response) (rowCount int, err error)
 }
 
+// rowRange is Rows[low:high] of a RowsCall, which route is expected to hold.
+type rowRange struct {
+	low, high int
+	route     *route
+}
+
+func (c *RowsCall) buildRequest(low, high int) *pb.Request {
+	request := c.Build(low, high)
+	request.Start, request.End = c.Rows[low], mvcc.GetSuccessor(c.Rows[high-1])
+	return request
+}
+
+// handleResponse returns the index of the first row that remains to be requested.
+func (c *RowsCall) handleResponse(low, high int, response *pb.Response) (int, error) {
+	if c.Handle == nil {
+		return high, nil
+	}
+	rowCount, err := c.Handle(low, high, response)
+	return low + rowCount, err
+}
+
 // CallRows sends each shard its rows, in parallel. It waits for all the requests,
 // even after an error, so that none is still on its way when the caller cleans up.
+// Only a piece that needs a second request has a goroutine.
 func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
-	var pieces []func() error
+	pieces, err := r.partitionRows(ctx, &call)
+	if err != nil {
+		return err
+	}
+	var retries *errgroup.Group
+	done := make(chan *exchange, min(len(pieces), maxParallelCalls))
+	for sentCount, doneCount := 0, 0; doneCount < len(pieces); doneCount++ {
+		for ; sentCount < len(pieces) && sentCount-doneCount < cap(done); sentCount++ {
+			piece := pieces[sentCount]
+			r.startExchange(call.buildRequest(piece.low, piece.high), &exchange{done: done, route: piece.route, nodeID: piece.route.leaderNodeID.Load(), pieceIndex: sentCount})
+		}
+		var attempt *exchange
+		select {
+		case attempt = <-done:
+		case <-ctx.Done():
+		}
+		if attempt == nil {
+			err = cmp.Or(err, fmt.Errorf("call %d of %d shards: %w", len(pieces)-doneCount, len(pieces), context.Cause(ctx)))
+			break
+		}
+		piece := pieces[attempt.pieceIndex]
+		failed := attempt
+		if attempt.err == nil {
+			piece.route.recordSuccess()
+			next, handleError := call.handleResponse(piece.low, piece.high, attempt.response)
+			if err = cmp.Or(err, handleError); handleError != nil || next == piece.high {
+				continue
+			}
+			piece.low, failed = next, nil
+		}
+		if retries == nil {
+			retries = new(errgroup.Group)
+			retries.SetLimit(maxParallelCalls)
+		}
+		r.startRetry(ctx, retries, call, piece, failed)
+	}
+	if retries != nil {
+		err = cmp.Or(retries.Wait(), err)
+	}
+	return err
+}
+
+func (r *Router) partitionRows(ctx context.Context, call *RowsCall) ([]rowRange, error) {
+	pieces := make([]rowRange, 0, 2)
 	for low, cuts := 0, call.Cuts; low < len(call.Rows); {
 		route, err := r.findRoute(ctx, call.Rows[low])
 		if err != nil {
-			return err
+			return nil, err
 		}
-		pieceLow, pieceHigh := low, low+countRowsBelow(call.Rows[low:], route.shard.End)
-		if len(cuts) > 0 && cuts[0] <= pieceHigh {
-			pieceHigh, cuts = cuts[0], cuts[1:]
+		high := low + countRowsBelow(call.Rows[low:], route.shard.End)
+		if len(cuts) > 0 && cuts[0] <= high {
+			high, cuts = cuts[0], cuts[1:]
 		}
-		low = pieceHigh
-		pieces = append(pieces, func() error { return r.callRowRange(ctx, &call, pieceLow, pieceHigh) })
+		pieces, low = append(pieces, rowRange{low, high, route}), high
 	}
-	return runAll(pieces)
+	return pieces, nil
 }
 
-func (r *Router) callRowRange(ctx context.Context, call *RowsCall, low, high int) error {
-	for low < high {
-		var rowCount int
-		response, err := r.Call(ctx, call.Rows[low], func(shardEnd []byte) *pb.Request {
-			rowCount = countRowsBelow(call.Rows[low:high], shardEnd)
-			request := call.Build(low, low+rowCount)
-			request.Start, request.End = call.Rows[low], mvcc.GetSuccessor(call.Rows[low+rowCount-1])
-			return request
-		})
-		if err == nil && call.Handle != nil {
-			rowCount, err = call.Handle(low, low+rowCount, response)
+// startRetry requests the rows of piece until all are handled. failed, if not nil, is
+// the first attempt.
+func (r *Router) startRetry(ctx context.Context, group *errgroup.Group, call RowsCall, piece rowRange, failed *exchange) {
+	group.Go(func() error {
+		for low := piece.low; low < piece.high; failed = nil {
+			var high int
+			response, err := r.continueCall(ctx, call.Rows[low], func(shardEnd []byte) *pb.Request {
+				high = low + countRowsBelow(call.Rows[low:piece.high], shardEnd)
+				return call.buildRequest(low, high)
+			}, failed)
+			if err == nil {
+				low, err = call.handleResponse(low, high, response)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
-		low += rowCount
-	}
-	return nil
+		return nil
+	})
 }
 
 func countRowsBelow(rows [][]byte, end []byte) int {

@@ -89,15 +89,22 @@ func (r *Router) UpdateDirectory(update *pb.Directory) {
 
 // CallStore sends a request once, to one store.
 func (r *Router) CallStore(ctx context.Context, nodeID uint64, request *pb.Request) (*pb.Response, error) {
-	store, err := r.getStoreClient(nodeID)
-	if err != nil {
-		return nil, err
+	done := make(chan *exchange, 1)
+	r.startExchange(request, &exchange{done: done, nodeID: nodeID})
+	select {
+	case e := <-done:
+		return e.response, e.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
 	}
-	response, err := store.send(ctx, request)
-	if err == nil && response.Failure != nil {
-		return nil, response.Failure
+}
+
+func (r *Router) startExchange(request *pb.Request, e *exchange) {
+	if store, err := r.getStoreClient(e.nodeID); err != nil {
+		e.finish(nil, err)
+	} else {
+		store.send(request, e)
 	}
-	return response, err
 }
 
 func (r *Router) getStoreClient(nodeID uint64) (*storeClient, error) {

@@ -22,6 +22,10 @@ const (
 	// minUploadBytesPerSecond extends silenceTimeout while requests are large.
 	minUploadBytesPerSecond = 4 << 20
 	silenceCheckInterval    = 250 * time.Millisecond
+	// With busyRequestCount requests unanswered, messages are busySendInterval apart.
+	// A message costs as much CPU as ten small requests.
+	busyRequestCount = 32
+	busySendInterval = time.Millisecond
 )
 
 var errStoreSilent = errors.New("store does not respond")
@@ -47,50 +51,64 @@ type storeStream struct {
 	uploadedBytes atomic.Int64
 
 	// The mutex of the storeClient guards these fields.
-	lastID  uint64
-	pending map[uint64]chan *pb.Response
+	lastID    uint64
+	pending   map[uint64]*exchange
+	isWatched bool
 }
 
-// send returns an error only if the store's answer is unknown.
-func (c *storeClient) send(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	result := make(chan *pb.Response, 1)
+// exchange is one request to one store, and its result.
+type exchange struct {
+	// done receives the exchange once it has a result, and must have room for it.
+	done chan<- *exchange
+	// err is a *pb.Failure, or else the store's answer is unknown.
+	response *pb.Response
+	err      error
+	// These fields are the sender's.
+	route      *route
+	nodeID     uint64
+	pieceIndex int
+}
+
+func (e *exchange) finish(response *pb.Response, err error) {
+	if e.response, e.err = response, err; response.GetFailure() != nil {
+		e.response, e.err = nil, response.Failure
+	}
+	e.done <- e
+}
+
+// send does not wait for the result.
+func (c *storeClient) send(request *pb.Request, e *exchange) {
 	c.mutex.Lock()
 	if c.stream == nil {
 		c.stream = c.startStream()
 	}
 	stream, err := c.stream, c.lastError
+	if !stream.isWatched {
+		stream.isWatched = true
+		go c.watchSilence(stream)
+	}
 	if err != nil {
 		c.mutex.Unlock()
-		return nil, err
+		e.finish(nil, err)
+		return
 	}
 	stream.lastID++
 	id := stream.lastID
-	stream.pending[id] = result
+	stream.pending[id] = e
 	c.mutex.Unlock()
-
 	stream.requests.Push(&pb.Request{Id: id, Start: request.Start, End: request.End, Body: request.Body})
-	select {
-	case response, isAnswered := <-result:
-		if !isAnswered {
-			return nil, context.Cause(stream.ctx)
-		}
-		return response, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
 }
 
 func (c *storeClient) startStream() *storeStream {
-	stream := &storeStream{requests: queue.New[*pb.Request](), pending: map[uint64]chan *pb.Response{}}
+	stream := &storeStream{requests: queue.New[*pb.Request](), pending: map[uint64]*exchange{}}
 	stream.ctx, stream.cancel = context.WithCancelCause(c.router.ctx)
-	go c.watchSilence(stream)
 	go func() {
 		stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), c.runStream(stream)))
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.stream, c.lastError = nil, context.Cause(stream.ctx)
-		for _, result := range stream.pending {
-			close(result)
+		for _, e := range stream.pending {
+			e.finish(nil, c.lastError)
 		}
 	}()
 	return stream
@@ -101,7 +119,8 @@ func (c *storeClient) runStream(stream *storeStream) error {
 	if err != nil {
 		return err
 	}
-	go stream.sendRequests(transport)
+	go c.sendRequests(stream, transport)
+	var answered []*exchange
 	for {
 		batch, err := transport.Recv()
 		if err != nil {
@@ -111,16 +130,22 @@ func (c *storeClient) runStream(stream *storeStream) error {
 		c.mutex.Lock()
 		c.lastError = nil
 		for _, response := range batch.Responses {
-			if result, isPending := stream.pending[response.Id]; isPending {
-				result <- response
-				delete(stream.pending, response.Id)
-			}
+			answered = append(answered, stream.pending[response.Id])
+			delete(stream.pending, response.Id)
 		}
 		c.mutex.Unlock()
+		// The callers that this wakes need the mutex for their next requests.
+		for index, e := range answered {
+			if e != nil {
+				e.finish(batch.Responses[index], nil)
+			}
+		}
+		clear(answered)
+		answered = answered[:0]
 	}
 }
 
-func (s *storeStream) sendRequests(transport grpc.BidiStreamingClient[pb.RequestBatch, pb.ResponseBatch]) {
+func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingClient[pb.RequestBatch, pb.ResponseBatch]) {
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -136,24 +161,36 @@ func (s *storeStream) sendRequests(transport grpc.BidiStreamingClient[pb.Request
 			}
 			requests = requests[count:]
 		}
+		c.mutex.Lock()
+		isBusy := len(s.pending) >= busyRequestCount
+		c.mutex.Unlock()
+		if isBusy {
+			time.Sleep(busySendInterval)
+		}
 	}
 }
 
-// watchSilence ends a stream to a store that is paused or cut off. It counts
-// its own checks, so that a pause of this process is not taken for silence.
+// watchSilence ends a stream to a store that is paused or cut off, and returns once
+// nothing is pending. It counts its own checks, so that a pause of this process is
+// not taken for silence.
 func (c *storeClient) watchSilence(stream *storeStream) {
 	var silence, uploadTime time.Duration
-	rpc.Repeat(stream.ctx, silenceCheckInterval, func() {
+	for rpc.Sleep(stream.ctx, silenceCheckInterval) == nil {
 		c.mutex.Lock()
 		isWaiting := len(stream.pending) > 0 || c.lastError != nil
+		stream.isWatched = isWaiting
+		hasReceived := stream.hasReceived.Swap(false)
 		c.mutex.Unlock()
-		if stream.hasReceived.Swap(false) || !isWaiting {
-			silence, uploadTime = 0, 0
+		if !isWaiting {
 			return
+		}
+		if hasReceived {
+			silence, uploadTime = 0, 0
+			continue
 		}
 		uploadTime = max(uploadTime, time.Duration(stream.uploadedBytes.Load())*time.Second/minUploadBytesPerSecond)
 		if silence += silenceCheckInterval; silence >= silenceTimeout+uploadTime {
 			stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), errStoreSilent))
 		}
-	})
+	}
 }

@@ -63,12 +63,16 @@ type clientStream struct {
 	// sentSignal is signalled after unansweredCount has decreased.
 	unansweredCount atomic.Int64
 	sentSignal      chan struct{}
+	// keepAliveTimer runs only while isTimerArmed is set, so an idle stream costs nothing.
+	keepAliveTimer *time.Timer
+	isTimerArmed   atomic.Bool
 }
 
 // Execute implements pb.StoreServer.
 func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
 	ctx, cancel := context.WithCancel(transport.Context())
 	stream := &clientStream{store: s, ctx: ctx, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
+	stream.keepAliveTimer = time.NewTimer(keepAliveInterval)
 	defer stream.tasks.Wait()
 	defer cancel()
 	stream.tasks.Go(func() {
@@ -89,6 +93,7 @@ func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.R
 				}
 			}
 			stream.unansweredCount.Add(int64(len(requests)))
+			stream.armKeepAlive()
 			stream.dispatchRequests(requests)
 		}
 	}
@@ -188,17 +193,22 @@ func (c call) respond(response *pb.Response, err error) {
 	c.responses.Push(response)
 }
 
+func (s *clientStream) armKeepAlive() {
+	if s.isTimerArmed.CompareAndSwap(false, true) {
+		s.keepAliveTimer.Reset(keepAliveInterval)
+	}
+}
+
 // sendResponses runs until the stream fails. Its first message is empty, and tells a
 // client that had lost the store that it is back.
 func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) {
-	ticker := time.NewTicker(keepAliveInterval)
-	defer ticker.Stop()
 	for err := transport.Send(&pb.ResponseBatch{}); err == nil; {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-ticker.C:
-			if s.unansweredCount.Load() > 0 {
+		case <-s.keepAliveTimer.C:
+			if s.isTimerArmed.Store(false); s.unansweredCount.Load() > 0 {
+				s.armKeepAlive()
 				err = transport.Send(&pb.ResponseBatch{})
 			}
 		case <-s.responses.Ready():
