@@ -9,6 +9,10 @@ import (
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
+// busyBatchInterval limits the rounds of a busy process, each of which costs the
+// coordinators about six messages.
+const busyBatchInterval = 2 * time.Millisecond
+
 // timestampBatcher forms the batches of a client, a relay or the oracle. A batch is
 // handled only after all its waiters have arrived, so nothing is prefetched.
 type timestampBatcher[Waiter any] struct {
@@ -19,6 +23,7 @@ type timestampBatcher[Waiter any] struct {
 	// starts beside it.
 	overlapDelay time.Duration
 	// minInterval is the least time from the start of a batch to that of the next.
+	// After a batch of busyRequestCount waiters, it is at least busyBatchInterval.
 	minInterval time.Duration
 }
 
@@ -37,6 +42,7 @@ func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneInde
 		}()
 	}
 	var startTime time.Time
+	var interval time.Duration
 	overlapTimer := time.NewTimer(0)
 	for {
 		select {
@@ -44,7 +50,7 @@ func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneInde
 		case <-ctx.Done():
 			return
 		}
-		if delay := b.minInterval - time.Since(startTime); delay > 0 && rpc.Sleep(ctx, delay) != nil {
+		if delay := interval - time.Since(startTime); delay > 0 && rpc.Sleep(ctx, delay) != nil {
 			return
 		}
 		for len(finished) > 0 || len(idleIndexes) == 0 {
@@ -60,7 +66,9 @@ func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneInde
 			}
 		}
 		if waiters := slices.Clone(b.waiters.Take()); len(waiters) > 0 {
-			startTime = time.Now()
+			if startTime, interval = time.Now(), b.minInterval; len(waiters) >= busyRequestCount {
+				interval = max(interval, busyBatchInterval)
+			}
 			batches[idleIndexes[len(idleIndexes)-1]] <- waiters
 			idleIndexes = idleIndexes[:len(idleIndexes)-1]
 		}
