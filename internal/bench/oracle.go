@@ -29,7 +29,7 @@ const (
 	callersPerClient = 32
 	maxOracleWarmUp  = 2500 * time.Millisecond
 	// maxRecordedAllocations bounds, per phase, the memory of the check for duplicates.
-	maxRecordedAllocations = 4_000_000
+	maxRecordedAllocations = 1_000_000
 )
 
 // oraclePhase is one way of allocating timestamps.
@@ -65,18 +65,21 @@ func runOracle(ctx context.Context, s *session) error {
 	meter := s.newUsageMeter()
 	for _, phase := range phases {
 		phase.load.duration = s.Duration / 3
-		if err := phase.warmUp(ctx); err != nil {
+		if err := phase.warmUp(ctx, s); err != nil {
 			return err
 		}
 		s.Logf("%s: allocating timestamps from %d callers for %s", phase.label, phase.load.clientCount, phase.load.duration)
-		if err := phase.measureAndCheck(ctx, s.report, meter); err != nil {
+		if err := phase.measureAndCheck(ctx, s, meter); err != nil {
 			return err
 		}
+	}
+	if !s.Partition.isFirst() {
+		return errPartitionFinished
 	}
 	s.checkNoRestart()
 	metrics := s.report.Metrics
 	headline := fmt.Sprintf("%s timestamps/s batched; %s/s from %d separate clients at p99 %s ms", formatNumber(metrics["batched_per_s"]),
-		formatNumber(metrics["separate_clients_per_s"]), s.ClientCount, formatNumber(metrics["separate_clients_p99_ms"]))
+		formatNumber(metrics["separate_clients_per_s"]), int64(s.ClientCount)*s.Partition.getCount(), formatNumber(metrics["separate_clients_p99_ms"]))
 	if meter != nil {
 		headline += fmt.Sprintf(" with the leader at %s cores", formatNumber(metrics["separate_clients_leader_cores"]))
 	}
@@ -85,17 +88,23 @@ func runOracle(ctx context.Context, s *session) error {
 }
 
 // warmUp runs the load unmeasured, until the oracle has adapted its relays to it.
-func (p oraclePhase) warmUp(ctx context.Context) error {
+func (p oraclePhase) warmUp(ctx context.Context, s *session) error {
 	p.load.duration = min(p.load.duration, maxOracleWarmUp)
 	p.load.runOperation = func(ctx context.Context, clientIndex int) error {
 		_, err := p.allocate(ctx, clientIndex)
+		return err
+	}
+	if p.load.rate > 0 {
+		p.load.rate = max(s.Partition.getShare(p.load.rate), 1)
+	}
+	if err := s.waitForPartitions(ctx, p.name+" warm-up"); err != nil {
 		return err
 	}
 	_, err := measureOperations(ctx, p.load, nil)
 	return err
 }
 
-func (p oraclePhase) measureAndCheck(ctx context.Context, report *Report, meter *usageMeter) error {
+func (p oraclePhase) measureAndCheck(ctx context.Context, s *session, meter *usageMeter) error {
 	var greatestReturned atomic.Uint64
 	var staleCount atomic.Int64
 	recorded := make([][]uint64, p.load.clientCount)
@@ -109,23 +118,32 @@ func (p oraclePhase) measureAndCheck(ctx context.Context, report *Report, meter 
 		for current := greatestReturned.Load(); current < last; current = greatestReturned.Load() {
 			greatestReturned.CompareAndSwap(current, last)
 		}
-		if len(recorded[clientIndex]) < maxRecordedAllocations/len(recorded) {
+		if len(recorded[clientIndex]) < maxRecordedAllocations/int(s.Partition.getCount())/len(recorded) {
 			recorded[clientIndex] = append(recorded[clientIndex], first)
 		}
 		return err
 	}
-	result, err := measureOperations(ctx, p.load, meter)
+	result, err := s.measurePartitionedOperations(ctx, p.name, p.load, meter)
 	if err != nil {
 		return err
 	}
+	staleCounts, err := exchange(ctx, s, p.name+" order", staleCount.Load())
+	if err != nil {
+		return err
+	}
+	partitionTimestamps, err := exchange(ctx, s, p.name+" timestamps", slices.Concat(recorded...))
+	if err != nil {
+		return err
+	}
+	report := s.report
 	report.addMetric(p.name+"_per_s", p.label+": timestamps per second", result.perSecond*float64(p.batchSize), "")
 	result.latencies.addMetrics(report, p.name, p.label+": latency")
 	if meter != nil {
 		report.addMetric(p.name+"_leader_cores", p.label+": CPU of the leader", result.getBusiestCoreCount(launcher.RoleCoordinator), "cores")
 	}
-	firstTimestamps := slices.Concat(recorded...)
+	firstTimestamps := slices.Concat(partitionTimestamps...)
 	overlapCount := countOverlaps(firstTimestamps, p.batchSize)
-	report.addCheck(p.name+" order", staleCount.Load() == 0, fmt.Sprintf("%d of %d allocations not above one that returned before they began", staleCount.Load(), result.totalCount))
+	report.addCheck(p.name+" order", sum(staleCounts) == 0, fmt.Sprintf("%d of %d allocations not above one that returned before they began", sum(staleCounts), result.totalCount))
 	report.addCheck(p.name+" uniqueness", overlapCount == 0, fmt.Sprintf("%d of %d allocations overlap another", overlapCount, len(firstTimestamps)))
 	return nil
 }

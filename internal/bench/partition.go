@@ -23,7 +23,7 @@ const (
 )
 
 // partitionedScenarios lists the scenarios that several load processes can share.
-var partitionedScenarios = []string{"crawl", "burst", "hot-url", "hot-domain", "hot-cluster", "queries", "hot-counter"}
+var partitionedScenarios = []string{"crawl", "burst", "hot-url", "hot-domain", "hot-cluster", "queries", "hot-counter", "small-transactions", "oracle"}
 
 // errPartitionFinished ends the scenario in a partition that has passed its results
 // to the first.

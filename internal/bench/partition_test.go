@@ -53,14 +53,19 @@ func TestPartitionsSendEachChangeOnce(t *testing.T) {
 	require.True(t, report.Passed, report.Checks)
 }
 
-func TestPartitionsAddToOneCounter(t *testing.T) {
+func TestPartitionsShareTransactionScenarios(t *testing.T) {
 	t.Parallel()
-	options := startIndex(t, nil)
-	options.Scenario, options.Duration, options.ClientCount = "hot-counter", 300*time.Millisecond, 4
-	report, err := runPartitions(t, options, "run", nil)
-	require.NoError(t, err)
-	require.Len(t, report.Checks, 2)
-	require.True(t, report.Passed, report.Checks)
+	for scenario, expectedCheckCount := range map[string]int{"hot-counter": 2, "small-transactions": 1, "oracle": 6} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			options := startIndex(t, nil)
+			options.Scenario, options.Duration, options.ClientCount, options.PreloadPages = scenario, 300*time.Millisecond, 4, 100
+			report, err := runPartitions(t, options, "run", nil)
+			require.NoError(t, err)
+			require.Len(t, report.Checks, expectedCheckCount)
+			require.True(t, report.Passed, report.Checks)
+		})
+	}
 }
 
 func TestPartitionsWithDifferentSeedsAreRefused(t *testing.T) {

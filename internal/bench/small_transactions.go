@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// accountShardCount makes five of six transfers span two shards.
-	accountShardCount = 6
+	// With three stores, accountShardsPerStore makes five of six transfers span two shards.
+	accountShardsPerStore = 2
 	// accountsPerLoad is the size of the transactions that create the accounts.
 	accountsPerLoad = 10_000
 )
@@ -30,8 +30,13 @@ type accountTable struct {
 }
 
 func runSmallTransactions(ctx context.Context, s *session) error {
-	if s.PreloadPages < accountShardCount {
-		return fmt.Errorf("%w: preload %d is less than the %d shards of the accounts", ErrInvalidOptions, s.PreloadPages, accountShardCount)
+	status, err := s.getClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	shardCount := accountShardsPerStore * len(status.Stores)
+	if s.PreloadPages < shardCount {
+		return fmt.Errorf("%w: preload %d is less than the %d shards of the accounts", ErrInvalidOptions, s.PreloadPages, shardCount)
 	}
 	clients, closeClients, err := s.openClients(ctx, 1)
 	if err != nil {
@@ -40,15 +45,27 @@ func runSmallTransactions(ctx context.Context, s *session) error {
 	defer closeClients()
 	accounts := &accountTable{storage: clients[0], expectedBalances: make([]atomic.Int64, s.PreloadPages)}
 	for clientIndex := range s.ClientCount {
-		accounts.generators = append(accounts.generators, rand.New(rand.NewPCG(s.Seed, uint64(clientIndex))))
+		accounts.generators = append(accounts.generators, rand.New(rand.NewPCG(s.Seed, uint64(s.Partition.Index)<<32+uint64(clientIndex))))
 	}
-	if err := accounts.createRows(ctx); err != nil {
-		return fmt.Errorf("create the accounts: %w", err)
+	tableNames, err := exchange(ctx, s, "table", newTableName())
+	if err != nil {
+		return err
+	}
+	for index := range s.PreloadPages {
+		accounts.keys = append(accounts.keys, client.Key{Table: tableNames[0], Row: fmt.Sprintf("%010d", index), Column: "balance"})
+	}
+	if s.Partition.isFirst() {
+		if err := accounts.createRows(ctx, shardCount); err != nil {
+			return fmt.Errorf("create the accounts: %w", err)
+		}
 	}
 	s.Logf("Transferring between %s accounts from %d clients for %s", formatNumber(float64(s.PreloadPages)), s.ClientCount, s.Duration)
 	load := operationLoad{clientCount: s.ClientCount, rate: s.Rate, duration: s.Duration, runOperation: accounts.transferAmount}
-	result, err := measureOperations(ctx, load, s.newUsageMeter())
+	result, err := s.measurePartitionedOperations(ctx, "transfers", load, s.newUsageMeter())
 	if err != nil {
+		return err
+	}
+	if err := accounts.mergePartitions(ctx, s); err != nil {
 		return err
 	}
 	result.addMetrics(s.report, "transactions", "Transactions")
@@ -67,13 +84,36 @@ func runSmallTransactions(ctx context.Context, s *session) error {
 	return nil
 }
 
-func (a *accountTable) createRows(ctx context.Context) error {
-	table := newTableName()
-	for index := range a.expectedBalances {
-		a.keys = append(a.keys, client.Key{Table: table, Row: fmt.Sprintf("%010d", index), Column: "balance"})
+// mergePartitions adds the transfers of the other partitions to those of the first.
+// In the others it returns errPartitionFinished.
+func (a *accountTable) mergePartitions(ctx context.Context, s *session) error {
+	type transfers struct {
+		AttemptCount int64
+		Balances     []int64
 	}
-	for shardIndex := 1; shardIndex < accountShardCount; shardIndex++ {
-		if err := a.storage.Split(ctx, table, a.keys[shardIndex*len(a.keys)/accountShardCount].Row); err != nil {
+	own := transfers{AttemptCount: a.attemptCount.Load()}
+	for index := range a.expectedBalances {
+		own.Balances = append(own.Balances, a.expectedBalances[index].Load())
+	}
+	parts, err := exchange(ctx, s, "balances", own)
+	if err != nil {
+		return err
+	} else if !s.Partition.isFirst() {
+		return errPartitionFinished
+	}
+	for _, part := range parts[1:] {
+		a.attemptCount.Add(part.AttemptCount)
+		for index, balance := range part.Balances {
+			a.expectedBalances[index].Add(balance)
+		}
+	}
+	return nil
+}
+
+func (a *accountTable) createRows(ctx context.Context, shardCount int) error {
+	for shardIndex := 1; shardIndex < shardCount; shardIndex++ {
+		boundary := a.keys[shardIndex*len(a.keys)/shardCount]
+		if err := a.storage.Split(ctx, boundary.Table, boundary.Row); err != nil {
 			return err
 		}
 	}
