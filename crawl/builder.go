@@ -84,6 +84,8 @@ func (b *LinkBuilder) AddReference(base *urlnorm.Base, reference, anchor string,
 		b.stats.UnsupportedScheme++
 	case errors.Is(err, urlnorm.ErrTooLong):
 		b.stats.TooLong++
+	case errors.Is(err, urlnorm.ErrCostLimit):
+		b.stats.OverLimit++
 	default:
 		b.stats.Invalid++
 	}

@@ -6,6 +6,8 @@ package htmlextract
 
 import (
 	"bytes"
+	"io"
+	"strings"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -14,6 +16,9 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
+
+// largeTagBytes is the size of a start tag after which the tokenizer is replaced.
+const largeTagBytes = 2 << 10
 
 // Options holds what is known about a page from outside its text.
 type Options struct {
@@ -49,7 +54,9 @@ func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.L
 
 // extractor is the state of one pass over a document.
 type extractor struct {
-	options   Options
+	options Options
+	// unread is the part of the document that tokenizer has not buffered.
+	unread    *bytes.Reader
 	tokenizer *html.Tokenizer
 	builder   crawl.LinkBuilder
 	text      textHasher
@@ -82,7 +89,8 @@ type openLink struct {
 
 func (e *extractor) scanDocument(pageURL string, document []byte) {
 	e.builder.Reset(pageURL)
-	e.tokenizer = html.NewTokenizer(bytes.NewReader(document))
+	e.unread = bytes.NewReader(document)
+	e.tokenizer = html.NewTokenizer(e.unread)
 	for !e.needsRescan {
 		e.tokenizer.AllowCDATA(e.options.XHTML || e.foreign.isInForeignContent())
 		tokenType := e.tokenizer.Next()
@@ -119,8 +127,12 @@ func (e *extractor) handleStartTag(isSelfClosing bool) {
 	element := atom.Lookup(name)
 	isForeign := e.foreign.pushElement(element, name, isSelfClosing)
 	isEmpty := isSelfClosing && (isForeign || e.options.XHTML)
-	if isForeign || isEmpty || element == atom.Noscript {
+	containsMarkup := isForeign || isEmpty || element == atom.Noscript
+	if containsMarkup {
 		e.tokenizer.NextIsNotRawText()
+	}
+	if len(e.tokenizer.Raw()) > largeTagBytes {
+		defer e.replaceTokenizer(element, containsMarkup)
 	}
 	if element == atom.A {
 		e.openLink()
@@ -157,6 +169,20 @@ func (e *extractor) handleStartTag(isSelfClosing bool) {
 			e.handleBlockStart(element)
 		}
 	}
+}
+
+// replaceTokenizer continues after the current start tag with a new tokenizer. A
+// tokenizer clears its map of attribute names at each tag, in time proportional to
+// the most names that any tag has had, so one large tag would make a page quadratic.
+func (e *extractor) replaceTokenizer(element atom.Atom, containsMarkup bool) {
+	// The offset stays within the document, so Seek cannot fail.
+	_, _ = e.unread.Seek(-int64(len(e.tokenizer.Buffered())), io.SeekCurrent)
+	if containsMarkup || element == 0 {
+		element = atom.Span
+	}
+	// Reading the tag again restores the state for an element such as script.
+	e.tokenizer = html.NewTokenizer(io.MultiReader(strings.NewReader("<"+element.String()+">"), e.unread))
+	e.tokenizer.Next()
 }
 
 func (e *extractor) handleBlockStart(element atom.Atom) {

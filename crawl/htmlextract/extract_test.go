@@ -109,6 +109,19 @@ func TestContentHash(t *testing.T) {
 	require.Empty(t, extractBody("<title>t</title> <img alt=x> <script>s</script>", "").ContentHash)
 }
 
+func TestLargeTagDoesNotChangeHowTheRestIsRead(t *testing.T) {
+	for _, template := range []string{
+		`<a href=/1 _>one</a><a _ href=/2>two`,
+		`<script _><a href=/no></script><a href=/1>one`,
+		`<textarea _><a href=/no></textarea><plaintext _><a href=/no>`,
+		`<noscript _><a href=/1></noscript><svg><title _/><style _><a href=/2></svg>`,
+		`<custom _><a href=p _>` + strings.Repeat("text ", 2000) + `<base _ href=/d/><a href=q>`,
+	} {
+		expected := extractBody(strings.ReplaceAll(template, "_", ""), "")
+		require.Equal(t, expected, extractBody(strings.ReplaceAll(template, "_", strings.Repeat("x ", largeTagBytes)), ""), template)
+	}
+}
+
 func TestHasNofollowDirective(t *testing.T) {
 	for directives, expected := range map[string]bool{
 		"NOFOLLOW":                 true,

@@ -13,12 +13,20 @@ import (
 // every byte escaped.
 const maxReferenceBytes = 4 * MaxURLBytes
 
+// maxParserCost bounds the work of the full parser for one Base to several seconds.
+// The parser's time for one reference is about the bytes of the base and the reference
+// times their separators, so a page with a deep base could take hours.
+const maxParserCost = 1 << 35
+
 // Base resolves references against one URL. It is not safe for concurrent use.
 type Base struct {
 	// url is the normalized base. It is empty if the base has no normal form.
 	url string
 	// parsed is set on first use if url is not empty.
-	parsed       *whatwg.Url
+	parsed *whatwg.Url
+	// parsedText is the serialization of parsed.
+	parsedText   string
+	parserCost   int64
 	queryCharset encoding.Encoding
 	// lastOrigin is that of the last normal reference. Most links of a page share one.
 	lastOrigin string
@@ -51,7 +59,7 @@ func (b *Base) Rebase(href string) *Base {
 	if err != nil || parsed.Scheme() == "data" || parsed.Scheme() == "javascript" {
 		return b
 	}
-	return &Base{parsed: parsed, queryCharset: b.queryCharset}
+	return &Base{parsed: parsed, parsedText: parsed.Href(true), queryCharset: b.queryCharset}
 }
 
 func (b *Base) resolveNonNormal(reference string) (string, error) {
@@ -110,11 +118,20 @@ func (b *Base) parseReference(reference string) (parsed *whatwg.Url, err error) 
 		if b.parsed, err = parser.Parse(b.url); err != nil {
 			return nil, fmt.Errorf("%w: base %q: %s", ErrInvalid, b.url, describeParseError(err))
 		}
+		b.parsedText = b.url
 	}
+	if b.parserCost > maxParserCost {
+		return nil, ErrCostLimit
+	}
+	b.parserCost += int64(len(b.parsedText)+len(reference)) * int64(32+countSeparators(b.parsedText)+countSeparators(reference))
 	if parsed, err = parser.BasicParser(reference, b.parsed, nil, whatwg.NoState); err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrInvalid, describeParseError(err))
 	}
 	return parsed, nil
+}
+
+func countSeparators(text string) int {
+	return strings.Count(text, "/") + strings.Count(text, `\`) + strings.Count(text, "&")
 }
 
 // trimReference removes surrounding spaces and control characters, and the

@@ -23,6 +23,8 @@ var (
 	ErrUnsupportedScheme = errors.New("URL scheme is not http or https")
 	// ErrTooLong reports a URL longer than MaxURLBytes.
 	ErrTooLong = errors.New("URL is longer than 4096 bytes")
+	// ErrCostLimit reports a Base whose earlier references have used up its limit of work.
+	ErrCostLimit = errors.New("earlier references of the page took too long to resolve")
 )
 
 // Normalize returns the normal form of the absolute URL rawURL. It does not

@@ -112,6 +112,21 @@ func TestRebase(t *testing.T) {
 	}
 }
 
+func TestDeepBaseReachesTheCostLimit(t *testing.T) {
+	base := NewBase("https://example.com/"+strings.Repeat("a/", 2000), nil)
+	base.parserCost = maxParserCost - 1<<23
+	for _, expected := range []error{nil, nil, ErrCostLimit} {
+		_, err := base.Resolve("../x")
+		require.ErrorIs(t, err, expected)
+	}
+
+	// The most links of a page stay below the limit for a long base of ordinary depth.
+	base = NewBase("https://example.com/"+strings.Repeat(strings.Repeat("a", 60)+"/", 64), nil)
+	_, err := base.Resolve("../x")
+	require.NoError(t, err)
+	require.Less(t, 20_000*base.parserCost, int64(maxParserCost))
+}
+
 func TestEscapeInvalidUTF8(t *testing.T) {
 	require.Equal(t, "/caf%E9/é\uFFFD", EscapeInvalidUTF8("/caf\xE9/é\uFFFD"))
 }
