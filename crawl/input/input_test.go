@@ -267,6 +267,13 @@ func TestCancellationDoesNotWaitForReader(t *testing.T) {
 	})
 }
 
+func TestZstdWindowPastTheLimitIsNamed(t *testing.T) {
+	// The window descriptor 0xA8 declares 2 GiB.
+	records := readAll(t, []byte(zstdMagic+"\x00\xA8\x01\x00\x00"))
+	require.Len(t, records, 1)
+	require.ErrorContains(t, records[0].Err, "zstd window exceeds the limit")
+}
+
 func FuzzReadRecords(f *testing.F) {
 	for _, formatRecord := range formatters {
 		for _, compress := range compressors {

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 const (
@@ -41,7 +40,6 @@ type Budget struct {
 	parallelism   int
 	parserSlots   *semaphore.Weighted
 	inFlightBytes *semaphore.Weighted
-	converter     *warc.Converter
 }
 
 // NewBudget returns a Budget of parallelism parsing goroutines. Zero means GOMAXPROCS.
@@ -53,7 +51,6 @@ func NewBudget(parallelism int) *Budget {
 		parallelism:   parallelism,
 		parserSlots:   semaphore.NewWeighted(int64(parallelism)),
 		inFlightBytes: semaphore.NewWeighted(maxInFlightBytes),
-		converter:     warc.NewConverter(),
 	}
 }
 

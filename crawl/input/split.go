@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -19,6 +20,10 @@ import (
 )
 
 const readBufferBytes = 128 << 10
+
+// converter is shared by all streams, so that its bound on decoded bodies holds for
+// the process.
+var converter = warc.NewConverter()
 
 var readBufferPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferBytes) }}
 
@@ -65,6 +70,9 @@ func splitStream(ctx context.Context, reader io.Reader, pipeline *pipeline) erro
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonTruncatedInput,
 			"input ends before the end of the record or of the compressed stream"))
+	case errors.Is(err, zstd.ErrWindowSizeExceeded):
+		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
+			"zstd window exceeds the limit of %d bytes (128 MiB), so the rest of the input is not read; pipe it through zstd -dc --long=31", maxZstdWindowBytes))
 	default:
 		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
 			"compressed stream is corrupt, so the rest of the input is not read: %w", err))
@@ -124,7 +132,7 @@ func splitWARC(ctx context.Context, stream io.Reader, pipeline *pipeline) (Posit
 		position.RecordNumber, position.Offset = records.GetPosition()
 		if err == nil {
 			err = pipeline.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
-				result, err := pipeline.converter.ConvertRecord(record, now)
+				result, err := converter.ConvertRecord(record, now)
 				return Record{
 					Position: position, Change: result.Change, SkipReason: result.SkipReason, Err: err, LinkStats: result.LinkStats,
 				}

@@ -6,10 +6,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +28,16 @@ const (
 	// maxParallelFiles bounds the memory of the records that are being read.
 	maxParallelFiles = 8
 )
+
+// tuneIngestCollector sets the pace of Go's collector for the process, unless the
+// environment does. Parsing keeps little and allocates much, so the default pace
+// collects every few milliseconds. The limit takes over for records of many MiB.
+func tuneIngestCollector() {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(384 << 20)
+	}
+}
 
 // inputReader adds the records of files to a pipeline.
 type inputReader struct {
@@ -125,6 +137,10 @@ func (r *inputReader) convertRecords(ctx context.Context, file *inputFile, strea
 			return r.pipeline.addSkip(ctx, file, record.SkipReason)
 		}
 		line = jsonl.AppendLine(line[:0], record.Change)
+		if len(line)-1 > crawl.MaxRecordBytes {
+			return r.pipeline.addProblem(ctx, problem{source: source, reason: crawl.ReasonRecordTooLarge, cause: fmt.Sprintf(
+				"the links of the page need %d bytes as a JSON line, the limit is %d (32 MiB); POST /v1/ingest accepts the record itself", len(line)-1, crawl.MaxRecordBytes)})
+		}
 		return r.pipeline.addLine(ctx, source, line[:len(line)-1], record.LinkStats.CountDropped())
 	})
 }

@@ -44,6 +44,9 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	if len(os.Args) > 1 && os.Args[1] == "ingest" {
+		tuneIngestCollector()
+	}
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
