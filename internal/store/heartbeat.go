@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	heartbeatInterval = 500 * time.Millisecond
+	// Heartbeats coincide with stable rounds, so that both ends wake once for them.
+	heartbeatInterval = 2 * idleStableInterval
 	// leaderlessTimeout is how long a replica has no leader before the store asks
 	// whether it still belongs to its shard.
 	leaderlessTimeout = 2 * time.Second
@@ -63,7 +64,7 @@ func (h *heartbeater) run() {
 			}
 		}
 		select {
-		case <-time.After(heartbeatInterval):
+		case <-time.After(getAlignedDelay(heartbeatInterval)):
 		case <-h.heartbeatSignal:
 		case <-h.ctx.Done():
 			return

@@ -34,6 +34,11 @@ func (s *store) getRoundDelay() time.Duration {
 		s.busyRoundsLeft.Add(-1)
 		interval = stableInterval
 	}
+	return getAlignedDelay(interval)
+}
+
+// getAlignedDelay returns the time until the wall clock's next multiple of interval.
+func getAlignedDelay(interval time.Duration) time.Duration {
 	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
