@@ -17,6 +17,7 @@ func runShortScenario(t *testing.T, scenario string, intercept interceptor) *Rep
 	t.Helper()
 	options := startIndex(t, intercept)
 	options.Scenario, options.Duration, options.PreloadPages, options.ClientCount, options.InlinkCount = scenario, 300*time.Millisecond, 100, 12, 500
+	options.ShardCount = 4
 	report, err := Run(t.Context(), options)
 	require.NoError(t, err)
 	return report
@@ -36,6 +37,7 @@ func TestScenariosPassTheirChecks(t *testing.T) {
 		"hot-counter":        {"exact sums", "read_p99_ms"},
 		"contended-cell":     {"no lost update", "clients_12_commits_p99_ms"},
 		"small-transactions": {"balances", "transactions_p99_ms"},
+		"idle-shards":        {"no election while idle", "peers_per_store"},
 		"oracle":             {"separate_clients uniqueness", "batched_p99_ms"},
 	} {
 		t.Run(scenario, func(t *testing.T) {

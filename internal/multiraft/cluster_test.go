@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +30,8 @@ type testCluster struct {
 	recorders map[uint64]*commandRecorder
 	// term is the one in which node 1 leads.
 	term uint64
+	// congestionEnd, unless nil, blocks each connection that writes much at once until it is closed.
+	congestionEnd atomic.Pointer[chan struct{}]
 
 	mutex sync.Mutex
 	// shouldDrop, unless nil, is asked about every message.
@@ -72,7 +75,8 @@ func (c *testCluster) startNode(nodeID uint64, listeners map[string]*bufconn.Lis
 	require.NoError(c.t, err)
 	owner := connectedOwner{isolatedOwner{t: c.t}}
 	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return listeners[address].DialContext(ctx)
+		connection, err := listeners[address].DialContext(ctx)
+		return congestedConnection{connection, c}, err
 	})
 	host := NewHost(Config{
 		ClusterID: 1, NodeID: nodeID, Log: log, LogRetentionBytes: 1 << 30, Owner: owner, DialOptions: []grpc.DialOption{dialer}, Logger: slog.New(slog.DiscardHandler),
@@ -136,6 +140,18 @@ func (c *testCluster) startConfirmation() <-chan error {
 	c.hosts[1].ConfirmAll([]Confirmation{{Group: c.groups[1], Term: c.term, Done: func(err error) { result <- err }}})
 	synctest.Wait()
 	return result
+}
+
+type congestedConnection struct {
+	net.Conn
+	cluster *testCluster
+}
+
+func (c congestedConnection) Write(data []byte) (int, error) {
+	if end := c.cluster.congestionEnd.Load(); end != nil && len(data) > 8<<10 {
+		<-*end
+	}
+	return c.Conn.Write(data)
 }
 
 type filteredStream struct {

@@ -85,9 +85,9 @@ type Host struct {
 	closing   chan struct{}
 	// tasks counts snapshot transfers and truncations; loops, the two goroutines.
 	tasks, loops sync.WaitGroup
-	// writeStart is nil unless the log is being written. longestWrite is a time.Duration.
+	// writeStart is nil unless the log is being written. longestDelay is a time.Duration.
 	writeStart   atomic.Pointer[time.Time]
-	longestWrite atomic.Int64
+	longestDelay atomic.Int64
 	// snapshotSlots is a semaphore of the snapshots being sent.
 	snapshotSlots chan struct{}
 
@@ -133,7 +133,8 @@ func (h *Host) runEventLoop() {
 		select {
 		case <-h.closing:
 			return
-		case <-ticker.C:
+		case tickTime := <-ticker.C:
+			h.recordDelay(time.Since(tickTime))
 			h.tickCount++
 			for _, group := range h.groups {
 				if !group.skipTick() {
@@ -160,6 +161,20 @@ func (h *Host) runEventLoop() {
 		h.flushWrites()
 		h.transport.flush()
 	}
+}
+
+// recordDelay may lose a concurrent sample, which the next one makes up for.
+func (h *Host) recordDelay(delay time.Duration) {
+	h.longestDelay.Store(max(h.longestDelay.Load(), int64(delay)))
+}
+
+// TakeLongestDelay returns the longest log write, finished or not, or the longest
+// wait of a tick for the event loop, since the last call.
+func (h *Host) TakeLongestDelay() (delay time.Duration) {
+	if startTime := h.writeStart.Load(); startTime != nil {
+		delay = time.Since(*startTime)
+	}
+	return max(delay, time.Duration(h.longestDelay.Swap(0)))
 }
 
 // call runs action on the event loop and waits for it.

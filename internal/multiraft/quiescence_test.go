@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -169,5 +170,22 @@ func TestLazyProposalSendsItsCommitIndexWithNextProbe(t *testing.T) {
 		require.NoError(t, c.groups[1].Propose(c.term, []byte("urgent"), nil))
 		c.takeDelivered()
 		require.Equal(t, []string{"lazy", "urgent"}, c.recorders[2].commands)
+	})
+}
+
+// Failure: heartbeats wait behind a large append, and the followers elect another leader.
+func TestBlockedAppendsDelayNoHeartbeatOrConfirmation(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		congestionEnd, proposalResult := make(chan struct{}), make(chan error, 1)
+		endCongestion := sync.OnceFunc(func() { close(congestionEnd) })
+		defer endCongestion()
+		c.congestionEnd.Store(&congestionEnd)
+		go func() { proposalResult <- c.groups[1].Propose(c.term, make([]byte, maxAppendBytes), nil) }()
+		advanceClock(5 * time.Second)
+		require.Empty(t, proposalResult)
+		require.NoError(t, <-c.startConfirmation())
+		require.NoError(t, c.groups[1].ConfirmLeadership(c.term))
+		endCongestion()
+		require.NoError(t, <-proposalResult)
 	})
 }

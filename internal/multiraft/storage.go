@@ -100,18 +100,9 @@ func (h *Host) writeUpdates(updates []raftlog.Update, mustSync bool) error {
 	startTime := time.Now()
 	h.writeStart.Store(&startTime)
 	err := h.config.Log.Write(updates, mustSync)
-	h.longestWrite.Store(max(h.longestWrite.Load(), int64(time.Since(startTime))))
+	h.recordDelay(time.Since(startTime))
 	h.writeStart.Store(nil)
 	return err
-}
-
-// TakeLongestWrite returns the duration of the longest log write since the last
-// call, counting one that has not finished.
-func (h *Host) TakeLongestWrite() (duration time.Duration) {
-	if startTime := h.writeStart.Load(); startTime != nil {
-		duration = time.Since(*startTime)
-	}
-	return max(duration, time.Duration(h.longestWrite.Swap(0)))
 }
 
 func (h *Host) completeWrites(writes []logWrite, err error) {

@@ -35,7 +35,7 @@ type heartbeater struct {
 	coordinatorTerm uint64
 	reported        map[uint64]*pb.ShardReport
 	leaderlessSince map[*replica]time.Time
-	// peakDelay is the longest log write or heartbeat round trip since peakDelayTime.
+	// peakDelay is the longest delay of the Raft host, or heartbeat round trip, since peakDelayTime.
 	peakDelay     time.Duration
 	peakDelayTime time.Time
 }
@@ -52,7 +52,7 @@ func (h *heartbeater) run() {
 			}
 			return
 		}
-		if delay := max(time.Since(startTime), h.host.TakeLongestWrite()); delay >= h.peakDelay || startTime.Sub(h.peakDelayTime) >= peakDelayDuration {
+		if delay := max(time.Since(startTime), h.host.TakeLongestDelay()); delay >= h.peakDelay || startTime.Sub(h.peakDelayTime) >= peakDelayDuration {
 			h.peakDelay, h.peakDelayTime = delay, startTime
 		}
 		if response.FirstShard != nil {

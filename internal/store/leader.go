@@ -38,6 +38,8 @@ type leader struct {
 	hasStable chan struct{}
 	// reshapeSlot is held during a split or a merge.
 	reshapeSlot chan struct{}
+	// activeRoundsLeft counts down the maintenance rounds since the last request.
+	activeRoundsLeft atomic.Int32
 	// Each of these is set while its background job is running.
 	isAdvancingStable, isRollingUp, isScanning atomic.Bool
 	latches                                    latchTable

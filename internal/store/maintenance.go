@@ -8,21 +8,9 @@ import (
 )
 
 const (
-	maintenanceInterval = 100 * time.Millisecond
 	// maxPendingRollups bounds the counters that wait for a rollup in one shard.
 	maxPendingRollups = 1024
 )
-
-// maintainShards does the periodic work of the shards that the store leads.
-func (s *store) maintainShards() {
-	now := time.Now()
-	s.forgetExpiredClaims(now)
-	for _, l := range s.listLeaders() {
-		if !l.isFrozen {
-			l.maintain(now)
-		}
-	}
-}
 
 func (l *leader) maintain(now time.Time) {
 	state, byteCount := l.replica.state.Load(), l.replica.tree.GetStatus().Total.ByteCount

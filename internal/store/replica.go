@@ -41,7 +41,11 @@ func (r *replica) getShard() *pb.ShardDescriptor { return r.state.Load().Shard }
 // epoch changes, since a leader's memory describes one range of rows.
 func (r *replica) BecomeLeader(term uint64) error {
 	r.StepDown()
-	r.leader.Store(newLeader(r, term))
+	l := newLeader(r, term)
+	// It may have inherited locks and claims.
+	l.recordRequest()
+	r.leader.Store(l)
+	r.store.leaderChangeCount.Add(1)
 	queue.Signal(r.store.stableSignal)
 	queue.Signal(r.store.heartbeatSignal)
 	return nil
@@ -50,6 +54,7 @@ func (r *replica) BecomeLeader(term uint64) error {
 // StepDown implements multiraft.StateMachine.
 func (r *replica) StepDown() {
 	if l := r.leader.Swap(nil); l != nil {
+		r.store.leaderChangeCount.Add(1)
 		l.cancel()
 	}
 }

@@ -71,7 +71,7 @@ func (s *store) locateRows(row []byte) []*pb.ShardLocation {
 }
 
 func (l *leader) serve(c call, response *pb.Response) (err error) {
-	l.store.recordRequest()
+	l.recordRequest()
 	if freeze := c.GetFreeze(); freeze != nil {
 		if freeze.Step != pb.MergeCommand_FREEZE && freeze.Step != pb.MergeCommand_UNFREEZE {
 			return pb.NewFailure(pb.Failure_INVALID, "merge step %s is not for the right shard", freeze.Step)

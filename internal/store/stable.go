@@ -8,40 +8,6 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const (
-	// stableInterval is how often stable timestamps advance. Default queries lag
-	// commits by up to this much.
-	stableInterval = 100 * time.Millisecond
-	// idleStableInterval applies from busyRoundCount rounds after the last request
-	// to a shard. Such rounds are the heartbeats, and so cost no message to a peer.
-	idleStableInterval = multiraft.HeartbeatInterval
-	busyRoundCount     = 20
-)
-
-// recordRequest keeps the rounds frequent, and starts one at once in an idle store.
-func (s *store) recordRequest() {
-	if s.busyRoundsLeft.Load() < busyRoundCount && s.busyRoundsLeft.Swap(busyRoundCount) <= 0 {
-		queue.Signal(s.stableSignal)
-	}
-}
-
-// getRoundDelay aligns the rounds of all stores by their wall clocks. A query of many
-// shards then finds them equally fresh, and the oracle confirms its leadership once for
-// many stores. Clocks that differ only lose that gain.
-func (s *store) getRoundDelay() time.Duration {
-	interval := idleStableInterval
-	if s.busyRoundsLeft.Load() > 0 {
-		s.busyRoundsLeft.Add(-1)
-		interval = stableInterval
-	}
-	return getAlignedDelay(interval)
-}
-
-// getAlignedDelay returns the time until the wall clock's next multiple of interval.
-func getAlignedDelay(interval time.Duration) time.Duration {
-	return interval - time.Duration(time.Now().UnixNano())%interval
-}
-
 // runStableRounds advances the stable timestamp of every shard that the store
 // leads, with one timestamp for the store and at most one probe to each peer.
 //

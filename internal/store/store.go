@@ -18,7 +18,6 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/shardmap"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -75,8 +74,12 @@ type store struct {
 	snapshotSlots                                chan struct{}
 	heartbeatSignal, stableSignal, storageSignal chan struct{}
 	// splitLoad is Config.SplitLoad, or less if the coordinator asks for more shards.
-	splitLoad           atomic.Pointer[float64]
-	busyRoundsLeft      atomic.Int32
+	splitLoad atomic.Pointer[float64]
+	// leaderList is current while its changeCount equals leaderChangeCount.
+	leaderList        atomic.Pointer[leaderList]
+	leaderChangeCount atomic.Uint64
+	// activeRoundsLeft is the greatest of the leaders' counts.
+	activeRoundsLeft    atomic.Int32
 	prewriteBytes       atomic.Int64
 	isCompactionLagging atomic.Bool
 }
@@ -130,7 +133,7 @@ func (s *store) run() (err error) {
 		s.Serve()
 		s.tasks.Go(heartbeats.run)
 		s.tasks.Go(s.runStableRounds)
-		s.tasks.Go(func() { rpc.Repeat(s.ctx, maintenanceInterval, s.maintainShards) })
+		s.tasks.Go(s.runMaintenance)
 		s.tasks.Go(s.runStorageJobs)
 		s.Logger.Info("store started", "name", s.Name, "address", s.AdvertiseAddress)
 	}
@@ -208,13 +211,24 @@ func (s *store) listReplicas() []*replica {
 	return replicas
 }
 
+type leaderList struct {
+	changeCount uint64
+	leaders     []*leader
+}
+
+// listLeaders returns a slice that must not be modified.
 func (s *store) listLeaders() []*leader {
+	changeCount := s.leaderChangeCount.Load()
+	if cached := s.leaderList.Load(); cached != nil && cached.changeCount == changeCount {
+		return cached.leaders
+	}
 	var leaders []*leader
 	for _, r := range s.listReplicas() {
 		if l := r.leader.Load(); l != nil {
 			leaders = append(leaders, l)
 		}
 	}
+	s.leaderList.Store(&leaderList{changeCount, leaders})
 	return leaders
 }
 

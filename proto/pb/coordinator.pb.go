@@ -609,7 +609,7 @@ type HeartbeatRequest struct {
 	LeaderlessRows [][]byte `protobuf:"bytes,5,rep,name=leaderless_rows,json=leaderlessRows,proto3" json:"leaderless_rows,omitempty"`
 	// Event counts since the store started.
 	Events map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The longest recent log write or heartbeat round trip.
+	// The longest recent log write, wait for the event loop or heartbeat round trip.
 	DelayUs int64 `protobuf:"varint,7,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
 	// The store's age when it read events, so that rates need no other clock.
 	UptimeMs      int64         `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
