@@ -53,5 +53,8 @@ func (v *shardView) visitEntries(visit lsm.Visitor) error {
 		visitError = visit(key, value)
 		return visitError
 	})
-	return cmp.Or(visitError, v.store.checkEngineError(err))
+	if visitError != nil {
+		return visitError
+	}
+	return v.store.checkEngineError(err)
 }

@@ -72,6 +72,26 @@ func TestMovingReplicaServesOnlyDataThatItHolds(t *testing.T) {
 	require.Equal(t, "value", string(response.Read.Cells[0].Value))
 }
 
+// Failure: the sender takes the error of a snapshot's stream for one of its disk, and stops.
+func TestInterruptedSnapshotDoesNotStopItsSender(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	source, target := f.StoreNodes[0], f.AddStore()
+	f.transferLeader(leftRow, source)
+	// More than the stream's flow-control window, so that a send sees the failure.
+	for index := range 24 {
+		f.setCell(leftRow+strings.Repeat("x", index), strings.Repeat("x", multiraft.SnapshotChunkBytes))
+	}
+	isFullChunk := func(m message) bool { return len(m.chunk.GetData()) >= multiraft.SnapshotChunkBytes }
+	finishSnapshot, attemptCount := f.addFilter(isFullChunk), f.countMessages(isFullChunk)
+	move := startCall(func() error {
+		return f.callRow(leftRow, newMove(firstShardID, f.getStoreID(f.StoreNodes[1]), f.getStoreID(target)))
+	})
+	f.waitUntil("two snapshots have been cut short", func() bool { return attemptCount.Load() >= 2 })
+	finishSnapshot()
+	require.NoError(t, <-move)
+	f.transferLeader(leftRow, source)
+}
+
 // Failure: a delayed snapshot recreates a replica that has since been removed, under
 // an ID whose votes and acknowledgements the store has forgotten.
 func TestDelayedSnapshotDoesNotRecreateRemovedReplica(t *testing.T) {
