@@ -23,6 +23,8 @@ type IteratorOptions struct {
 	// If AfterTimestamp is not zero, the iterator omits every key with a timestamp at
 	// or below it. It then reads only what has been written or rewritten since.
 	AfterTimestamp uint64
+	// If MaxTimestamp is not zero, the iterator omits every key with a greater timestamp.
+	MaxTimestamp uint64
 }
 
 // Iterator reads a view in ascending key order. After a failed read it has no
@@ -108,7 +110,7 @@ func (it *Iterator) seek(target seekTarget) bool {
 			items = append(items, heapItem{&c.entry, c})
 		}
 	}
-	it.heap.items = it.keepRecentKeys(items)
+	it.heap.items = it.filterByTimestamp(items)
 	it.heap.build()
 	return it.IsValid()
 }

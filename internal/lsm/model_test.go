@@ -110,10 +110,12 @@ func (m *treeModel) check(t *rapid.T) {
 	view := m.tree.OpenView()
 	defer view.Close()
 	m.checkSeeks(t, view)
-	after := rapid.Uint64Range(0, 12).Draw(t, "after timestamp")
-	keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: after})
+	after, maximum := rapid.Uint64Range(0, 12).Draw(t, "after timestamp"), rapid.Uint64Range(0, 12).Draw(t, "maximum timestamp")
+	keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: after, MaxTimestamp: maximum})
 	require.NoError(t, err)
-	require.Equal(t, m.listKeys(func(key string) bool { return after == 0 || getTimestamp(key) > after }), keys)
+	require.Equal(t, m.listKeys(func(key string) bool {
+		return (after == 0 || getTimestamp(key) > after) && (maximum == 0 || getTimestamp(key) <= maximum)
+	}), keys)
 }
 
 func TestTreeMatchesSet(t *testing.T) {

@@ -33,6 +33,9 @@ type ChangeOptions struct {
 // Except to follow a reference, it reads only the runs that have a key above
 // options.Since. It must be the last read of r.
 func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []byte) {
+	if options.Since == options.Until {
+		return nil, nil
+	}
 	var column, rowPrefix, row, previousRow []byte
 	if len(options.Column) > 0 {
 		column = appendEscaped(nil, options.Column)
@@ -50,7 +53,7 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 		}
 	}
 	r.err = cmp.Or(r.err, r.iterator.Close())
-	r.iterator = r.view.NewIterator(lsm.IteratorOptions{Lower: r.span.Lower, Upper: r.span.Upper, AfterTimestamp: options.Since})
+	r.iterator = r.view.NewIterator(lsm.IteratorOptions{Lower: r.span.Lower, Upper: r.span.Upper, AfterTimestamp: options.Since, MaxTimestamp: options.Until})
 	r.startScan()
 	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
 		key := r.getKey()
@@ -64,7 +67,7 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
 		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != ReservedColumnPrefix)
-		if isSelected && family != familyOutcome && r.advanceToTimestamp(options.Until) {
+		if isSelected && family != familyOutcome {
 			scan.column = appendUnescaped(scan.column[:0], escapedColumn[:len(escapedColumn)-1])
 			if family == FamilyCell {
 				scan.addCell(r)
@@ -77,12 +80,6 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 	}
 	finishRow()
 	return changes, nil
-}
-
-// advanceToTimestamp moves to the newest version of the current column at or below
-// timestamp, and reports whether there is one.
-func (r *Reader) advanceToTimestamp(timestamp uint64) bool {
-	return r.getKey().getTimestamp() <= timestamp || r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup))
 }
 
 // advanceInColumn moves to the next key, and reports whether that is in the current column.
