@@ -10,8 +10,9 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 )
 
-// lookupBatchSize is the number of changes whose totals are read together.
-const lookupBatchSize = 2048
+// These bound the counters whose totals are read together. The client sends a full
+// batch as several parallel requests.
+const maxTotalsBatchKeys, maxTotalsBatchBytes = 16 << 10, 1 << 20
 
 // ErrInvalidFilter reports a ChangeQuery whose filter cannot apply to a selected view.
 var ErrInvalidFilter = errors.New("invalid filter")
@@ -134,9 +135,13 @@ func (s *changeScan) isInDomain(url string) bool {
 
 func (s *changeScan) visitInlinks(ctx context.Context) error {
 	var decoder inlinkDecoder
-	counts := newTotalsBatch(ctx, s, func(delta InlinkCount, total client.Counter) error {
-		return s.OnCount(delta.Target, delta.Count, total.GetValue(0))
-	})
+	counts := totalsBatch{changeScan: s, visit: func(counter, total client.Counter) error {
+		delta, err := decoder.decodeCount(counter)
+		if err == nil && s.isInDomain(delta.Target) {
+			return s.OnCount(delta.Target, delta.Count, total.GetValue(0))
+		}
+		return err
+	}}
 	err := s.visitRange(ctx, s.getURLRange(inlinkTable), func(change *client.Change) error {
 		switch {
 		case change.Delta == nil && s.OnLink != nil:
@@ -146,16 +151,12 @@ func (s *changeScan) visitInlinks(ctx context.Context) error {
 			}
 			return err
 		case change.Delta != nil && s.OnCount != nil:
-			delta, err := decoder.decodeCount(client.Counter{Key: change.Key, Values: change.Delta})
-			if err == nil && s.isInDomain(delta.Target) {
-				return counts.addChange(change.Key, delta)
-			}
-			return err
+			return counts.addChange(ctx, change)
 		default:
 			return nil
 		}
 	})
-	return counts.finishScan(err)
+	return counts.finishScan(ctx, err)
 }
 
 // classifyLinkChange infers from the first write whether the link existed before it:
@@ -177,16 +178,14 @@ func (s *changeScan) visitDomains(ctx context.Context) error {
 	if s.Domain != "" {
 		rows.Start, rows.End = s.Domain, s.Domain+"\x00"
 	}
-	summaries := newTotalsBatch(ctx, s, func(delta DomainSummary, total client.Counter) error {
-		return s.OnDomain(delta, newDomainSummary(delta.Domain, total))
-	})
-	return summaries.finishScan(s.visitRange(ctx, rows, func(change *client.Change) error {
-		delta, err := decodeDomainCounter(client.Counter{Key: change.Key, Values: change.Delta})
+	summaries := totalsBatch{changeScan: s, visit: func(counter, total client.Counter) error {
+		delta, err := decodeDomainCounter(counter)
 		if err != nil {
 			return err
 		}
-		return summaries.addChange(change.Key, delta)
-	}))
+		return s.OnDomain(delta, newDomainSummary(delta.Domain, total))
+	}}
+	return summaries.finishScan(ctx, s.visitRange(ctx, rows, func(change *client.Change) error { return summaries.addChange(ctx, change) }))
 }
 
 func (s *changeScan) visitPages(ctx context.Context) error {
@@ -201,45 +200,41 @@ func (s *changeScan) visitPages(ctx context.Context) error {
 	})
 }
 
-// totalsBatch passes changed counters to visit, with their totals if it has a reader.
-type totalsBatch[Delta any] struct {
-	readTotals func([]client.Key) ([]client.Counter, error)
-	visit      func(delta Delta, total client.Counter) error
-	keys       []client.Key
-	deltas     []Delta
+// totalsBatch passes changed counters to visit, with their totals if the query asks for them.
+type totalsBatch struct {
+	*changeScan
+	visit     func(delta, total client.Counter) error
+	keys      []client.Key
+	deltas    [][]int64
+	byteCount int
 }
 
-func newTotalsBatch[Delta any](ctx context.Context, scan *changeScan, visit func(Delta, client.Counter) error) *totalsBatch[Delta] {
-	batch := &totalsBatch[Delta]{visit: visit}
-	if scan.ReadsTotals {
-		batch.readTotals = func(keys []client.Key) ([]client.Counter, error) { return scan.snapshot.BatchSum(ctx, keys) }
+func (b *totalsBatch) addChange(ctx context.Context, change *client.Change) error {
+	if !b.ReadsTotals {
+		return b.visit(client.Counter{Key: change.Key, Values: change.Delta}, client.Counter{})
 	}
-	return batch
-}
-
-func (b *totalsBatch[Delta]) addChange(key client.Key, delta Delta) error {
-	if b.readTotals == nil {
-		return b.visit(delta, client.Counter{})
-	}
-	if b.keys, b.deltas = append(b.keys, key), append(b.deltas, delta); len(b.keys) < lookupBatchSize {
+	key := change.Key
+	key.Row = strings.Clone(key.Row)
+	b.keys, b.deltas, b.byteCount = append(b.keys, key), append(b.deltas, change.Delta), b.byteCount+len(key.Row)
+	if len(b.keys) < maxTotalsBatchKeys && b.byteCount < maxTotalsBatchBytes {
 		return nil
 	}
-	return b.flushChanges()
+	return b.flushChanges(ctx)
 }
 
 // finishScan visits the remaining changes, unless the scan failed with scanError.
-func (b *totalsBatch[Delta]) finishScan(scanError error) error {
+func (b *totalsBatch) finishScan(ctx context.Context, scanError error) error {
 	if scanError != nil || len(b.keys) == 0 {
 		return scanError
 	}
-	return b.flushChanges()
+	return b.flushChanges(ctx)
 }
 
-func (b *totalsBatch[Delta]) flushChanges() error {
-	totals, err := b.readTotals(b.keys)
+func (b *totalsBatch) flushChanges(ctx context.Context) error {
+	totals, err := b.snapshot.BatchSum(ctx, b.keys)
 	for index := 0; index < len(totals) && err == nil; index++ {
-		err = b.visit(b.deltas[index], totals[index])
+		err = b.visit(client.Counter{Key: b.keys[index], Values: b.deltas[index]}, totals[index])
 	}
-	b.keys, b.deltas = b.keys[:0], b.deltas[:0]
+	b.keys, b.deltas, b.byteCount = b.keys[:0], b.deltas[:0], 0
 	return err
 }

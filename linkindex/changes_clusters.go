@@ -3,14 +3,19 @@ package linkindex
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 )
 
-// maxCanonicalLookups bounds the concurrent reads of canonical URLs.
-const maxCanonicalLookups = 32
+const (
+	// clusterBatchSize is the number of clusters whose sizes are read together.
+	clusterBatchSize = 2048
+	// maxCanonicalLookups bounds the concurrent reads of canonical URLs.
+	maxCanonicalLookups = 32
+)
 
 // changedCluster is a cluster with what an interval wrote to its member rows.
 type changedCluster struct {
@@ -31,20 +36,20 @@ func (s *changeScan) visitClusters(ctx context.Context) error {
 			return &MalformedRowError{Key: change.Key}
 		}
 		if len(clusters) == 0 || clusters[len(clusters)-1].ContentHash != contentHash {
-			if len(clusters) == lookupBatchSize {
+			if len(clusters) == clusterBatchSize {
 				if err := s.flushClusters(ctx, clusters); err != nil {
 					return err
 				}
 				clusters = clusters[:0]
 			}
-			clusters = append(clusters, changedCluster{Cluster: Cluster{ContentHash: contentHash}})
+			clusters = append(clusters, changedCluster{Cluster: Cluster{ContentHash: strings.Clone(contentHash)}})
 		}
 		cluster := &clusters[len(clusters)-1]
 		// A member's writes alternate between joining and leaving.
 		cluster.hasChanged = cluster.hasChanged || change.First.IsDelete == change.Last.IsDelete
 		if !change.Last.IsDelete {
 			if cluster.writtenCount++; cluster.writtenCount == 1 {
-				cluster.CanonicalURL = url
+				cluster.CanonicalURL = strings.Clone(url)
 			}
 		}
 		return nil

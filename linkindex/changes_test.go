@@ -138,14 +138,15 @@ func TestChangesTurnEachSnapshotIntoEachLaterOne(t *testing.T) {
 	}
 }
 
+// The targets exceed maxTotalsBatchBytes.
 func TestChangesSpanSeveralLookupBatches(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.startWorker()
 	since := f.takeSnapshot()
 	var changes []*crawl.Change
-	for index := range lookupBatchSize + 10 {
-		changes = append(changes, parseChange(t, fmt.Sprintf("https://source%d.com/", index), 1, fmt.Sprintf(`"content_hash":"%d","links":["/target"]`, index)))
+	for index := range clusterBatchSize + 10 {
+		changes = append(changes, parseChange(t, fmt.Sprintf("https://source%d.com/", index), 1, fmt.Sprintf(`"content_hash":"%d","links":["/%0600d"]`, index, 0)))
 	}
 	until := f.indexChanges(changes...)
 	actual := f.copyViews(since, acceptAll, acceptAll)

@@ -45,7 +45,7 @@ func (d *inlinkDecoder) decodeTarget(targetKey string) {
 		}
 	}
 	d.hostKey = ""
-	if d.target, d.isTargetValid = decodeURLKey(targetKey); d.isTargetValid {
+	if d.target, d.isTargetValid = d.decodeKey(targetKey); d.isTargetValid {
 		if _, host, remainder, _ := splitURL(d.target); strings.HasPrefix(remainder, "/") {
 			d.hostKey, d.host = targetKey[:len(host)+1], host
 		}
@@ -62,7 +62,11 @@ func (d *inlinkDecoder) decodeSource(relative string) (source string, ok bool) {
 			}
 		}
 	}
-	return decodeURLKey(decodeRelativeSourceKey(d.targetKey, relative))
+	return d.decodeKey(decodeRelativeSourceKey(d.targetKey, relative))
+}
+
+func (d *inlinkDecoder) decodeKey(key string) (url string, ok bool) {
+	return writeKeyURL(d.texts.beginString(len(key)+len(httpsPrefix)), key)
 }
 
 // cutTarget sets d.target, and returns the rest of the row.

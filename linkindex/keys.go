@@ -92,9 +92,15 @@ func encodeURLKey(url string) string {
 
 // decodeURLKey inverts encodeURLKey. ok is false if no URL has this key.
 func decodeURLKey(key string) (url string, ok bool) {
-	reversedHost, tail, _ := strings.Cut(key, "/")
 	var output strings.Builder
 	output.Grow(len(key) + len(httpsPrefix))
+	return writeKeyURL(&output, key)
+}
+
+// writeKeyURL is decodeURLKey with a result that is appended to output.
+func writeKeyURL(output *strings.Builder, key string) (url string, ok bool) {
+	reversedHost, tail, _ := strings.Cut(key, "/")
+	start := output.Len()
 	switch {
 	case tail == "":
 		return "", false
@@ -105,10 +111,11 @@ func decodeURLKey(key string) (url string, ok bool) {
 	default:
 		return "", false
 	}
-	writeReversedHost(&output, reversedHost)
+	writeReversedHost(output, reversedHost)
 	output.WriteString(tail[1:])
-	_, host, _, ok := splitURL(output.String())
-	return output.String(), ok && len(host) == len(reversedHost)
+	url = output.String()[start:]
+	_, host, _, ok := splitURL(url)
+	return url, ok && len(host) == len(reversedHost)
 }
 
 // A content hash may hold any byte, so its key escapes zero bytes and ends in a
