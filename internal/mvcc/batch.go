@@ -141,15 +141,6 @@ func (c *batchCursor) advance() bool {
 	return true
 }
 
-// GetRow returns the key of the row at index, or that of the last row.
-func (b Batch) GetRow(index int) []byte {
-	c := batchCursor{rest: b}
-	for c.advance() && index > 0 {
-		index--
-	}
-	return c.row
-}
-
 // Select returns a batch of the rows for which isSelected, which is called in row
 // order, returns true.
 func (b Batch) Select(isSelected func(row []byte) bool) (selected Batch) {

@@ -39,9 +39,11 @@ func TestRowsDecodeWithoutChangingTheBatch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rows := rowsGenerator.Draw(t, "rows")
 		batch := newBatch(rows...)
-		for index, row := range rows {
-			require.Equal(t, row, string(batch.GetRow(index)))
+		decoded := []string{}
+		for row := range batch.All() {
+			decoded = append(decoded, string(row))
 		}
+		require.Equal(t, append([]string{}, rows...), decoded)
 		requireBatch(t, rows, batch)
 	})
 }

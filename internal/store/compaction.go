@@ -34,9 +34,14 @@ const (
 // decides on its own, so replicas hold the same answers but not the same keys.
 type storageJobs struct {
 	needsCheckpoint, isFlushing, isCompacting atomic.Bool
-	// collectionTimestamp, if not zero, is the safe point at which enough garbage can
-	// be collected. It belongs to runStorageJobs.
-	collectionTimestamp uint64
+	// planned belongs to runStorageJobs.
+	planned *plannedCollection
+}
+
+// plannedCollection waits for the safe point to pass the writes that caused it.
+type plannedCollection struct {
+	safePoint   uint64
+	uncollected lsm.Usage
 }
 
 // getMemtableLimits returns the memory of all memtables above which the largest
@@ -122,24 +127,36 @@ func (s *store) startCompactions(replicas []replicaStatus, slots chan struct{}) 
 		if r.isCompacting.Load() {
 			continue
 		}
-		state := r.state.Load()
-		if r.collectionTimestamp == 0 && needsCollection(r.Summary) {
-			r.collectionTimestamp = state.MaxTimestamp
-		}
-		switch {
+		switch isCollectionDue := r.planCollection(); {
 		case len(slots) == cap(slots):
-		case r.collectionTimestamp != 0 && state.SafePoint >= r.collectionTimestamp:
-			if r.collectionTimestamp = 0; needsCollection(r.Summary) {
-				s.startStorageJob(slots, &r.isCompacting, r.collectGarbage)
-			}
+		case isCollectionDue:
+			r.planned = nil
+			s.startStorageJob(slots, &r.isCompacting, r.collectGarbage)
 		case r.NeedsMerge:
 			s.startStorageJob(slots, &r.isCompacting, r.mergeRuns)
 		}
 	}
 }
 
-func needsCollection(summary lsm.Summary) bool {
-	uncollected, total := summary.Uncollected, summary.Total
+// planCollection reports whether enough of the shard is unexamined and below the
+// safe point. A small shard is not worth waiting for that share.
+func (r replicaStatus) planCollection() (isDue bool) {
+	state := r.state.Load()
+	if !isWorthCollecting(r.Uncollected, r.Total) {
+		r.planned = nil
+		return false
+	}
+	if r.planned != nil && state.SafePoint < r.planned.safePoint {
+		return false
+	}
+	if r.planned != nil && (isWorthCollecting(r.planned.uncollected, r.Total) || r.Total.ByteCount <= smallMemtableBytes) {
+		return true
+	}
+	r.planned = &plannedCollection{safePoint: state.MaxTimestamp, uncollected: r.Uncollected}
+	return state.SafePoint >= state.MaxTimestamp
+}
+
+func isWorthCollecting(uncollected, total lsm.Usage) bool {
 	return uncollected.KeyCount > 0 &&
 		(uncollected.KeyCount*uncollectedDivisor >= total.KeyCount || uncollected.ByteCount*uncollectedDivisor >= total.ByteCount)
 }

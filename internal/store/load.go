@@ -32,6 +32,8 @@ const (
 	// A shard is underused below these fractions of the size and load that split it.
 	underusedSizeDivisor = 8
 	underusedLoadDivisor = 50
+	// maxPrewriteSampleCount rows, evenly spaced, stand for all those of a prewrite.
+	maxPrewriteSampleCount = 16
 	// rollupSampleInterval makes one delta in so many request a rollup, which finds
 	// the hot counters without counting per counter.
 	rollupSampleInterval = 512
@@ -135,7 +137,13 @@ func (l *leader) splitByLoad(rows [][]byte) {
 
 // sampleWrites feeds a prewrite to the load meter and the rollup trigger.
 func (l *leader) sampleWrites(lock *mvcc.Lock) {
+	var samples [][]byte
+	stride := lock.RowCount/maxPrewriteSampleCount + 1
+	untilSample := rand.N(stride)
 	for row, mutations := range lock.Rows.All() {
+		if untilSample--; untilSample < 0 {
+			samples, untilSample = append(samples, bytes.Clone(row)), stride-1
+		}
 		if rand.N(rollupSampleInterval) != 0 {
 			continue
 		}
@@ -147,5 +155,5 @@ func (l *leader) sampleWrites(lock *mvcc.Lock) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.load.record(requestLoad+lock.RowCount+len(lock.Rows)/bytesPerLoad, func(index int) []byte { return lock.Rows.GetRow(index % lock.RowCount) })
+	l.load.record(requestLoad+lock.RowCount+len(lock.Rows)/bytesPerLoad, func(index int) []byte { return samples[index%len(samples)] })
 }
