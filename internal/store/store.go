@@ -34,7 +34,7 @@ type Config struct {
 	// SplitBytes is the uncompressed size at which a shard splits. The default is 512 MiB.
 	SplitBytes int64
 	// SplitLoad is the rows per second at which a shard splits, even if the load is
-	// already spread over all stores. The default is 100,000.
+	// already spread over all stores. The default is 300,000.
 	SplitLoad float64
 	// MergeDelay is how long a shard must be nearly empty and idle before it is
 	// merged. The default is 5 minutes.
@@ -88,7 +88,7 @@ type store struct {
 func Run(ctx context.Context, config Config) error {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 2<<30)
 	config.SplitBytes = cmp.Or(config.SplitBytes, 512<<20)
-	config.SplitLoad = cmp.Or(config.SplitLoad, 100_000)
+	config.SplitLoad = cmp.Or(config.SplitLoad, 300_000)
 	config.MergeDelay = cmp.Or(config.MergeDelay, 5*time.Minute)
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
 	// A shorter log would force flushes of memtables that are not full.
