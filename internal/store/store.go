@@ -94,17 +94,20 @@ func Run(ctx context.Context, config Config) error {
 	// A shorter log would force flushes of memtables that are not full.
 	config.Node.LogRetentionBytes = cmp.Or(config.Node.LogRetentionBytes, config.MemoryBytes/2)
 	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {
-		s := &store{
-			Node: n, config: config, ctx: ctx,
-			lifecycle:       make(chan struct{}, 1),
-			replayed:        make(chan struct{}),
-			storageSignal:   make(chan struct{}, 1),
-			snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
-			heartbeatSignal: make(chan struct{}, 1),
-			stableSignal:    make(chan struct{}, 1),
-		}
-		return s.run()
+		return newStore(ctx, n, config).run()
 	})
+}
+
+func newStore(ctx context.Context, n *node.Node, config Config) *store {
+	return &store{
+		Node: n, config: config, ctx: ctx,
+		lifecycle:       make(chan struct{}, 1),
+		replayed:        make(chan struct{}),
+		storageSignal:   make(chan struct{}, 1),
+		snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
+		heartbeatSignal: make(chan struct{}, 1),
+		stableSignal:    make(chan struct{}, 1),
+	}
 }
 
 func (s *store) run() (err error) {

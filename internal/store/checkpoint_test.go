@@ -1,0 +1,124 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
+)
+
+func startCall(call func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	return result
+}
+
+func TestLogIsReleasedOnlyUpToStoredCheckpoint(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	f.setCells("stored", "a")
+	storedIndex := r.state.Load().AppliedIndex
+	// The checkpoint does not include what is applied while its run is written.
+	f.interruptNextRun(func() { f.setCells("applied", "b") })
+	require.NoError(t, r.writeCheckpoint())
+	index, err := r.MakeDurable(storedIndex + 1)
+	require.NoError(t, err)
+	require.Equal(t, storedIndex, index)
+	require.True(t, r.needsCheckpoint.Load())
+	require.Equal(t, []string{"a=stored", "b=applied"}, f.listVersions("a"))
+
+	f.cyclePower()
+	require.Equal(t, storedIndex, f.getReplica("a").state.Load().AppliedIndex)
+	require.Equal(t, []string{"a=stored"}, f.listVersions("a"))
+}
+
+// Two checkpoints can take catalogMutex in the opposite order of their creation.
+func TestDelayedCheckpointDoesNotReplaceLaterOne(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	f.setCells("x", "a")
+	r.catalogMutex.Lock()
+	delayed := startCall(r.writeCheckpoint)
+	f.waitUntil("the memtable is frozen", func() bool { return r.tree.GetStatus().ActiveBytes == 0 })
+	f.setCells("x", "b")
+	later := checkpoint{r.writer.GetCheckpoint(r.state.Load()), r.tree.Freeze()}
+	require.NoError(t, r.flushTree(later, func(runs lsm.Runs) error {
+		return f.catalog.commit(new(catalogEdit).putReplica(later.Checkpoint, runs))
+	}))
+	r.catalogMutex.Unlock()
+	require.NoError(t, <-delayed)
+
+	f.cyclePower()
+	require.Equal(t, later.State.AppliedIndex, f.getReplica("a").state.Load().AppliedIndex)
+}
+
+// A checkpoint that was taken before its replica stopped would store the state with
+// the runs of a closed tree, which has none.
+func TestCheckpointIsNotStoredAfterReplicaStops(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	f.setCells("x", "a")
+	require.NoError(t, r.writeCheckpoint())
+	r.closeTree()
+	// The checkpoint has passed this check.
+	r.isAbandoned = false
+	require.ErrorIs(t, r.writeCheckpoint(), multiraft.ErrStopped)
+	f.cyclePower()
+	require.Equal(t, []string{"a=x"}, f.listVersions("a"))
+}
+
+// After a failed batch, the locks are ahead of the published state.
+func TestPartlyAppliedBatchIsNeitherStoredNorSent(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	require.Error(t, r.Apply([]multiraft.Entry{newEntry(r, f.newCommit("a", mvcc.OperationSet, "x")), {Command: []byte{0xff}}}))
+	require.ErrorIs(t, r.writeCheckpoint(), multiraft.ErrStopped)
+	_, err := r.OpenSnapshot()
+	require.ErrorIs(t, err, multiraft.ErrStopped)
+}
+
+func TestSplitAndMergeAreDurableWhenApplied(t *testing.T) {
+	f := startFixture(t)
+	f.setCells("x", "a", "n")
+	f.splitShard("m", 2)
+	for range 2 {
+		require.Equal(t, []string{"a=x"}, f.listVersions("a"))
+		require.Equal(t, []string{"n=x"}, f.listVersions("n"))
+		f.cyclePower()
+	}
+	f.setCells("y", "b", "o")
+	f.mergeShards("a", "n")
+	for range 2 {
+		require.Equal(t, []string{"a=x", "b=y", "n=x", "o=y"}, f.listVersions("n"))
+		require.Equal(t, []uint64{1}, f.catalog.listShards(recordRuns))
+		f.cyclePower()
+	}
+}
+
+func TestSharedFileIsDeletedWithItsLastReplica(t *testing.T) {
+	f := startFixture(t)
+	f.setCells("x", "a", "n")
+	f.splitShard("m", 2)
+	f.setCells("y", "a")
+	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	f.waitForFileCount(2)
+	f.destroyReplica(f.getReplica("a"), 1, nil, nil)
+	f.waitForFileCount(1)
+	f.cyclePower()
+	require.Equal(t, []string{"n=x"}, f.listVersions("n"))
+	f.destroyReplica(f.getReplica("n"), 1, nil, nil)
+	f.waitForFileCount(0)
+}
+
+func TestRunOfInterruptedCheckpointIsDeletedAtStart(t *testing.T) {
+	f := startFixture(t)
+	writer := f.directory.CreateFile(f.ctx, 0)
+	require.NoError(t, writer.Add([]byte("key that no catalog names"), nil))
+	_, err := writer.Finish(nil, mvcc.MaxRow)
+	require.NoError(t, err)
+	f.cyclePower()
+	f.waitForFileCount(0)
+}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+// startFixtureWithGarbage returns a store with a hidden version of the rows "a" and
+// "n", in one run.
+func startFixtureWithGarbage(t *testing.T) *fixture {
+	f := startFixture(t)
+	f.setCells("old", "a", "n")
+	f.setCells("new", "a", "n")
+	f.advanceSafePoint("a")
+	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	return f
+}
+
+func TestCollectionKeepsRunThatWasFlushedMeanwhile(t *testing.T) {
+	f := startFixtureWithGarbage(t)
+	r := f.getReplica("a")
+	f.interruptNextRun(func() {
+		f.setCells("flushed", "b")
+		require.NoError(t, r.writeCheckpoint())
+	})
+	require.NoError(t, r.collectGarbage())
+	f.waitForFileCount(2)
+	f.cyclePower()
+	require.Equal(t, []string{"a=new", "b=flushed", "n=new"}, f.listVersions("a"))
+}
+
+// The new run would give the left shard the rows of the right one.
+func TestCollectionIsDiscardedAfterSplit(t *testing.T) {
+	f := startFixtureWithGarbage(t)
+	f.interruptNextRun(func() { f.splitShard("m", 2) })
+	require.ErrorIs(t, f.getReplica("a").collectGarbage(), multiraft.ErrStopped)
+	require.Equal(t, []string{"a=new", "a=old"}, f.listVersions("a"))
+	f.waitForFileCount(1)
+
+	require.NoError(t, f.getReplica("a").collectGarbage())
+	require.Equal(t, []string{"a=new"}, f.listVersions("a"))
+	require.Equal(t, []string{"n=new", "n=old"}, f.listVersions("n"))
+}
+
+// The catalog would keep the new run for ever, or give it to the shard's next replica.
+func TestCollectionIsDiscardedAfterDestruction(t *testing.T) {
+	f := startFixtureWithGarbage(t)
+	r := f.getReplica("a")
+	f.interruptNextRun(func() { f.destroyReplica(r, 1, nil, nil) })
+	require.ErrorIs(t, r.collectGarbage(), multiraft.ErrStopped)
+	require.Empty(t, f.catalog.listShards(recordRuns))
+	f.waitForFileCount(0)
+}
+
+// A restart returns to the stored safe point, and replays writes that may refer to
+// any version that was readable there.
+func TestCollectionUsesStoredSafePoint(t *testing.T) {
+	f := startFixtureWithGarbage(t)
+	r := f.getReplica("a")
+	f.setCells("newest", "a")
+	require.NoError(t, r.writeCheckpoint())
+	f.advanceSafePoint("a")
+	_, err := r.compact(func(safePoint uint64) *lsm.Compaction {
+		return r.tree.PlanCollection(safePoint, mvcc.NewGarbageFilter(safePoint))
+	})
+	require.NoError(t, err)
+	f.cyclePower()
+	require.Equal(t, []string{"a=newest", "a=new", "n=new"}, f.listVersions("a"))
+}
+
+// A run would otherwise hold keys that the stored state has not applied.
+func TestCollectionLeavesMemtableOut(t *testing.T) {
+	f := startFixtureWithGarbage(t)
+	r := f.getReplica("a")
+	f.setCells("applied", "b")
+	_, err := r.compact(func(safePoint uint64) *lsm.Compaction {
+		return r.tree.PlanCollection(safePoint, mvcc.NewGarbageFilter(safePoint))
+	})
+	require.NoError(t, err)
+	f.cyclePower()
+	require.Equal(t, []string{"a=new", "n=new"}, f.listVersions("a"))
+}
+
+func TestApplyWaitsUntilMemtablesAreFlushed(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	f.setCells(strings.Repeat("x", testMemoryBytes*2/3), "a")
+	entries := []multiraft.Entry{newEntry(r, f.newCommit("b", mvcc.OperationSet, "x"))}
+	applied := startCall(func() error {
+		if err := r.Apply(entries); err != nil || r.tree.GetStatus().RunCount > 0 {
+			return err
+		}
+		return fmt.Errorf("entry was applied with %d bytes in memtables", f.directory.GetMemtableBytes())
+	})
+	// The delay only gives an apply that does not wait the time to finish.
+	f.interruptNextRun(func() { _ = rpc.Sleep(f.ctx, 5*storageRoundInterval) })
+	f.tasks.Go(f.runStorageJobs)
+	require.NoError(t, <-applied)
+}
+
+func TestStorageJobsMergeRunsAndCollectOnTheirOwn(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	for range 20 {
+		f.setCells("x", "a")
+		require.NoError(t, r.writeCheckpoint())
+	}
+	f.tasks.Go(f.runStorageJobs)
+	f.waitForFileCount(1)
+	require.Len(t, f.listVersions("a"), 20)
+	f.advanceSafePoint("a")
+	f.waitUntil("one version remains", func() bool { return r.tree.GetStatus().Total.KeyCount == 1 })
+	f.applyCommand("a", f.newCommit("a", mvcc.OperationDelete, ""))
+	f.advanceSafePoint("a")
+	f.waitForFileCount(0)
+}

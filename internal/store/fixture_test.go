@@ -1,0 +1,198 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// testTimeout only ends a test that has failed.
+	testTimeout     = time.Minute
+	testColumn      = "c"
+	testMemoryBytes = 3 << 20
+	runDirectory    = "/data/data/runs"
+)
+
+// fixture is a store with no coordinator, no peer and no background job. Its shards
+// never elect a leader, so the test alone applies entries and runs storage jobs.
+type fixture struct {
+	*store
+	t         *testing.T
+	disk      *vfs.MemFS
+	injector  atomic.Pointer[func(errorfs.Op)]
+	stopStore func()
+	// lastTimestamp is that of the last commit.
+	lastTimestamp uint64
+}
+
+// isolatedOwner resolves the one other member of each shard to the store's own
+// listener, which serves nothing.
+type isolatedOwner struct{ *store }
+
+func (o isolatedOwner) ResolveAddress(uint64) string { return o.AdvertiseAddress }
+func (isolatedOwner) IsLost(uint64) bool             { return false }
+
+// startFixture marks the test as parallel. The store has one shard with all rows.
+func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, disk: vfs.NewCrashableMem()}
+	f.startStore()
+	t.Cleanup(func() { f.stopStore() })
+	members := []*pb.Member{{NodeId: f.GetID(), ReplicaId: 1}, {NodeId: f.GetID() + 1, ReplicaId: 2}}
+	f.createFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: mvcc.MaxRow, Membership: &pb.Membership{Version: 1, Members: members}})
+	return f
+}
+
+func (f *fixture) startStore() {
+	fs := errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if inject := f.injector.Load(); inject != nil {
+			(*inject)(operation)
+		}
+		return nil
+	}))
+	config := node.Config{DataDirectory: "/data", FS: fs, ListenAddress: "127.0.0.1:0", LogRetentionBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+	ctx, cancel := context.WithCancel(context.Background())
+	started, result := make(chan *store), make(chan error, 1)
+	go func() {
+		result <- node.Run(ctx, config, "store", func(ctx context.Context, n *node.Node) error {
+			s := newStore(ctx, n, Config{MemoryBytes: testMemoryBytes})
+			if err := s.openEngine(); err != nil {
+				return err
+			}
+			s.host = s.NewHost(isolatedOwner{s})
+			defer s.host.Close()
+			if err := s.openReplicas(); err != nil {
+				return err
+			}
+			<-s.replayed
+			started <- s
+			<-ctx.Done()
+			s.lifecycle <- struct{}{}
+			for _, r := range s.listReplicas() {
+				s.stopReplica(r)
+			}
+			s.tasks.Wait()
+			return s.closeEngine()
+		})
+	}()
+	f.stopStore = sync.OnceFunc(func() {
+		cancel()
+		assert.NoError(f.t, <-result)
+	})
+	select {
+	case f.store = <-started:
+	case err := <-result:
+		f.stopStore = cancel
+		require.FailNow(f.t, "store did not start", "%v", err)
+	}
+}
+
+// cyclePower restarts the store with only what it has synced.
+func (f *fixture) cyclePower() {
+	disk := f.disk.CrashClone(vfs.CrashCloneCfg{})
+	f.stopStore()
+	f.disk = disk
+	f.startStore()
+}
+
+// interruptNextRun calls interrupt once, when the next run file is complete but not synced.
+func (f *fixture) interruptNextRun(interrupt func()) {
+	f.injector.Store(new(func(operation errorfs.Op) {
+		if operation.Kind == errorfs.OpFileSyncData && f.disk.PathDir(operation.Path) == runDirectory && f.injector.Swap(nil) != nil {
+			interrupt()
+		}
+	}))
+}
+
+func (f *fixture) waitUntil(description string, isSatisfied func() bool) {
+	f.t.Helper()
+	require.Eventually(f.t, isSatisfied, testTimeout, time.Millisecond, "waiting until %s", description)
+}
+
+func (f *fixture) getReplica(row string) *replica { return f.findReplica([]byte(row)) }
+
+func newEntry(r *replica, command *pb.Command) multiraft.Entry {
+	state := r.state.Load()
+	command.Epoch = state.Shard.Epoch
+	return multiraft.Entry{Position: raftlog.Position{Term: state.AppliedTerm, Index: state.AppliedIndex + 1}, Command: pb.MustMarshal(command)}
+}
+
+func (f *fixture) applyCommand(row string, command *pb.Command) {
+	f.t.Helper()
+	r := f.getReplica(row)
+	entries := []multiraft.Entry{newEntry(r, command)}
+	require.NoError(f.t, r.Apply(entries))
+	require.NoError(f.t, entries[0].Result)
+}
+
+// newCommit returns a command that locks and commits one mutation as a secondary,
+// which adds exactly one key.
+func (f *fixture) newCommit(row string, operation mvcc.Operation, value string) *pb.Command {
+	f.lastTimestamp += 2
+	rows := mvcc.Batch{}.Append(nil, []byte(row), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: operation, Column: []byte(testColumn), Value: []byte(value)}))
+	return &pb.Command{Effect: &pb.Command_Locking{Locking: &pb.LockCommand{
+		Locks:    []*pb.LockRecord{{StartTimestamp: f.lastTimestamp - 1, PrimaryRow: []byte("primary"), Rows: rows}},
+		Releases: []*pb.ReleaseCommand{{StartTimestamp: f.lastTimestamp - 1, CommitTimestamp: f.lastTimestamp, End: mvcc.MaxRow}},
+	}}}
+}
+
+func (f *fixture) setCells(value string, rows ...string) {
+	for _, row := range rows {
+		f.applyCommand(row, f.newCommit(row, mvcc.OperationSet, value))
+	}
+}
+
+// advanceSafePoint raises the safe point of the shard of row above every commit.
+func (f *fixture) advanceSafePoint(row string) {
+	f.applyCommand(row, &pb.Command{Effect: &pb.Command_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.lastTimestamp, SafePoint: f.lastTimestamp}}})
+}
+
+func (f *fixture) splitShard(row string, rightShardID uint64) {
+	f.applyCommand(row, &pb.Command{Effect: &pb.Command_Split{Split: &pb.SplitCommand{Row: []byte(row), RightShardId: rightShardID}}})
+}
+
+func (f *fixture) mergeShards(leftRow, rightRow string) {
+	intent := &pb.MergeIntent{Left: f.getReplica(leftRow).getShard(), Right: f.getReplica(rightRow).getShard()}
+	applyStep := func(row string, step pb.MergeCommand_Step) {
+		f.applyCommand(row, &pb.Command{Effect: &pb.Command_Merge{Merge: &pb.MergeCommand{Step: step, Intent: intent}}})
+	}
+	applyStep(leftRow, pb.MergeCommand_BEGIN)
+	applyStep(rightRow, pb.MergeCommand_FREEZE)
+	applyStep(leftRow, pb.MergeCommand_COMMIT)
+}
+
+// listVersions returns "row=value" for every key in the tree of the shard of row.
+func (f *fixture) listVersions(row string) (versions []string) {
+	view := f.getReplica(row).tree.OpenView()
+	defer view.Close()
+	require.NoError(f.t, view.Visit(lsm.IteratorOptions{}, func(key, value []byte) error {
+		versions = append(versions, string(mvcc.DecodeRow(key))+"="+string(value))
+		return nil
+	}))
+	return versions
+}
+
+// waitForFileCount waits for the deletions, which run in the background.
+func (f *fixture) waitForFileCount(expected int) {
+	f.t.Helper()
+	f.waitUntil("the store has the expected number of run files", func() bool {
+		names, err := f.disk.List(runDirectory)
+		return err == nil && len(names) == expected
+	})
+}
