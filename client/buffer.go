@@ -62,21 +62,12 @@ func (b *writeBuffer) getMutation(w write) mvcc.Mutation {
 	return mvcc.Mutation{Operation: w.operation, Column: rest[:w.columnLength], Value: rest[w.columnLength:][:w.valueLength]}
 }
 
-// getTargetKind is equal for operations on one column that replace or combine
-// with each other.
-func getTargetKind(operation mvcc.Operation) mvcc.Operation {
-	if (mvcc.Mutation{Operation: operation}).WritesCell() {
-		return mvcc.OperationSet
-	}
-	return operation
-}
-
 func (b *writeBuffer) compareTargets(first, second write) int {
 	if order := bytes.Compare(b.getRow(first), b.getRow(second)); order != 0 {
 		return order
 	}
 	return cmp.Or(bytes.Compare(b.getMutation(first).Column, b.getMutation(second).Column),
-		cmp.Compare(getTargetKind(first.operation), getTargetKind(second.operation)))
+		cmp.Compare(first.operation.GetTargetKind(), second.operation.GetTargetKind()))
 }
 
 // hasSameTarget reads the arena only if the rows have the same length.

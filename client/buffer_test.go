@@ -27,7 +27,7 @@ func TestMergeRunsMatchesStableSort(t *testing.T) {
 		slices.SortStableFunc(expected, func(first, second write) int {
 			return cmp.Or(bytes.Compare(buffer.getRow(first), buffer.getRow(second)),
 				bytes.Compare(buffer.getMutation(first).Column, buffer.getMutation(second).Column),
-				cmp.Compare(getTargetKind(first.operation), getTargetKind(second.operation)))
+				cmp.Compare(first.operation.GetTargetKind(), second.operation.GetTargetKind()))
 		})
 		buffer.mergeRuns()
 		require.Equal(t, expected, buffer.writes)

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,6 +25,15 @@ const (
 	// OperationCopy sets a cell to a Reference.
 	OperationCopy
 )
+
+// GetTargetKind is equal for operations on one column that replace or combine with
+// each other.
+func (o Operation) GetTargetKind() Operation {
+	if (Mutation{Operation: o}).WritesCell() {
+		return OperationSet
+	}
+	return o
+}
 
 // Mutation is one write to one column of a row.
 type Mutation struct {
@@ -64,7 +74,8 @@ func (r Reference) encodeKey(rowKey []byte) []byte {
 }
 
 // Mutations is the encoded list of one row's mutations. Each is an operation
-// byte, a length-prefixed column and a length-prefixed value.
+// byte, a length-prefixed column and a length-prefixed value. They ascend strictly
+// by column and then by target kind.
 type Mutations []byte
 
 // Append returns the list with one more mutation.
@@ -186,10 +197,16 @@ func (b Batch) Validate(start, end []byte) error {
 			return fmt.Errorf("row keys exceed the limit of %d bytes", MaxBatchRowBytes)
 		}
 		previous = append(previous[:0], row...)
+		var last Mutation
 		for mutation := range mutations.All() {
 			if !mutation.isValid() {
 				return fmt.Errorf("row %q has a malformed mutation", row)
 			}
+			// A repeated target would give one key two values, of which replicas may keep different ones.
+			if cmp.Or(bytes.Compare(last.Column, mutation.Column), cmp.Compare(last.Operation.GetTargetKind(), mutation.Operation.GetTargetKind())) >= 0 {
+				return fmt.Errorf("row %q has a repeated or out-of-order mutation of column %q", row, mutation.Column)
+			}
+			last = mutation
 		}
 	}
 	if bytes.Compare(previous, end) >= 0 {

@@ -99,6 +99,8 @@ func TestValidateNamesTheDefect(t *testing.T) {
 		"no mutations":       {Batch(nil).Append(nil, []byte("b"), nil), "no mutations"},
 		"unknown operation":  {Batch(nil).Append(nil, []byte("b"), Mutations(nil).Append(Mutation{Operation: OperationNotify + 1})), "malformed mutation"},
 		"truncated mutation": {Batch(nil).Append(nil, []byte("b"), Mutations{byte(OperationSet), 1, 'c'}), "malformed mutation"},
+		"repeated cell":      {Batch(nil).Append(nil, []byte("b"), slices.Clone(mutations).Append(Mutation{Operation: OperationSet, Column: []byte("c")})), "repeated"},
+		"descending columns": {Batch(nil).Append(nil, []byte("b"), slices.Clone(mutations).Append(Mutation{Operation: OperationAdd, Column: []byte("b")})), "out-of-order"},
 		"unshared prefix":    {Batch(nil).Append([]byte("b"), []byte("bb"), mutations), "malformed"},
 		"expanding":          {expanding, "exceed the limit"},
 		"descending":         {newBatch("c", "b"), "out of order"},
