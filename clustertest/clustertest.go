@@ -33,6 +33,7 @@ type Options struct {
 	// These are the settings of the same names of coordinators and stores.
 	Retention, DeadStoreTimeout, MergeDelay time.Duration
 	SplitBytes, LogRetentionBytes           int64
+	MemoryBytes                             int64
 	SplitLoad                               float64
 	MaxBacklog                              int
 	Clock                                   func() time.Time
@@ -136,7 +137,7 @@ func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error 
 
 func (c *Cluster) runStore(ctx context.Context, config node.Config) error {
 	return store.Run(ctx, store.Config{
-		Node: config, Coordinators: c.Coordinators(), MemoryBytes: 64 << 20,
+		Node: config, Coordinators: c.Coordinators(), MemoryBytes: cmp.Or(c.options.MemoryBytes, 64<<20),
 		SplitBytes: c.options.SplitBytes, SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, MaxBacklog: c.options.MaxBacklog,
 	})
 }

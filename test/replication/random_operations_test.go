@@ -12,7 +12,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 )
 
-var seedCount = flag.Int("seeds", 2, "number of seeds for TestRollbackAcrossRandomShardOperations")
+var seedCount = flag.Int("seeds", 2, "number of seeds for each randomized test")
 
 // runRandomOperation splits, merges or moves a shard, or transfers its leadership.
 func (f *fixture) runRandomOperation(random *rand.Rand) {
