@@ -32,8 +32,10 @@ type Router struct {
 	timestampWaiters *queue.Queue[timestampWaiter]
 	lastTimestamp    atomic.Uint64
 	relays           relaySelector
-	lookups          singleflight.Group
-	directory        atomic.Pointer[Directory]
+	// unansweredCount follows the requests to all stores, a message at a time.
+	unansweredCount atomic.Int64
+	lookups         singleflight.Group
+	directory       atomic.Pointer[Directory]
 
 	mutex  sync.RWMutex
 	shards shardmap.Map[*route]

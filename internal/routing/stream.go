@@ -22,10 +22,13 @@ const (
 	// minUploadBytesPerSecond extends silenceTimeout while requests are large.
 	minUploadBytesPerSecond = 4 << 20
 	silenceCheckInterval    = 250 * time.Millisecond
-	// With busyRequestCount requests unanswered, messages are busySendInterval apart.
-	// A message costs as much CPU as ten small requests.
-	busyRequestCount = 32
-	busySendInterval = time.Millisecond
+	// A message costs as much CPU as ten small requests, or a hundred between virtual
+	// machines. So a busy router leaves an interval between its messages to each store,
+	// which is the least of these, and applies from minSendInterval on.
+	sendIntervalPerRequest = 10 * time.Microsecond
+	sendIntervalPerStore   = 350 * time.Microsecond
+	maxSendInterval        = 5 * time.Millisecond
+	minSendInterval        = time.Millisecond
 )
 
 var errStoreSilent = errors.New("store does not respond")
@@ -54,6 +57,8 @@ type storeStream struct {
 	lastID    uint64
 	pending   map[uint64]*exchange
 	isWatched bool
+	// countedRequests is the stream's part of Router.unansweredCount.
+	countedRequests int
 }
 
 // exchange is one request to one store, and its result.
@@ -110,6 +115,8 @@ func (c *storeClient) startStream() *storeStream {
 		for _, e := range stream.pending {
 			e.finish(nil, c.lastError)
 		}
+		clear(stream.pending)
+		c.countUnanswered(stream)
 	}()
 	return stream
 }
@@ -133,6 +140,7 @@ func (c *storeClient) runStream(stream *storeStream) error {
 			answered = append(answered, stream.pending[response.Id])
 			delete(stream.pending, response.Id)
 		}
+		c.countUnanswered(stream)
 		c.mutex.Unlock()
 		// The callers that this wakes need the mutex for their next requests.
 		for index, e := range answered {
@@ -162,12 +170,26 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 			requests = requests[count:]
 		}
 		c.mutex.Lock()
-		isBusy := len(s.pending) >= busyRequestCount
+		unansweredCount := c.countUnanswered(s)
 		c.mutex.Unlock()
-		if isBusy {
-			time.Sleep(busySendInterval)
-		}
+		time.Sleep(computeSendInterval(unansweredCount, len(c.router.GetDirectory().Stores)))
 	}
+}
+
+// countUnanswered updates and returns the number of unanswered requests of all the
+// router's streams. The caller holds the mutex.
+func (c *storeClient) countUnanswered(stream *storeStream) int {
+	change := len(stream.pending) - stream.countedRequests
+	stream.countedRequests += change
+	return int(c.router.unansweredCount.Add(int64(change)))
+}
+
+func computeSendInterval(unansweredCount, storeCount int) time.Duration {
+	interval := time.Duration(unansweredCount) * sendIntervalPerRequest
+	if interval < minSendInterval {
+		return 0
+	}
+	return min(interval, max(time.Duration(storeCount)*sendIntervalPerStore, minSendInterval), maxSendInterval)
 }
 
 // watchSilence ends a stream to a store that is paused or cut off, and returns once

@@ -9,9 +9,12 @@ import (
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
-// busyBatchInterval limits the rounds of a busy process, each of which costs the
-// coordinators about six messages.
-const busyBatchInterval = 2 * time.Millisecond
+// busyBatchInterval follows a batch of busyWaiterCount waiters. It limits the rounds
+// of a busy process, each of which costs the coordinators about six messages.
+const (
+	busyWaiterCount   = 32
+	busyBatchInterval = 2 * time.Millisecond
+)
 
 // timestampBatcher forms the batches of a client, a relay or the oracle. A batch is
 // handled only after all its waiters have arrived, so nothing is prefetched.
@@ -23,7 +26,6 @@ type timestampBatcher[Waiter any] struct {
 	// starts beside it.
 	overlapDelay time.Duration
 	// minInterval is the least time from the start of a batch to that of the next.
-	// After a batch of busyRequestCount waiters, it is at least busyBatchInterval.
 	minInterval time.Duration
 }
 
@@ -66,7 +68,7 @@ func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneInde
 			}
 		}
 		if waiters := slices.Clone(b.waiters.Take()); len(waiters) > 0 {
-			if startTime, interval = time.Now(), b.minInterval; len(waiters) >= busyRequestCount {
+			if startTime, interval = time.Now(), b.minInterval; len(waiters) >= busyWaiterCount {
 				interval = max(interval, busyBatchInterval)
 			}
 			batches[idleIndexes[len(idleIndexes)-1]] <- waiters
