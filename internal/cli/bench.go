@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -102,6 +103,7 @@ func describeScenarios() string {
 }
 
 func runBenchmark(command *cobra.Command, options bench.Options, outputFile string, isJSON bool) error {
+	defer runtime.KeepAlive(tuneCollector(command.Name()))
 	options.Logf = newConsole(command.ErrOrStderr()).printLine
 	options.Cluster.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	report, err := bench.Run(command.Context(), options)

@@ -93,8 +93,8 @@ func tuneCollector(role string) (ballast []byte) {
 		debug.SetGCPercent(30)
 		return make([]byte, 256<<20)
 	default:
-		// Gateways and workers allocate far more than they keep. Untouched memory that
-		// counts as live spaces their collections out by at least its size.
+		// Gateways, workers and bench allocate far more than they keep. Untouched memory
+		// that counts as live spaces their collections out by at least its size.
 		return make([]byte, 128<<20)
 	}
 }
