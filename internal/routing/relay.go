@@ -15,11 +15,13 @@ const (
 	// relayTimeout is how long a relay has to answer before the oracle is asked.
 	relayTimeout = 200 * time.Millisecond
 	// A client moves to another relay once every answer for slowRelayDuration has taken
-	// longer than slowRelayLatency. Each move in a row doubles that duration, up to
-	// maxSlowMoveCount times: the cause may lie elsewhere, and connecting adds load.
-	maxSlowMoveCount  = 5
+	// longer than slowRelayLatency.
 	slowRelayLatency  = 30 * time.Millisecond
 	slowRelayDuration = 500 * time.Millisecond
+	// Each move without a fast answer since the last doubles slowRelayDuration and
+	// relayTimeout, the latter up to coordinatorTimeout. The cause may be an overload of
+	// the client or the oracle, to which new connections would add.
+	maxMoveCount = 5
 	// A relay that was slow or has failed is passed over for relayAvoidDuration.
 	relayAvoidDuration = 5 * time.Second
 	// After its second failure in a row a client asks the oracle for minRelayPause.
@@ -46,11 +48,11 @@ type relaySelector struct {
 	// isListChanged makes the next request select again.
 	isListChanged bool
 	// avoidedUntil is keyed by node ID.
-	avoidedUntil  map[uint64]time.Time
-	slowDuration  time.Duration
-	slowMoveCount int
-	pause         time.Duration
-	resumeTime    time.Time
+	avoidedUntil map[uint64]time.Time
+	slowDuration time.Duration
+	moveCount    int
+	pause        time.Duration
+	resumeTime   time.Time
 	// countedTime is when the client last counted itself in a request.
 	countedTime time.Time
 }
@@ -123,6 +125,12 @@ func (s *relaySelector) findBestRelay(now time.Time) (best *pb.Relay) {
 	return best
 }
 
+func (s *relaySelector) getTimeout() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(relayTimeout<<s.moveCount, coordinatorTimeout)
+}
+
 // recordResult leaves a relay that has failed or stayed slow.
 func (s *relaySelector) recordResult(relay *relayConnection, latency time.Duration, err error) {
 	s.mutex.Lock()
@@ -133,14 +141,14 @@ func (s *relaySelector) recordResult(relay *relayConnection, latency time.Durati
 	case err != nil:
 		s.resumeTime, s.pause = time.Now().Add(s.pause), min(max(2*s.pause, minRelayPause), maxRelayPause)
 	case latency <= slowRelayLatency:
-		s.pause, s.slowDuration, s.slowMoveCount = 0, 0, 0
+		s.pause, s.slowDuration, s.moveCount = 0, 0, 0
 		return
 	default:
-		if s.pause, s.slowDuration = 0, s.slowDuration+latency; s.slowDuration < slowRelayDuration<<s.slowMoveCount {
+		if s.pause, s.slowDuration = 0, s.slowDuration+latency; s.slowDuration < slowRelayDuration<<s.moveCount {
 			return
 		}
-		s.slowMoveCount = min(s.slowMoveCount+1, maxSlowMoveCount)
 	}
+	s.moveCount = min(s.moveCount+1, maxMoveCount)
 	s.avoidedUntil[relay.NodeId] = time.Now().Add(relayAvoidDuration)
 	s.dropCurrent()
 }
@@ -148,7 +156,7 @@ func (s *relaySelector) recordResult(relay *relayConnection, latency time.Durati
 // dropCurrent lets the requests in flight finish before it closes the connection.
 func (s *relaySelector) dropCurrent() {
 	if dropped := s.current; dropped != nil {
-		time.AfterFunc(relayTimeout, func() { _ = dropped.connection.Close() })
+		time.AfterFunc(coordinatorTimeout, func() { _ = dropped.connection.Close() })
 	}
 	s.current, s.slowDuration = nil, 0
 }

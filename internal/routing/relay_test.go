@@ -24,7 +24,7 @@ func testSelector(t *testing.T, test func(*testing.T, *relaySelector)) {
 		selector.updateList(list)
 		test(t, selector)
 		selector.close()
-		time.Sleep(relayTimeout)
+		time.Sleep(coordinatorTimeout)
 	})
 }
 
@@ -37,7 +37,7 @@ func TestClientLeavesSlowRelayButNotForOracle(t *testing.T) {
 		}
 		require.Same(t, relay, selector.selectRelay(nil))
 		for moveCount := range 10 {
-			for range 1 << min(moveCount, maxSlowMoveCount) {
+			for range 1 << min(moveCount, maxMoveCount) {
 				require.Same(t, relay, selector.selectRelay(nil))
 				time.Sleep(slowRelayDuration)
 				selector.recordResult(relay, slowRelayDuration, nil)
@@ -60,6 +60,9 @@ func TestClientPausesRelaysAfterRepeatedFailures(t *testing.T) {
 		require.Nil(t, selector.selectRelay(nil))
 		time.Sleep(minRelayPause)
 		require.NotContains(t, []uint64{first.NodeId, second.NodeId}, selector.selectRelay(nil).NodeId)
+		require.Equal(t, 4*relayTimeout, selector.getTimeout())
+		selector.recordResult(selector.selectRelay(nil), time.Millisecond, nil)
+		require.Equal(t, relayTimeout, selector.getTimeout())
 
 		selector.updateList(&pb.RelayList{})
 		require.Nil(t, selector.selectRelay(nil))

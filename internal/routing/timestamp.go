@@ -116,7 +116,7 @@ func (r *Router) requestFromRelay(lane *clientLane, request *pb.TimestampRequest
 	}
 	request.RelayNodeId = relay.NodeId
 	startTime := time.Now()
-	response, err := lane.relayStream.exchange(r.ctx, pb.NewStoreClient(relay.connection), request, relayTimeout)
+	response, err := lane.relayStream.exchange(r.ctx, pb.NewStoreClient(relay.connection), request, r.relays.getTimeout())
 	r.relays.recordResult(relay, time.Since(startTime), err)
 	r.relays.updateList(response.GetRelayList())
 	return response
