@@ -11,11 +11,16 @@ import (
 
 const (
 	// Rounds are intervalDurationRatio times the duration of a batch apart, within
-	// these bounds. That duration grows with the load and with the number of stores
-	// that a batch touches, and so does what a larger batch saves. The first change
-	// after a pause is not delayed.
+	// these bounds, so they slow down as the cluster gets busy. The first change after
+	// a pause is not delayed.
 	intervalDurationRatio              = 1.5
 	minRoundInterval, maxRoundInterval = 80 * time.Millisecond, 400 * time.Millisecond
+	// A batch costs messages in each store that it touches, while its size costs
+	// freshness. So the longest interval, and the size above which another worker is
+	// activated, grow with the number of stores, from those of smallClusterStoreCount.
+	intervalPerStore       = 10 * time.Millisecond
+	batchRowsPerStore      = 32
+	smallClusterStoreCount = 16
 	// durationWindow is the number of recent batches that dominate their mean duration.
 	durationWindow = 4
 	// targetBatchFill is the share of the batch limit at which a round starts early.
@@ -62,13 +67,16 @@ func (s *source) getRate(now time.Time) float64 {
 // pacer holds what a gatherer has measured of itself.
 type pacer struct {
 	meanDuration time.Duration
+	storeCount   int
 	// slotWaitStart is zero unless the gatherer is waiting for a slot.
 	slotWaitStart time.Time
 }
 
+func (p *pacer) getFanOut() int { return max(p.storeCount, smallClusterStoreCount) }
+
 // getTargetInterval returns the time between rounds whose batches are not full.
 func (p *pacer) getTargetInterval() time.Duration {
-	return min(max(time.Duration(intervalDurationRatio*float64(p.meanDuration)), minRoundInterval), maxRoundInterval)
+	return min(max(time.Duration(intervalDurationRatio*float64(p.meanDuration)), minRoundInterval), maxRoundInterval, time.Duration(p.getFanOut())*intervalPerStore)
 }
 
 func (g *gatherer) recordDuration(duration time.Duration) {
@@ -106,15 +114,17 @@ func (g *gatherer) getRoundInterval(now time.Time) time.Duration {
 	return interval
 }
 
-// measureLoads returns the load of each store: 1 is one full batch per target interval.
+// measureLoads returns the load of each store: 1 is one batch of the target size per target interval.
 func (g *gatherer) measureLoads(now time.Time) (loads []client.StoreLoad) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.pacer.storeCount = g.client.CountStores()
+	targetRows := min(g.pacer.getFanOut()*batchRowsPerStore, g.maxBatchRows)
 	_, remainingCount := g.sumSources(now)
 	waitStart := g.pacer.slotWaitStart
 	isSaturated := !waitStart.IsZero() && len(g.slots) == cap(g.slots) && (remainingCount > 0 || now.Sub(waitStart) > stallTimeout)
 	for _, s := range g.sources {
-		load := s.getRate(now) * g.pacer.getTargetInterval().Seconds() / float64(g.maxBatchRows)
+		load := s.getRate(now) * g.pacer.getTargetInterval().Seconds() / float64(targetRows)
 		if isSaturated {
 			// A backlog needs as many more workers as it can give a full batch for every slot.
 			load = max(load, saturatedLoad/float64(len(g.sources))) + float64(s.remainingCount)/float64(g.maxBatchRows*cap(g.slots))

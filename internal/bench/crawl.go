@@ -84,7 +84,8 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	}
 	r.report.addMetric(metricSettleSeconds, "Disk writes continued after the drain for", r.settleTime.Seconds(), "s")
 	r.report.addMetric("settle_cpu_s", "Cluster CPU time after the drain, counted", (last.sumCPUTime() - drained.sumCPUTime()).Seconds(), "s")
-	meter.addMetrics(r.report, first, last, r.countEffectiveChanges(), r.elapsed+r.settleTime)
+	// The usage includes the changes with which partitions completed the prefix.
+	meter.addMetrics(r.report, first, last, float64(r.endIndex-firstIndex-r.load.unchangedCount.Load()), r.elapsed+r.settleTime)
 	return r.checkIndex(ctx, r.generator, r.endIndex)
 }
 

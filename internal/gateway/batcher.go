@@ -33,6 +33,7 @@ type batcher struct {
 	ctx          context.Context
 	store        pageStore
 	limits       ingestLimits
+	countStores  func() int
 	capacity     *semaphore.Weighted
 	transactions sync.WaitGroup
 
@@ -78,13 +79,14 @@ type batch struct {
 }
 
 // newBatcher returns a batcher that fails all its pages once ctx ends.
-func newBatcher(ctx context.Context, store pageStore, limits ingestLimits) *batcher {
+func newBatcher(ctx context.Context, store pageStore, countStores func() int, limits ingestLimits) *batcher {
 	return &batcher{
-		ctx:        ctx,
-		store:      store,
-		limits:     limits,
-		capacity:   semaphore.NewWeighted(limits.maxQueuedBytes),
-		batchByRow: map[string]*batch{},
+		countStores: countStores,
+		ctx:         ctx,
+		store:       store,
+		limits:      limits,
+		capacity:    semaphore.NewWeighted(limits.maxQueuedBytes),
+		batchByRow:  map[string]*batch{},
 	}
 }
 
@@ -193,14 +195,13 @@ func (b *batcher) getDueTime(lane *lane) time.Time {
 	}
 }
 
-// getBatchDelay returns the longest wait for more pages to join a transaction. The
-// latency grows with the load and with the number of stores that a transaction
-// touches, and so does what a larger transaction saves.
+// getBatchDelay returns the longest wait for more pages to join a transaction. A larger
+// one saves messages in each store that it touches, which matters once they are busy.
 func (b *batcher) getBatchDelay() time.Duration {
-	const delayLatencyRatio = 2
+	const delayLatencyRatio, delayPerStore = 2, 4 * time.Millisecond
 	// The mean alone would keep the delay of a burst for seconds after its end.
 	latency := min(b.meanLatency, 2*b.lastLatency)
-	return min(max(delayLatencyRatio*latency, b.limits.minBatchDelay), b.limits.maxBatchDelay)
+	return min(max(min(delayLatencyRatio*latency, time.Duration(b.countStores())*delayPerStore), b.limits.minBatchDelay), b.limits.maxBatchDelay)
 }
 
 func (b *batcher) armTimer(lane *lane, deadline time.Time) {

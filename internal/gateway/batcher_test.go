@@ -109,7 +109,7 @@ func runBatcherTest(t *testing.T, limits ingestLimits, test func(*testing.T, *ba
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancelCause(t.Context())
 		store := &scriptedStore{t: t, runningURLs: map[string]bool{}}
-		f := &batcherFixture{batcher: newBatcher(ctx, store, limits), t: t, store: store, cancel: cancel}
+		f := &batcherFixture{batcher: newBatcher(ctx, store, func() int { return 1 }, limits), t: t, store: store, cancel: cancel}
 		defer f.waitForTransactions()
 		defer cancel(errShuttingDown)
 		test(t, f)

@@ -55,7 +55,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		logger:           logger,
 		cursorPins:       newCursorPins(ctx, cluster),
 		running:          running,
-		batcher:          newBatcher(ctx, index, limits),
+		batcher:          newBatcher(ctx, index, cluster.CountStores, limits),
 		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
 		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
 	}

@@ -135,8 +135,9 @@ func (l *leader) admitLock(held *heldLock) (admitted *heldLock, retry func(call)
 		return nil, func(c call) error { return l.awaitHolder(c, held.Lock, holder) }, nil
 	}
 	// The commit timestamp is allocated after this lock is applied, and so after
-	// the oracle's timestamp from which the stable timestamp was computed.
-	held.Bound = max(held.StartTimestamp, l.stableTimestamp)
+	// every timestamp that the store has. The stable timestamp alone would pass the
+	// lag of older locks on to this one.
+	held.Bound = max(held.StartTimestamp, l.stableTimestamp, l.store.router.GetLastTimestamp())
 	l.locks.add(held)
 	return held, nil, nil
 }

@@ -130,7 +130,9 @@ inline prewrite_row(t, row) {
 #ifdef BOUND_IGNORES_STABLE
 		:: row == STABLE_ROW -> stable_row_bound[t] = start_timestamp[t]
 #else
+		/* The least and the greatest value that the store's last timestamp can give. */
 		:: row == STABLE_ROW -> stable_row_bound[t] = MAX(start_timestamp[t], stable_timestamp)
+		:: row == STABLE_ROW -> stable_row_bound[t] = oracle
 #endif
 		:: else
 		fi

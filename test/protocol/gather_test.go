@@ -100,3 +100,19 @@ func TestSaturatedWorkerIsRelieved(t *testing.T) {
 	}
 	f.waitUntil("only the stuck row is left", func() bool { return f.getObserverProgress().Backlog == 1 })
 }
+
+// Observer transactions overlap in every shard. If each inherited the bound of the one
+// before, default queries would also lag by the time that it spent before its prewrite.
+func TestLockDoesNotInheritBoundOfOlderLock(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	f.splitAt("u:")
+	older, newer := f.beginRaw("t:a"), f.beginRaw("t:b")
+	older.prewriteEach(newSet("t:a", "x"))
+	beforePrewrite := f.allocateTimestamp()
+	f.waitForStable("u:")
+	newer.prewriteEach(newSet("t:b", "x"))
+	older.commitPrimary()
+	f.waitUntil("the stable timestamp passes the start of the newer lock", func() bool { return f.getProgress("t:a").StableTimestamp >= beforePrewrite })
+	require.EqualValues(t, 1, f.getProgress("t:a").LockedRowCount)
+}
