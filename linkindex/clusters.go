@@ -42,10 +42,13 @@ func moveClusterMember(transaction client.ReadWriter, url, oldHash, newHash stri
 	}
 }
 
-// GetClusterSize returns the number of live pages that have contentHash.
-func GetClusterSize(ctx context.Context, reader client.Reader, contentHash string) (int64, error) {
-	counter, err := reader.Sum(ctx, buildSizeKey(contentHash))
-	return counter.GetValue(0), err
+// GetClusterSizes returns the number of live pages that have each of contentHashes.
+func GetClusterSizes(ctx context.Context, reader client.Reader, contentHashes []string) ([]int64, error) {
+	keys := make([]client.Key, len(contentHashes))
+	for index, contentHash := range contentHashes {
+		keys[index] = buildSizeKey(contentHash)
+	}
+	return sumFirstValues(ctx, reader, keys)
 }
 
 // ListClusterMembers returns up to limit URLs of the live pages that have

@@ -15,7 +15,7 @@ import (
 )
 
 // lookupParallelism bounds the lists that one lookup reads at once.
-const lookupParallelism = 16
+const lookupParallelism = 64
 
 var lookupViews = []string{api.ViewCount, api.ViewInlinks, api.ViewDuplicates, api.ViewDomain, api.ViewPage}
 
@@ -106,6 +106,12 @@ func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *l
 			return err
 		}
 	}
+	var clusters []api.Cluster
+	if l.views[api.ViewDuplicates] {
+		if clusters, err = readClusterSizes(ctx, reader, pages); err != nil {
+			return err
+		}
+	}
 	var summaries []linkindex.DomainSummary
 	if l.views[api.ViewDomain] {
 		names := make([]string, len(l.urls))
@@ -136,10 +142,8 @@ func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *l
 			})
 		}
 		if l.views[api.ViewDuplicates] {
-			group.Go(func() (err error) {
-				result.Duplicates, err = readCluster(ctx, reader, query, pages[urlIndex].Indexed)
-				return err
-			})
+			result.Duplicates = &clusters[urlIndex]
+			group.Go(func() error { return readMembers(ctx, reader, query, result.Duplicates) })
 		}
 	}
 	return group.Wait()

@@ -84,10 +84,15 @@ func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any,
 	var cluster *api.Cluster
 	snapshot, err := s.readViews(ctx, query.options, func(reader client.Reader) error {
 		pages, err := linkindex.GetPageSummaries(ctx, reader, []string{query.url})
-		if err == nil {
-			cluster, err = readCluster(ctx, reader, query, pages[0].Indexed)
+		if err != nil {
+			return err
 		}
-		return err
+		clusters, err := readClusterSizes(ctx, reader, pages)
+		if err != nil {
+			return err
+		}
+		cluster = &clusters[0]
+		return readMembers(ctx, reader, query, cluster)
 	})
 	if err != nil {
 		return nil, err
@@ -99,31 +104,43 @@ func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any,
 	return api.DuplicatesResponse{URL: query.url, Cluster: *cluster, Snapshot: snapshot}, nil
 }
 
-// readCluster reads the cluster of page, which may be nil, with one member more
-// than query.limit, for paginateMembers.
-func readCluster(ctx context.Context, reader client.Reader, query listQuery, page *crawl.Change) (*api.Cluster, error) {
-	cluster := &api.Cluster{Members: []string{}}
-	if page == nil || page.Kind != crawl.KindLive || page.ContentHash == "" {
-		return cluster, nil
+// readClusterSizes returns the cluster of each page, without its members.
+func readClusterSizes(ctx context.Context, reader client.Reader, pages []linkindex.Page) ([]api.Cluster, error) {
+	clusters := make([]api.Cluster, len(pages))
+	var contentHashes []string
+	var hashedClusters []*api.Cluster
+	for index, page := range pages {
+		clusters[index].Members = []string{}
+		if page.Indexed != nil && page.Indexed.Kind == crawl.KindLive && page.Indexed.ContentHash != "" {
+			contentHashes, hashedClusters = append(contentHashes, page.Indexed.ContentHash), append(hashedClusters, &clusters[index])
+		}
 	}
-	cluster.ContentHash = page.ContentHash
-	var err error
-	if cluster.Size, err = linkindex.GetClusterSize(ctx, reader, page.ContentHash); err != nil {
-		return nil, err
+	sizes, err := linkindex.GetClusterSizes(ctx, reader, contentHashes)
+	for index, size := range sizes {
+		hashedClusters[index].ContentHash, hashedClusters[index].Size = contentHashes[index], size
+	}
+	return clusters, err
+}
+
+// readMembers completes the cluster of query.url, with one member more than
+// query.limit, for paginateMembers.
+func readMembers(ctx context.Context, reader client.Reader, query listQuery, cluster *api.Cluster) error {
+	if cluster.Size == 0 {
+		return nil
 	}
 	if cluster.Size == 1 && query.after == "" {
 		cluster.Members, cluster.CanonicalURL = []string{query.url}, query.url
-		return cluster, nil
+		return nil
 	}
-	members, err := linkindex.ListClusterMembers(ctx, reader, page.ContentHash, query.after, query.limit+1)
+	members, err := linkindex.ListClusterMembers(ctx, reader, cluster.ContentHash, query.after, query.limit+1)
 	cluster.Members = append(cluster.Members, members...)
 	if err == nil && query.after != "" {
-		members, err = linkindex.ListClusterMembers(ctx, reader, page.ContentHash, "", 1)
+		members, err = linkindex.ListClusterMembers(ctx, reader, cluster.ContentHash, "", 1)
 	}
 	if len(members) > 0 {
 		cluster.CanonicalURL = members[0]
 	}
-	return cluster, err
+	return err
 }
 
 // paginateMembers replaces the member past query.limit, if any, with a cursor.
