@@ -10,7 +10,7 @@ func TestDemoVerifiesAfterKillsAndRemovesItsData(t *testing.T) {
 	temporaryDirectory := t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
 	result := runCommand(t, "demo", "--duration", "4s", "--rate", "50").requireExitCode(t, exitSuccess)
-	for _, expected := range []string{"kill -9 worker-1", "kill -9 store-2"} {
+	for _, expected := range []string{"console at http://127.0.0.1:", "kill -9 worker-1", "kill -9 store-2"} {
 		require.Contains(t, result.stderr, expected)
 	}
 	for _, expected := range []string{"all four views equal a recomputation", "$ cutwater inlinks http", "external_inlinks"} {

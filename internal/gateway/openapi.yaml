@@ -481,7 +481,7 @@ components:
     cursor:
       name: cursor
       in: query
-      description: The `next_cursor` of the previous page. It fixes the snapshot and overrides the snapshot parameters, on any gateway, until garbage collection passes that snapshot.
+      description: The `next_cursor` of the previous page. It fixes the snapshot and overrides the snapshot parameters, on any gateway, until garbage collection passes that snapshot. Each use holds that off for a minute.
       schema: {type: string}
     fresh:
       name: fresh

@@ -32,7 +32,7 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 	coordinatorContext, cancel := context.WithTimeout(ctx, statusCoordinatorTimeout)
 	defer cancel()
 	if _, err := s.cluster.AllocateTimestamp(coordinatorContext); err != nil {
-		return nil, fmt.Errorf("no leader of the coordinators is reachable: %w", err)
+		return nil, fmt.Errorf("check that the coordinators have a leader: %w", err)
 	}
 	response := &api.StatusResponse{Ingest: s.getIngestStatus(), Usage: client.ReadProcessUsage()}
 	var group sync.WaitGroup
