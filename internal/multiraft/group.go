@@ -81,9 +81,11 @@ type Group struct {
 	// leaderlessTicks is how long the replica has known no leader.
 	leaderlessTicks int
 	// followed is, in a quiescent follower, the probe entry that Raft has last seen.
-	// skippedTickCount counts the ticks since it last arrived.
-	followed         pb.ProbeEntry
-	skippedTickCount int
+	followed pb.ProbeEntry
+	// leaderSilenceTicks counts the ticks since a leader's last message. term is
+	// Raft's, as of the last process.
+	leaderSilenceTicks int
+	term               uint64
 }
 
 type contact struct {
@@ -216,15 +218,7 @@ func (g *Group) tick() {
 		return
 	}
 	g.recovery = nil
-	g.node.Tick()
-	if g.campaignTicks > 0 {
-		g.campaignTicks--
-		if status := g.node.BasicStatus(); status.Lead != raft.None {
-			g.campaignTicks = 0
-		} else if status.RaftState != raft.StateCandidate {
-			_ = g.node.Campaign()
-		}
-	}
+	g.tickElection()
 }
 
 func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
@@ -249,6 +243,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		}
 		g.commitRemoval(message.From, message.RecoveryReply.Membership)
 	case g.admitMessage(message):
+		g.postponeCampaign(message)
 		// The only errors are for messages that Raft ignores.
 		_ = g.node.Step(decodeMessage(message))
 	}

@@ -28,7 +28,7 @@ import (
 const (
 	tickInterval   = 100 * time.Millisecond
 	heartbeatTicks = 3
-	// electionTicks makes a follower campaign after one to two seconds.
+	// electionTicks makes a replica without a leader campaign every one to two seconds.
 	electionTicks = 10
 
 	// HeartbeatInterval is how often Host.ConfirmAll probes every follower, if it is

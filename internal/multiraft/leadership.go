@@ -92,6 +92,7 @@ func (g *Group) ConfirmLeadership(term uint64) error {
 // updateLeadership follows Raft's role, and submits what the leader has queued.
 func (g *Group) updateLeadership() {
 	status := g.node.BasicStatus()
+	g.term = status.GetTerm()
 	if g.isActive(status.Lead) {
 		g.leaderNodeID.Store(g.findNodeID(status.Lead))
 	} else {

@@ -143,7 +143,7 @@ func (h *Host) answerProbe(fromNodeID uint64, probe *pb.Probe) {
 	for entry := range probe.ListEntries() {
 		g := h.groups[entry.GroupID]
 		if g != nil && g.followed == entry {
-			g.skippedTickCount, g.contacts[entry.LeaderID] = 0, contact{nodeID: fromNodeID, lastTick: h.tickCount}
+			g.leaderSilenceTicks, g.contacts[entry.LeaderID] = 0, contact{nodeID: fromNodeID, lastTick: h.tickCount}
 			reply.AppendEntry(entry)
 			continue
 		}

@@ -11,8 +11,8 @@ import (
 // any input ends it, so there is no protocol for entering or leaving quiescence.
 //
 // A leader is quiescent while it has nothing to replicate and hears from a quorum. A
-// follower is quiescent while the probes that it receives repeat the last one. It only
-// postpones its ticks, so it campaigns as soon after a leader's death as any other.
+// follower is quiescent while the probes that it receives repeat the last one. It goes on
+// counting the leader's silence, so it campaigns as soon as any other would.
 
 // maxQuiescentSilenceTicks is how long a leader stays quiescent without a quorum.
 // It then runs Raft's quorum check again.
@@ -37,10 +37,10 @@ func (g *Group) skipTick() bool {
 		}
 		return l.isQuiescent && g.hasQuorum(func(replicaID uint64) bool { return g.hasContactWithin(replicaID, maxQuiescentSilenceTicks) })
 	}
-	if g.followed.Term == 0 || g.skippedTickCount+1 == electionTicks {
+	if g.followed.Term == 0 || g.leaderSilenceTicks >= activeTicks {
 		return false
 	}
-	g.skippedTickCount++
+	g.leaderSilenceTicks++
 	return true
 }
 
@@ -50,9 +50,6 @@ func (g *Group) endQuiescence() {
 		g.leadership.isQuiescent = false
 	}
 	g.followed = pb.ProbeEntry{}
-	for ; g.skippedTickCount > 0; g.skippedTickCount-- {
-		g.node.TickQuiesced()
-	}
 }
 
 // hasQuorum reports whether this replica and those that match are a majority of the voters.

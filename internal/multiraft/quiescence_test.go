@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // unconfirmedProbeInterval separates the probes of a host that confirms nothing.
@@ -54,17 +56,67 @@ func TestConfirmationsAvoidSilentFollower(t *testing.T) {
 	})
 }
 
-// Failure: quiescent followers never tick, and so never replace a dead leader.
-func TestQuiescentGroupFailsOver(t *testing.T) {
+// Failure: quiescent followers never replace a dead leader, or split their votes.
+func TestQuiescentGroupFailsOverInOneTerm(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
 		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
-		advanceClock(2 * electionTicks * tickInterval)
-		require.NotZero(t, countMessages(c.takeDelivered(), func(e envelope) bool { return e.Type == int32(raftpb.MsgVote) }))
-		select {
-		case <-c.recorders[2].leaderTerms:
-		case <-c.recorders[3].leaderTerms:
-		}
+		advanceClock((leaderTimeoutTicks + 2) * tickInterval)
+		require.Len(t, c.recorders[3].leaderTerms, 1)
+		require.Equal(t, c.term+1, <-c.recorders[3].leaderTerms)
 	})
+}
+
+func TestSecondFollowerCampaignsIfFirstLacksEntries(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		c.setFilter(func(e envelope) bool { return e.toNodeID == 3 && isRaftMessage(e) })
+		require.NoError(t, c.groups[1].Propose(c.term, []byte("command"), nil))
+		c.takeDelivered()
+		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
+		advanceClock((leaderTimeoutTicks + campaignSpacingTicks + 2) * tickInterval)
+		require.Len(t, c.recorders[2].leaderTerms, 1)
+	})
+}
+
+// Failure: the heartbeats of a deposed leader keep the followers of its dead
+// successor from campaigning.
+func TestHeartbeatOfEarlierTermDoesNotPostponeFailover(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
+		stale := &pb.RaftMessage{GroupId: 1, From: 1, To: 3, Type: int32(raftpb.MsgHeartbeat), Term: c.term - 1}
+		for range leaderTimeoutTicks + 2 {
+			c.deliverMessage(envelope{stale, 1, 3})
+			advanceClock(tickInterval)
+		}
+		require.Len(t, c.recorders[3].leaderTerms, 1)
+	})
+}
+
+// Failure: a probe tells the other of two voters a commit index that a power loss can
+// take from the leader. If that commits its removal, the leader never has a quorum again.
+func TestProbeCarriesNoCommitIndexBetweenTwoVoters(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		_, err := c.groups[1].AdvanceMove(c.term, Move{FromNodeID: 3})
+		require.NoError(t, err)
+		c.takeDelivered()
+		advanceClock(time.Second)
+		var commits []uint64
+		for _, e := range c.takeDelivered() {
+			if isProbeRequest(e) {
+				for entry := range e.Probe.ListEntries() {
+					commits = append(commits, entry.Commit)
+				}
+			}
+		}
+		require.Equal(t, []uint64{0}, slices.Compact(commits))
+	})
+}
+
+func TestLearnerIsNoPartOfQuorum(t *testing.T) {
+	t.Parallel()
+	group, _ := newTestGroup(t, startHost(t), NewGroupStanding(), testNodeID, 2, 3)
+	group.membership.Members[2].IsLearner = true
+	require.False(t, group.hasQuorum(func(replicaID uint64) bool { return replicaID == 3 }))
+	require.True(t, group.hasQuorum(func(replicaID uint64) bool { return replicaID == 2 }))
 }
 
 // Failure: an isolated leader stays quiescent, and its callers wait for ever.

@@ -1,0 +1,67 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// A follower times its leader out here, and not by Raft's random timeout. Of the many
+// groups of a failed node, the slowest would otherwise take the longest timeout, or two
+// after a split vote. Raft's timeout remains for a group that has no leader.
+const (
+	leaderTimeoutTicks = 12
+	// campaignSpacingTicks separates the campaigns of a group's followers. It exceeds
+	// the difference between the times at which they last heard from the leader.
+	campaignSpacingTicks = heartbeatTicks + 1
+)
+
+// tickElection is the tick of a replica that has caught up.
+func (g *Group) tickElection() {
+	status := g.node.BasicStatus()
+	if status.RaftState == raft.StateFollower && status.Lead != raft.None {
+		g.campaignTicks = 0
+		if g.leaderSilenceTicks++; g.leaderSilenceTicks < leaderTimeoutTicks {
+			return
+		}
+		// That ends the refusal to vote. The error is for a replica that is not a follower.
+		_ = g.node.ForgetLeader()
+		g.campaignTicks = electionTicks + campaignSpacingTicks*g.getSuccessorRank(status.Lead)
+	}
+	g.node.Tick()
+	if g.campaignTicks == 0 {
+		return
+	}
+	// The campaign is repeated, since the voters may not be ready yet.
+	g.campaignTicks--
+	if status := g.node.BasicStatus(); status.Lead != raft.None {
+		g.campaignTicks = 0
+	} else if g.campaignTicks < electionTicks && status.RaftState != raft.StateCandidate {
+		_ = g.node.Campaign()
+	}
+}
+
+// postponeCampaign notes a message that shows a leader, or an election under way.
+func (g *Group) postponeCampaign(message *pb.RaftMessage) {
+	switch messageType := raftpb.MessageType(message.Type); {
+	case message.Term < g.term:
+	case messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat:
+		g.leaderSilenceTicks = 0
+	case messageType == raftpb.MsgVote:
+		g.campaignTicks = 0
+	}
+}
+
+// getSuccessorRank returns how many voters campaign before this one. The order
+// differs between groups, so that a failed node's leaders spread.
+func (g *Group) getSuccessorRank(leaderID uint64) int {
+	voters := slices.DeleteFunc(slices.Clone(g.membership.Members), func(member *pb.Member) bool { return member.IsLearner || member.ReplicaId == leaderID })
+	index := slices.IndexFunc(voters, func(member *pb.Member) bool { return member.ReplicaId == g.id.Replica })
+	if index < 0 {
+		return 0
+	}
+	return int((uint64(index) + g.id.Group) % uint64(len(voters)))
+}
