@@ -152,3 +152,33 @@ func TestReadsSkipRunsWithoutTheGroupOrNewKeys(t *testing.T) {
 	require.Empty(t, keys)
 	require.Zero(t, readCount.Load())
 }
+
+// A store releases its runs at shutdown, while its catalog still names them.
+func TestRunReleasedAfterCloseStaysOnDisk(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, vfs.NewMem())
+	tree := f.directory.NewTree(nil)
+	addKeys(tree, listNumberedKeys(10, 1)...)
+	f.flush(tree)
+	require.NoError(t, f.directory.Close())
+	tree.Close()
+	require.Len(t, f.listFiles(), 1)
+}
+
+func TestSmallPartOfSplitFileIsRewrittenAndStaysUncollected(t *testing.T) {
+	t.Parallel()
+	f, keys := openFixture(t, vfs.NewMem()), listNumberedKeys(100, 1)
+	tree := f.directory.NewTree(nil)
+	addKeys(tree, keys...)
+	addKeys(tree, encodeKey("0000", "", 2))
+	f.flush(tree)
+	f.compact(tree.PlanCollection(1, func(view *View, emit Visitor) error { return view.Visit(IteratorOptions{}, emit) }))
+	left, _, err := tree.runs.Split([]byte(keys[10]))
+	require.NoError(t, err)
+	tree.Replace(left)
+	require.True(t, tree.GetStatus().NeedsMerge)
+	require.Positive(t, tree.GetStatus().Uncollected.KeyCount)
+	f.compact(tree.PlanMerge())
+	require.False(t, tree.GetStatus().NeedsMerge)
+	require.Equal(t, []string{"000000000003.run"}, f.listFiles())
+}

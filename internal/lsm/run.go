@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"math"
 	"slices"
 )
 
@@ -77,10 +78,11 @@ func (r *Run) measureBelow(key []byte) (Usage, error) {
 	return belowKey.subtract(belowLower), err
 }
 
-// narrow assumes that the uncollected keys are spread evenly.
+// narrow assumes that the uncollected keys are spread evenly. It rounds up, since a
+// run without any is never collected.
 func (r *Run) narrow(lower, upper []byte, usage Usage) *Run {
 	scale := func(uncollected, part, total int64) int64 {
-		return int64(float64(uncollected) * float64(part) / float64(total))
+		return int64(math.Ceil(float64(uncollected) * float64(part) / float64(total)))
 	}
 	uncollected, total := r.Summary.Uncollected, r.Summary.Total
 	summary := Summary{usage, Usage{scale(uncollected.KeyCount, usage.KeyCount, total.KeyCount), scale(uncollected.ByteCount, usage.ByteCount, total.ByteCount)}}

@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	// A shard is collected once this fraction of its keys or bytes has not been
 	// examined. That bounds its garbage, and makes rewriting cost a constant per write.
 	uncollectedDivisor = 2
+	// maxCollectionDelay is how far the safe point passes a write before that alone causes
+	// a collection: a small write may hide a large version. It is a day, in timestamps.
+	maxCollectionDelay = uint64(24*time.Hour/time.Millisecond) << pb.TimestampCounterBits
 	// storageRoundInterval is the time between two looks at all replicas of a busy
 	// store. It grows by storageRoundReplicaInterval for each of them.
 	storageRoundInterval        = 20 * time.Millisecond
@@ -34,8 +38,11 @@ const (
 // decides on its own, so replicas hold the same answers but not the same keys.
 type storageJobs struct {
 	needsCheckpoint, isFlushing, isCompacting atomic.Bool
-	// planned belongs to runStorageJobs.
+	// The remaining fields belong to runStorageJobs.
 	planned *plannedCollection
+	// overdueSafePoint, if not zero, is the safe point from which any unexamined key
+	// causes a collection.
+	overdueSafePoint uint64
 }
 
 // plannedCollection waits for the safe point to pass the writes that caused it.
@@ -130,7 +137,7 @@ func (s *store) startCompactions(replicas []replicaStatus, slots chan struct{}) 
 		switch isCollectionDue := r.planCollection(); {
 		case len(slots) == cap(slots):
 		case isCollectionDue:
-			r.planned = nil
+			r.planned, r.overdueSafePoint = nil, 0
 			s.startStorageJob(slots, &r.isCompacting, r.collectGarbage)
 		case r.NeedsMerge:
 			s.startStorageJob(slots, &r.isCompacting, r.mergeRuns)
@@ -143,8 +150,11 @@ func (s *store) startCompactions(replicas []replicaStatus, slots chan struct{}) 
 func (r replicaStatus) planCollection() (isDue bool) {
 	state := r.state.Load()
 	if !isWorthCollecting(r.Uncollected, r.Total) {
-		r.planned = nil
-		return false
+		if r.planned = nil; r.Uncollected.KeyCount == 0 {
+			return false
+		}
+		r.overdueSafePoint = cmp.Or(r.overdueSafePoint, state.MaxTimestamp+maxCollectionDelay)
+		return state.SafePoint >= r.overdueSafePoint
 	}
 	if r.planned != nil && state.SafePoint < r.planned.safePoint {
 		return false

@@ -122,3 +122,38 @@ func TestStorageJobsMergeRunsAndCollectOnTheirOwn(t *testing.T) {
 	f.advanceSafePoint("a")
 	f.waitForFileCount(0)
 }
+
+// A deletion is small, whatever the size of the version that it hides.
+func TestFewDeletionsOfLargeValuesAreCollectedAfterDelay(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	for index := range 100 {
+		f.setCells("x", fmt.Sprint("small", index))
+	}
+	f.setCells(strings.Repeat("x", 1<<20), "large")
+	f.advanceSafePoint("a")
+	require.NoError(t, r.collectGarbage())
+	f.applyCommand("a", f.newCommit("large", mvcc.OperationDelete, ""))
+	runStorageRound := func() (keyCount int64) {
+		f.startCompactions([]replicaStatus{{r, r.tree.GetStatus()}}, make(chan struct{}, 1))
+		f.tasks.Wait()
+		return r.tree.GetStatus().Total.KeyCount
+	}
+	f.lastTimestamp += maxCollectionDelay - 1
+	f.advanceSafePoint("a")
+	require.EqualValues(t, 102, runStorageRound())
+	f.lastTimestamp++
+	f.advanceSafePoint("a")
+	require.EqualValues(t, 100, runStorageRound())
+}
+
+func TestStoreReportsLagWhileManyRunsWaitForMerge(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	for index := range overloadRunCount {
+		f.setCells("x", "a")
+		require.NoError(t, r.writeCheckpoint())
+		f.startCompactions([]replicaStatus{{r, r.tree.GetStatus()}}, nil)
+		require.Equal(t, index+1 == overloadRunCount, f.isCompactionLagging.Load())
+	}
+}
