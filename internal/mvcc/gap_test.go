@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -62,4 +64,51 @@ func TestScanSkipsGapThatStableScanFound(t *testing.T) {
 		return pageCount
 	}
 	require.Equal(t, []int{2, 2, 1}, []int{countPages(false), countPages(true), countPages(false)})
+}
+
+// tryScan returns the number of cells in one page of a stable scan.
+func (m *modelledEngine) tryScan(gaps *Gaps, column string) (cellCount int, err error) {
+	view := m.tree.OpenView()
+	defer view.Close()
+	reader := NewReader(view, nil, MaxRow)
+	cells, _ := reader.Scan(ScanOptions{Family: FamilyCell, Column: []byte(column), Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, IsStable: true})
+	return len(cells), reader.Close()
+}
+
+func TestGapOfOneColumnHidesNoOtherColumn(t *testing.T) {
+	t.Parallel()
+	m, gaps := newEngineWithDeletedRows(t, 2*minGapSteps), &Gaps{}
+	for expected, column := range []string{"other", "c"} {
+		cellCount, err := m.tryScan(gaps, column)
+		require.NoError(t, err)
+		require.Equal(t, expected, cellCount)
+		require.NotEmpty(t, gaps.gaps)
+	}
+}
+
+// A failed read looks like the end of the data, to the scan and to its search for changes.
+func TestFailedReadIsReportedAndRecordsNoGap(t *testing.T) {
+	t.Parallel()
+	m, gaps := newEngineWithDeletedRows(t, 2*minGapSteps), &Gaps{}
+	m.flush()
+	requireFailure := func(readIndex int) {
+		m.remainingReadCount = readIndex
+		_, err := m.tryScan(gaps, "c")
+		require.ErrorIs(t, err, errorfs.ErrInjected, "at read %d", readIndex)
+	}
+	countReads := func(gaps *Gaps) int {
+		m.remainingReadCount = 0
+		_, err := m.tryScan(gaps, "c")
+		require.NoError(t, err)
+		return -m.remainingReadCount
+	}
+	requireFailure(countReads(nil) - 10)
+	require.Empty(t, gaps.gaps)
+
+	countReads(gaps)
+	m.setRow(minGapSteps, OperationSet)
+	m.flush()
+	for readIndex := range countReads(&Gaps{gaps: slices.Clone(gaps.gaps)}) {
+		requireFailure(1 + readIndex)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -40,14 +41,26 @@ type modelledEngine struct {
 	versions map[address][]version
 	// lastTimestamp is that of the last commit. Start timestamps are odd.
 	lastTimestamp uint64
+	// remainingReadCount falls with each read of a file. The read that makes it zero fails.
+	remainingReadCount int
 }
 
 func newModelledEngine(t testingT) *modelledEngine {
-	directory, err := lsm.OpenDirectory(lsm.Options{FS: vfs.NewMem(), Path: "runs", Schema: Schema, BlockBytes: 100, SectionBytes: 400})
+	m := &modelledEngine{t: t, versions: map[address][]version{}}
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			if m.remainingReadCount--; m.remainingReadCount == 0 {
+				return errorfs.ErrInjected
+			}
+		}
+		return nil
+	}))
+	directory, err := lsm.OpenDirectory(lsm.Options{FS: fs, Path: "runs", Schema: Schema, BlockBytes: 100, SectionBytes: 400})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, directory.Close()) })
-	tree := directory.NewTree(nil)
-	return &modelledEngine{t: t, tree: tree, writer: NewWriter(tree, nil), versions: map[address][]version{}}
+	m.tree = directory.NewTree(nil)
+	m.writer = NewWriter(m.tree, nil)
+	return m
 }
 
 func (m *modelledEngine) write(write func(*Writer)) {

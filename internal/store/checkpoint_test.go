@@ -1,8 +1,10 @@
 package store
 
 import (
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -115,10 +117,41 @@ func TestSharedFileIsDeletedWithItsLastReplica(t *testing.T) {
 
 func TestRunOfInterruptedCheckpointIsDeletedAtStart(t *testing.T) {
 	f := startFixture(t)
-	writer := f.directory.CreateFile(f.ctx, 0)
-	require.NoError(t, writer.Add([]byte("key that no catalog names"), nil))
-	_, err := writer.Finish(nil, mvcc.MaxRow)
-	require.NoError(t, err)
+	f.writeUnnamedRun()
 	f.cyclePower()
 	f.waitForFileCount(0)
+}
+
+// The closed tree is empty, so the snapshot would have the state without the data.
+func TestStoppedReplicaOpensNoSnapshot(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	r.closeTree()
+	_, err := r.OpenSnapshot()
+	require.ErrorIs(t, err, multiraft.ErrStopped)
+}
+
+// The edit may be on disk although its fsync failed.
+func TestFailedCatalogWriteKeepsTheNewRun(t *testing.T) {
+	f := startFixture(t)
+	runs := f.writeUnnamedRun()
+	f.injector.Store(new(func(errorfs.Op) error { return syscall.EIO }))
+	require.ErrorIs(t, f.catalog.commit(new(catalogEdit).putRuns(1, runs)), syscall.EIO)
+	f.injector.Store(nil)
+	runs.Release()
+	f.stopStore()
+	f.waitForFileCount(1)
+}
+
+func TestSplitLeavesEachLockAndNotificationInOneShard(t *testing.T) {
+	f := startFixture(t)
+	f.createPendingState("a", "n")
+	f.splitShard("m", 2)
+	for range 2 {
+		f.requirePendingState("a")
+		f.requirePendingState("n")
+		f.cyclePower()
+	}
+	f.mergeShards("a", "n")
+	f.requirePendingState("a", "n")
 }

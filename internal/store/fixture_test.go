@@ -35,7 +35,7 @@ type fixture struct {
 	*store
 	t         *testing.T
 	disk      *vfs.MemFS
-	injector  atomic.Pointer[func(errorfs.Op)]
+	injector  atomic.Pointer[func(errorfs.Op) error]
 	stopStore func()
 	// lastTimestamp is that of the last commit.
 	lastTimestamp uint64
@@ -62,7 +62,7 @@ func startFixture(t *testing.T) *fixture {
 func (f *fixture) startStore() {
 	fs := errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if inject := f.injector.Load(); inject != nil {
-			(*inject)(operation)
+			return (*inject)(operation)
 		}
 		return nil
 	}))
@@ -113,10 +113,11 @@ func (f *fixture) cyclePower() {
 
 // interruptNextRun calls interrupt once, when the next run file is complete but not synced.
 func (f *fixture) interruptNextRun(interrupt func()) {
-	f.injector.Store(new(func(operation errorfs.Op) {
+	f.injector.Store(new(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData && f.disk.PathDir(operation.Path) == runDirectory && f.injector.Swap(nil) != nil {
 			interrupt()
 		}
+		return nil
 	}))
 }
 
@@ -195,4 +196,39 @@ func (f *fixture) waitForFileCount(expected int) {
 		names, err := f.disk.List(runDirectory)
 		return err == nil && len(names) == expected
 	})
+}
+
+// writeUnnamedRun returns a durable run that the catalog does not have.
+func (f *fixture) writeUnnamedRun() lsm.Runs {
+	writer := f.directory.CreateFile(f.ctx, 0)
+	require.NoError(f.t, writer.Add([]byte("key of an unnamed run"), nil))
+	runs, err := writer.Finish(nil, mvcc.MaxRow)
+	require.NoError(f.t, err)
+	return runs
+}
+
+// createPendingState leaves a notification and a lock on each row.
+func (f *fixture) createPendingState(rows ...string) {
+	for _, row := range rows {
+		f.applyCommand(row, &pb.Command{Effect: &pb.Command_Observe{Observe: &pb.ObservedColumn{Observer: "observer", Column: []byte(testColumn)}}})
+		f.setCells("notified", row)
+		command := f.newCommit(row, mvcc.OperationSet, "locked")
+		command.GetLocking().Releases = nil
+		f.applyCommand(row, command)
+	}
+}
+
+// requirePendingState expects one shard to have the notifications and locks of exactly the rows.
+func (f *fixture) requirePendingState(rows ...string) {
+	f.t.Helper()
+	writer := f.getReplica(rows[0]).writer
+	var notifiedRows, lockedRows []string
+	for _, notification := range writer.ListNotifications() {
+		notifiedRows = append(notifiedRows, string(notification.Row))
+	}
+	for _, locks := range writer.Locks {
+		lockedRows = append(lockedRows, string(locks[0].FirstRow))
+	}
+	require.ElementsMatch(f.t, rows, notifiedRows)
+	require.ElementsMatch(f.t, rows, lockedRows)
 }

@@ -42,6 +42,7 @@ func TestInstalledSnapshotIsDurableAndReplacesTheFiles(t *testing.T) {
 	require.NoError(t, f.getReplica("a").writeCheckpoint())
 	f.setCells("new", "a", "b")
 	f.advanceSafePoint("a")
+	f.createPendingState("c")
 	snapshot, err := f.getReplica("a").OpenSnapshot()
 	require.NoError(t, err)
 	sink, err := f.ReceiveSnapshot(&pb.SnapshotHeader{GroupId: 1, ToReplicaId: 1, State: snapshot.State})
@@ -53,5 +54,6 @@ func TestInstalledSnapshotIsDurableAndReplacesTheFiles(t *testing.T) {
 	f.waitForFileCount(1)
 	require.Zero(t, f.directory.GetMemtableBytes())
 	f.cyclePower()
-	require.Equal(t, []string{"a=new", "b=new"}, f.listVersions("a"))
+	require.Equal(t, []string{"a=new", "b=new", "c=notified"}, f.listVersions("a"))
+	f.requirePendingState("c")
 }

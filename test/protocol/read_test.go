@@ -162,3 +162,28 @@ func TestViewRestartsBelowLockInAnotherShard(t *testing.T) {
 	require.Equal(t, "222", values)
 	require.GreaterOrEqual(t, uint64(timestamp), x.commitTimestamp)
 }
+
+// A transaction can still commit below a timestamp that is not stable, so a scan there
+// must not record that it found the rows empty.
+func TestScanAboveStableTimestampRecordsNoGap(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+		for index := range 5000 {
+			transaction.Delete(parseKey(fmt.Sprintf("t:%04d", index)))
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	f.waitForAllStable()
+	storeID := f.findShard("t:").Membership.Members[0].NodeId
+	scan := &pb.ReadRequest{Timestamp: f.allocateTimestamp() + 1<<40, Limit: 10}
+	countCells := func() int {
+		response, err := f.router.CallStore(f.ctx, storeID, &pb.Request{Start: []byte("t:"), End: []byte("t;"), Body: &pb.Request_Read{Read: scan}})
+		require.NoError(t, err)
+		return len(response.Read.Cells)
+	}
+	require.Zero(t, countCells())
+	f.setCells("x", "t:2500")
+	require.Equal(t, 1, countCells())
+}
