@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -19,9 +21,11 @@ type writeBuffer struct {
 	writes []write
 	// The first sortedCount writes are sorted, with at most one for each target.
 	sortedCount int
-	// runs and spareWrites are scratch space of mergeRuns.
+	// runs and spareWrites are scratch space of mergeRuns; rows and bounds, of encode.
 	runs        []sortedRun
 	spareWrites []write
+	rows        [][]byte
+	bounds      []rowBound
 	// readVersions has the stored versions that a copy may refer to, by the address
 	// of their value.
 	readVersions map[*byte]readVersion
@@ -31,17 +35,48 @@ type writeBuffer struct {
 	err error
 }
 
-// maxPooledArenaBytes keeps one huge transaction from pinning its memory.
-const maxPooledArenaBytes = 32 << 20
+const (
+	minLargeArenaBytes = 256 << 10
+	// maxPooledArenaBytes bounds the arenas of all largeBuffers together.
+	maxPooledArenaBytes = 64 << 20
+)
 
-var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}
+var (
+	writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}
+	// largeBuffers replaces the pool for large transactions. They are too rare to find
+	// their processor's entry in it, and would grow a new buffer most of the time.
+	largeBuffers     = make(chan *writeBuffer, maxPooledArenaBytes/minLargeArenaBytes)
+	pooledArenaBytes atomic.Int64
+)
 
-// release returns the buffer to the pool. Nothing may refer to it afterwards.
+// release makes the buffer available for reuse. Nothing may refer to it afterwards.
 func (b *writeBuffer) release() {
-	if cap(b.arena) <= maxPooledArenaBytes {
-		*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], runs: b.runs, spareWrites: b.spareWrites}
+	clear(b.rows)
+	*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], runs: b.runs, spareWrites: b.spareWrites, rows: b.rows[:0], bounds: b.bounds}
+	switch arenaBytes := int64(cap(b.arena)); {
+	case arenaBytes < minLargeArenaBytes:
 		writeBufferPool.Put(b)
+	case pooledArenaBytes.Add(arenaBytes) <= maxPooledArenaBytes:
+		largeBuffers <- b
+	default:
+		pooledArenaBytes.Add(-arenaBytes)
 	}
+}
+
+// growArena makes room for byteCount more bytes.
+func (b *writeBuffer) growArena(byteCount int) {
+	// Doubling copies less than append's gentler growth of large slices.
+	extraBytes := max(byteCount, len(b.arena))
+	if cap(b.arena) < minLargeArenaBytes && len(b.arena)+extraBytes >= minLargeArenaBytes/2 {
+		select {
+		case large := <-largeBuffers:
+			pooledArenaBytes.Add(-int64(cap(large.arena)))
+			b.arena, b.writes = append(large.arena, b.arena...), append(large.writes, b.writes...)
+			b.runs, b.spareWrites, b.rows, b.bounds = large.runs, large.spareWrites, large.rows, large.bounds
+		default:
+		}
+	}
+	b.arena = slices.Grow(b.arena, extraBytes)
 }
 
 // write has no pointers, so that sorting it is cheap and the collector skips it.
@@ -88,8 +123,7 @@ func (b *writeBuffer) appendWrite(operation mvcc.Operation, key Key, value []byt
 		return
 	}
 	if cap(b.arena)-len(b.arena) < length {
-		// Doubling copies less than append's gentler growth of large slices.
-		b.arena = slices.Grow(b.arena, max(length, len(b.arena)))
+		b.growArena(length)
 	}
 	b.writes = append(b.writes, write{uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
 	b.arena = append(append(appendRowKey(b.arena, key.Table, key.Row), key.Column...), value...)
@@ -189,7 +223,7 @@ func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
 		cell.Value = bytes.Clone(mutation.Value)
 	}
 	if cell.Timestamp = uncommittedTimestamp; !exists {
-		cell.Value, cell.Timestamp = nil, 0
+		cell.Value, cell.Timestamp, cell.OriginalTimestamp = nil, 0, 0
 	}
 }
 
@@ -232,15 +266,21 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte,
 	return append(merged, stored...)
 }
 
-// encodedRows has the key and the mutations of each row. It does not alias the buffer.
+// encodedRows divides the sorted writes of a buffer into rows. It aliases the buffer,
+// so a request must have copies of its rows: the request can outlive the buffer.
 type encodedRows struct {
-	// data has each row's key, and then its mutations.
-	data []byte
-	rows [][]byte
-	// offsets are those of the rows in data, and its length.
-	offsets []int
+	buffer *writeBuffer
+	rows   [][]byte
+	// bounds has the start of each row, and the end of the last.
+	bounds []rowBound
 	// primaryIndex is the first row that sets or deletes a cell, or else zero.
 	primaryIndex int
+}
+
+type rowBound struct {
+	writeIndex int
+	// byteCount is at least the size of the batch of the rows before the bound.
+	byteCount int
 }
 
 func (b *writeBuffer) encode() (*encodedRows, error) {
@@ -248,42 +288,50 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 		return nil, b.err
 	}
 	b.sortWrites()
-	const maxFramingBytes = 12
-	encoded := &encodedRows{
-		data:         make([]byte, 0, len(b.arena)+maxFramingBytes*len(b.writes)),
-		rows:         make([][]byte, 0, len(b.writes)),
-		offsets:      make([]int, 1, len(b.writes)+1),
-		primaryIndex: -1,
-	}
-	var mutations mvcc.Mutations
+	const maxMutationFramingBytes, maxRowFramingBytes = 7, 10
+	encoded := &encodedRows{buffer: b, rows: b.rows[:0], bounds: append(b.bounds[:0], rowBound{}), primaryIndex: -1}
+	// sharedLength is what the current row shares with the previous one.
+	byteCount, mutationBytes, sharedLength := 0, 0, 0
 	for index, w := range b.writes {
-		row, mutation := b.getRow(w), b.getMutation(w)
-		if mutations = mutations.Append(mutation); encoded.primaryIndex < 0 && mutation.WritesCell() {
-			encoded.primaryIndex = len(encoded.offsets) - 1
+		if encoded.primaryIndex < 0 && w.operation.GetTargetKind() == mvcc.OperationSet {
+			encoded.primaryIndex = len(encoded.rows)
 		}
-		if index+1 < len(b.writes) && bytes.Equal(b.getRow(b.writes[index+1]), row) {
+		mutationBytes += int(w.columnLength) + int(w.valueLength) + maxMutationFramingBytes
+		row := b.getRow(w)
+		var nextRow []byte
+		if index+1 < len(b.writes) {
+			nextRow = b.getRow(b.writes[index+1])
+		}
+		nextSharedLength := lsm.CountSharedBytes(row, nextRow)
+		if nextSharedLength == len(row) && len(nextRow) == len(row) {
 			continue
 		}
-		if len(mutations) > MaxRowWriteBytes {
-			return nil, fmt.Errorf("%w: it writes %d bytes to the row of %s; the limit is %d", ErrTooLarge, len(mutations), decodeKey(row, mutation.Column), MaxRowWriteBytes)
+		if mutationBytes > MaxRowWriteBytes {
+			return nil, fmt.Errorf("%w: it writes %d bytes to the row of %s; the limit is %d", ErrTooLarge, mutationBytes, decodeKey(row, b.getMutation(w).Column), MaxRowWriteBytes)
 		}
-		rowStart := len(encoded.data)
-		encoded.data, mutations = append(append(encoded.data, row...), mutations...), mutations[:0]
-		encoded.rows = append(encoded.rows, slices.Clip(encoded.data[rowStart:rowStart+len(row)]))
-		encoded.offsets = append(encoded.offsets, len(encoded.data))
+		byteCount += len(row) - sharedLength + mutationBytes + maxRowFramingBytes
+		mutationBytes, sharedLength = 0, nextSharedLength
+		encoded.rows, encoded.bounds = append(encoded.rows, slices.Clip(row)), append(encoded.bounds, rowBound{index + 1, byteCount})
 	}
-	encoded.primaryIndex = max(encoded.primaryIndex, 0)
+	b.rows, b.bounds, encoded.primaryIndex = encoded.rows, encoded.bounds, max(encoded.primaryIndex, 0)
 	return encoded, nil
 }
 
-// buildBatch returns the batch of rows[low:high].
+// countBytes returns at least the size of the batch of rows[low:high].
+func (e *encodedRows) countBytes(low, high int) int {
+	return len(e.rows[low]) + e.bounds[high].byteCount - e.bounds[low].byteCount
+}
+
+// buildBatch returns the batch of rows[low:high], which does not alias the buffer.
 func (e *encodedRows) buildBatch(low, high int) mvcc.Batch {
-	const framingBytes = 4
-	batch := make(mvcc.Batch, 0, e.offsets[high]-e.offsets[low]+framingBytes*(high-low+1))
+	batch, mutations := make(mvcc.Batch, 0, e.countBytes(low, high)), make(mvcc.Mutations, 0, 128)
 	var previousRow []byte
 	for index := low; index < high; index++ {
-		row := e.rows[index]
-		batch, previousRow = batch.Append(previousRow, row, e.data[e.offsets[index]+len(row):e.offsets[index+1]]), row
+		mutations = mutations[:0]
+		for _, w := range e.buffer.writes[e.bounds[index].writeIndex:e.bounds[index+1].writeIndex] {
+			mutations = mutations.Append(e.buffer.getMutation(w))
+		}
+		batch, previousRow = batch.Append(previousRow, e.rows[index], mutations), e.rows[index]
 	}
 	return batch
 }

@@ -34,6 +34,27 @@ func TestMergeRunsMatchesStableSort(t *testing.T) {
 	})
 }
 
+func TestWritesSurviveTheMoveToARecycledLargeBuffer(t *testing.T) {
+	for round := range 3 {
+		buffer, value := new(writeBuffer), bytes.Repeat([]byte{byte(round)}, 1000)
+		var expected mvcc.Batch
+		var previousRow []byte
+		const rowCount = 1000
+		for index := range rowCount {
+			buffer.appendWrite(mvcc.OperationSet, Key{Table: "t", Row: fmt.Sprintf("%04d", rowCount-1-index), Column: "c"}, value)
+			row := fmt.Appendf(nil, "t:%04d", index)
+			mutations := mvcc.Mutations(nil).Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte("c"), Value: value})
+			expected, previousRow = expected.Append(previousRow, row, mutations), row
+		}
+		encoded, err := buffer.encode()
+		require.NoError(t, err)
+		actual := encoded.buildBatch(0, rowCount)
+		require.LessOrEqual(t, len(actual), encoded.countBytes(0, rowCount))
+		buffer.release()
+		require.True(t, bytes.Equal(expected, actual))
+	}
+}
+
 // BenchmarkEncode writes 30,000 rows in ascending runs that share a long prefix.
 func BenchmarkEncode(b *testing.B) {
 	const writeCount = 30_000
@@ -53,8 +74,9 @@ func BenchmarkEncode(b *testing.B) {
 				for _, key := range keys {
 					buffer.appendWrite(mvcc.OperationSet, key, value)
 				}
-				_, err := buffer.encode()
+				encoded, err := buffer.encode()
 				require.NoError(b, err)
+				encoded.buildBatch(0, writeCount)
 				buffer.release()
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/writeCount, "ns/write")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/routing"
@@ -28,9 +29,10 @@ type commit struct {
 	*encodedRows
 	client                          *Client
 	startTimestamp, commitTimestamp uint64
+	primaryRow                      []byte
+	// ownsBuffer is cleared by whoever is to release the write buffer.
+	ownsBuffer atomic.Bool
 }
-
-func (c *commit) getPrimaryRow() []byte { return c.rows[c.primaryIndex] }
 
 func (c *commit) run(ctx context.Context) (Timestamp, error) {
 	lockContext, cancel := context.WithTimeoutCause(ctx, prewriteTimeout, errPrewriteTimeout)
@@ -56,12 +58,12 @@ func (c *commit) run(ctx context.Context) (Timestamp, error) {
 func (c *commit) prewrite(ctx context.Context) error {
 	call := routing.RowsCall{Rows: c.rows}
 	for index, low := 1, 0; index < len(c.rows); index++ {
-		if index == c.primaryIndex || index == c.primaryIndex+1 || c.offsets[index+1]-c.offsets[low] > rpc.MaxBatchBytes {
+		if index == c.primaryIndex || index == c.primaryIndex+1 || c.countBytes(low, index+1) > rpc.MaxBatchBytes {
 			call.Cuts, low = append(call.Cuts, index), index
 		}
 	}
 	call.Build = func(low, high int) *pb.Request {
-		request := &pb.PrewriteRequest{StartTimestamp: c.startTimestamp, PrimaryRow: c.getPrimaryRow(), Rows: c.buildBatch(low, high)}
+		request := &pb.PrewriteRequest{StartTimestamp: c.startTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high)}
 		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}
 	}
 	return c.client.router.CallRows(ctx, call)
@@ -81,7 +83,7 @@ func (c *commit) sendAction(ctx context.Context, action pb.DecideRequest_Action)
 	if action == pb.DecideRequest_COMMIT {
 		request.CommitTimestamp = c.commitTimestamp
 	}
-	return c.client.router.Decide(ctx, c.getPrimaryRow(), request)
+	return c.client.router.Decide(ctx, c.primaryRow, request)
 }
 
 // decide commits the primary row. A repeated request finds the outcome record of
@@ -133,11 +135,15 @@ func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64)
 
 // startCleanup unlocks rows in the background, whatever becomes of the caller's context.
 func (c *commit) startCleanup(cleanUp func(context.Context)) {
+	ownsBuffer := c.ownsBuffer.Swap(false)
 	c.client.cleanups.RLock()
 	go func() {
 		defer c.client.cleanups.RUnlock()
 		ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 		defer cancel()
 		cleanUp(ctx)
+		if ownsBuffer {
+			c.buffer.release()
+		}
 	}()
 }

@@ -15,7 +15,7 @@ type sortedRun struct {
 
 // mergeRuns sorts the writes by target and then by age. Applications write related
 // rows in order, so it merges the ascending runs through a heap: a write that
-// continues the least run costs two comparisons, whatever the number of runs.
+// continues the least run costs one comparison, whatever the number of runs.
 func (b *writeBuffer) mergeRuns() {
 	heap := b.runs[:0]
 	for start, end := 0, 0; start < len(b.writes); start = end {
@@ -31,16 +31,28 @@ func (b *writeBuffer) mergeRuns() {
 		b.siftDown(heap, index)
 	}
 	merged := slices.Grow(b.spareWrites[:0], len(b.writes))
-	for len(heap) > 0 {
-		least := &heap[0]
-		merged = append(merged, b.writes[least.next])
-		if least.next++; least.next < least.end {
-			least.prefix = b.getPrefix(least.next)
-		} else {
-			*least, heap = heap[len(heap)-1], heap[:len(heap)-1]
+	for len(heap) > 1 {
+		least, second := &heap[0], 1
+		if len(heap) > 2 && b.isBefore(&heap[2], &heap[1]) {
+			second = 2
 		}
-		b.siftDown(heap, 0)
+		for isLeast := true; isLeast; {
+			merged = append(merged, b.writes[least.next])
+			if least.next++; least.next == least.end {
+				break
+			}
+			least.prefix = b.getPrefix(least.next)
+			isLeast = b.isBefore(least, &heap[second])
+		}
+		if least.next == least.end {
+			*least, heap = heap[len(heap)-1], heap[:len(heap)-1]
+			b.siftDown(heap, 0)
+		} else {
+			heap[0], heap[second] = heap[second], heap[0]
+			b.siftDown(heap, second)
+		}
 	}
+	merged = append(merged, b.writes[heap[0].next:heap[0].end]...)
 	b.writes, b.spareWrites = merged, b.writes
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -85,14 +86,22 @@ func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 		return 0, errors.New("transaction has already finished")
 	}
 	t.isFinished = true
-	encoded, err := t.writes.encode()
-	t.writes.release()
+	buffer := t.writes
 	t.writes = &writeBuffer{}
+	encoded, err := buffer.encode()
 	if err != nil {
 		return 0, err
 	}
 	if len(encoded.rows) == 0 {
+		buffer.release()
 		return t.StartTimestamp(), nil
 	}
-	return (&commit{client: t.client, encodedRows: encoded, startTimestamp: uint64(t.StartTimestamp())}).run(ctx)
+	c := &commit{client: t.client, encodedRows: encoded, primaryRow: bytes.Clone(encoded.rows[encoded.primaryIndex]), startTimestamp: uint64(t.StartTimestamp())}
+	c.ownsBuffer.Store(true)
+	timestamp, err := c.run(ctx)
+	// Settle needs the rows of an undetermined commit, at any later time.
+	if c.ownsBuffer.Swap(false) && !errors.Is(err, ErrUndetermined) {
+		buffer.release()
+	}
+	return timestamp, err
 }

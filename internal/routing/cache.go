@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -197,6 +198,8 @@ func (r *Router) startRefresh(row []byte, shardCount uint32) <-chan singleflight
 		break
 	}
 	r.mutex.RUnlock()
+	// The lookup can outlive the caller's use of row.
+	row = bytes.Clone(row)
 	return r.lookups.DoChan(key, func() (any, error) {
 		response, _, err := tryCoordinators(r.ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(row, shardCount))
 		r.learnLookup(response)

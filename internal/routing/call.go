@@ -117,6 +117,7 @@ func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Re
 
 // RowsCall describes requests about a sorted list of rows.
 type RowsCall struct {
+	// Rows may be reused once CallRows returns, even if a request is still queued.
 	Rows [][]byte
 	// Cuts are ascending indexes of Rows at which a new request must begin.
 	Cuts []int
@@ -135,7 +136,7 @@ type rowRange struct {
 
 func (c *RowsCall) buildRequest(low, high int) *pb.Request {
 	request := c.Build(low, high)
-	request.Start, request.End = c.Rows[low], mvcc.GetSuccessor(c.Rows[high-1])
+	request.Start, request.End = bytes.Clone(c.Rows[low]), mvcc.GetSuccessor(c.Rows[high-1])
 	return request
 }
 
