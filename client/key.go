@@ -44,6 +44,9 @@ type Cell struct {
 	// Timestamp is when the value was committed. It is zero if the cell does not
 	// exist, or was written by the reading transaction.
 	Timestamp Timestamp
+	// OriginalTimestamp is the Timestamp of the source if Copy stored the cell as a
+	// reference, and otherwise zero.
+	OriginalTimestamp Timestamp
 }
 
 // Counter is the sum of a counter's deltas at a snapshot.

@@ -43,7 +43,7 @@ func (r *reader) Sum(ctx context.Context, key Key) (Counter, error) {
 func (r *reader) BatchGet(ctx context.Context, keys []Key) ([]Cell, error) {
 	return getAll(ctx, r, keys, mvcc.FamilyCell, 0, func(key Key, stored *pb.Cell) Cell {
 		cell := newCell(key, stored)
-		if r.writes != nil && cell.Timestamp != 0 && !stored.IsCopy {
+		if r.writes != nil && cell.Timestamp != 0 && cell.OriginalTimestamp == 0 {
 			r.writes.recordRead(cell)
 		}
 		return cell
@@ -112,7 +112,7 @@ const uncommittedTimestamp = 1<<64 - 1
 func newCell(key Key, stored *pb.Cell) Cell {
 	cell := Cell{Key: key, Value: slices.Clip(stored.Value), Exists: stored.Timestamp != 0}
 	if stored.Timestamp != uncommittedTimestamp {
-		cell.Timestamp = Timestamp(stored.Timestamp)
+		cell.Timestamp, cell.OriginalTimestamp = Timestamp(stored.Timestamp), Timestamp(stored.OriginalTimestamp)
 	}
 	return cell
 }

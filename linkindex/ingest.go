@@ -162,18 +162,10 @@ func readComparableCells(ctx context.Context, reader client.Reader, keys []clien
 	if err != nil {
 		return nil, err
 	}
-	var tiedKeys []client.Key
-	var tiedIndexes []int
-	for index, cell := range cells {
-		if len(cell.Value) == fixedHeaderBytes && bytes.Equal(cell.Value[fetchTimeOffset:], getRival(index)[fetchTimeOffset:fixedHeaderBytes]) {
-			tiedKeys, tiedIndexes = append(tiedKeys, keys[index]), append(tiedIndexes, index)
-		}
-	}
-	tiedCells, err := reader.BatchGet(ctx, tiedKeys)
-	for position, cell := range tiedCells {
-		cells[tiedIndexes[position]] = cell
-	}
-	return cells, err
+	return cells, completeCells(ctx, reader, cells, func(index int) bool {
+		header := cells[index].Value
+		return len(header) == fixedHeaderBytes && bytes.Equal(header[fetchTimeOffset:], getRival(index)[fetchTimeOffset:fixedHeaderBytes])
+	})
 }
 
 // selectWinners returns the source cell of each distinct page and the index in

@@ -113,6 +113,14 @@ func (d *pageDecoder) resetAbsent() { *d = pageDecoder{target: d.target[:0]} }
 
 // readHeader starts decoding value, a version of the page url.
 func (d *pageDecoder) readHeader(url string, value []byte) error {
+	if d.readSummary(url, value) == nil && d.linkCount > len(d.unread)/minLinkBytes {
+		d.setError("%d links cannot fit in %d bytes", d.linkCount, len(d.unread))
+	}
+	return d.err
+}
+
+// readSummary is readHeader for a value whose links may be cut off.
+func (d *pageDecoder) readSummary(url string, value []byte) error {
 	*d = pageDecoder{target: append(d.target[:0], url...)}
 	if d.fetchedAt, d.err = decodeFetchTime(value); d.err != nil {
 		return d.err
@@ -124,8 +132,8 @@ func (d *pageDecoder) readHeader(url string, value []byte) error {
 	d.unread = value[fixedHeaderBytes:]
 	d.redirectTo = d.readBytes(d.readUvarint())
 	d.contentHash = d.readBytes(d.readUvarint())
-	if linkCount := d.readUvarint(); linkCount > uint64(len(d.unread)/minLinkBytes) {
-		d.setError("%d links cannot fit in %d bytes", linkCount, len(d.unread))
+	if linkCount := d.readUvarint(); linkCount > crawl.MaxLinksPerPage {
+		d.setError("%d links exceed the limit of %d", linkCount, crawl.MaxLinksPerPage)
 	} else {
 		d.linkCount, d.unreadLinkCount = int(linkCount), int(linkCount)
 	}

@@ -19,49 +19,67 @@ type Page struct {
 	IsPending bool
 }
 
+// summaryBytes holds all that precedes the links, except a long redirect target.
+const summaryBytes = 32 + crawl.MaxContentHashBytes
+
 // GetPage returns the page url, a normalized URL.
 func GetPage(ctx context.Context, reader client.Reader, url string) (Page, error) {
-	pages, err := readPages(ctx, reader, []string{url}, decodePage)
+	keys, err := buildURLKeys(pageTable, []string{url}, sourceColumn, indexedColumn)
 	if err != nil {
 		return Page{}, err
 	}
-	return pages[0], nil
+	cells, err := reader.BatchGet(ctx, keys)
+	if err != nil {
+		return Page{}, err
+	}
+	page, err := decodeSummary(url, cells[0], cells[1])
+	if page.Indexed != nil {
+		page.Indexed, err = decodePageCell(cells[1])
+	}
+	return page, err
 }
 
-// GetPageSummaries is GetPage for several URLs, and leaves Indexed.Links nil.
+// GetPageSummaries is GetPage for several URLs, and leaves Indexed.Links nil. Its
+// cost does not depend on the number of links.
 func GetPageSummaries(ctx context.Context, reader client.Reader, urls []string) ([]Page, error) {
-	return readPages(ctx, reader, urls, nil)
-}
-
-// readPages decodes each indexed version with decode, or only its header if
-// decode is nil.
-func readPages(ctx context.Context, reader client.Reader, urls []string, decode func(string, []byte) (*crawl.Change, error)) ([]Page, error) {
 	keys, err := buildURLKeys(pageTable, urls, sourceColumn, indexedColumn)
 	if err != nil {
 		return nil, err
 	}
-	cells, err := reader.BatchGet(ctx, keys)
+	cells, err := reader.BatchGetPrefixes(ctx, keys, summaryBytes)
 	if err != nil {
 		return nil, err
 	}
+	err = completeCells(ctx, reader, cells, func(index int) bool { return needsWholeValues(cells[index&^1], cells[index|1]) })
 	pages := make([]Page, len(urls))
-	var decoder pageDecoder
-	for index, url := range urls {
-		page, source, indexed := &pages[index], cells[2*index], cells[2*index+1]
-		page.IsPending = !bytes.Equal(source.Value, indexed.Value)
-		if !indexed.Exists {
-			continue
-		}
-		err := decoder.readHeader(url, indexed.Value)
-		page.Indexed, page.LinkCount = decoder.getChange(url), decoder.linkCount
-		if err == nil && decode != nil {
-			page.Indexed, err = decode(url, indexed.Value)
-		}
-		if err != nil {
-			return nil, &MalformedRowError{Key: keys[2*index+1], Cause: err}
-		}
+	for index := 0; index < len(urls) && err == nil; index++ {
+		pages[index], err = decodeSummary(urls[index], cells[2*index], cells[2*index+1])
 	}
-	return pages, nil
+	return pages, err
+}
+
+// needsWholeValues reports whether the first summaryBytes of a page's two versions
+// lack a redirect target, or cannot tell whether the versions are the same.
+func needsWholeValues(source, indexed client.Cell) bool {
+	if len(indexed.Value) < summaryBytes {
+		return false
+	}
+	isRedirect := crawl.Kind(indexed.Value[1]&^truncatedFlag) == crawl.KindRedirect
+	return isRedirect || (indexed.OriginalTimestamp != source.Timestamp && bytes.Equal(source.Value, indexed.Value))
+}
+
+// decodeSummary returns the page url without its links.
+func decodeSummary(url string, source, indexed client.Cell) (Page, error) {
+	page := Page{IsPending: !bytes.Equal(source.Value, indexed.Value)}
+	if !indexed.Exists {
+		return page, nil
+	}
+	var decoder pageDecoder
+	if err := decoder.readSummary(url, indexed.Value); err != nil {
+		return Page{}, &MalformedRowError{Key: indexed.Key, Cause: err}
+	}
+	page.Indexed, page.LinkCount = decoder.getChange(url), decoder.linkCount
+	return page, nil
 }
 
 // ScanPages yields the indexed version of every page, tombstones included. A

@@ -93,3 +93,19 @@ func sumFirstValues(ctx context.Context, reader client.Reader, keys []client.Key
 	}
 	return values, nil
 }
+
+// completeCells replaces the selected results of BatchGetPrefixes by whole cells.
+func completeCells(ctx context.Context, reader client.Reader, cells []client.Cell, isSelected func(index int) bool) error {
+	var keys []client.Key
+	var indexes []int
+	for index, cell := range cells {
+		if isSelected(index) {
+			keys, indexes = append(keys, cell.Key), append(indexes, index)
+		}
+	}
+	wholeCells, err := reader.BatchGet(ctx, keys)
+	for position, cell := range wholeCells {
+		cells[indexes[position]] = cell
+	}
+	return err
+}

@@ -225,7 +225,8 @@ func (r *Reader) readColumn(family Family) *pb.Cell {
 		case kindTombstone:
 			return nil
 		case kindReference:
-			return &pb.Cell{Value: r.followReference(), Timestamp: timestamp, IsCopy: true}
+			originalTimestamp := Reference(r.getValue()).getTimestamp()
+			return &pb.Cell{Value: r.followReference(), Timestamp: timestamp, OriginalTimestamp: originalTimestamp}
 		default:
 			return &pb.Cell{Value: bytes.Clone(r.getValue()), Timestamp: timestamp}
 		}

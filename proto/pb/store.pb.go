@@ -906,10 +906,11 @@ type Cell struct {
 	Value  []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// The commit timestamp of a cell; zero if the cell does not exist.
 	Timestamp uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The cell is a reference to another, and so cannot itself be referred to.
-	IsCopy        bool `protobuf:"varint,5,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not zero, the cell is a reference to the version with this commit
+	// timestamp, and so cannot itself be referred to.
+	OriginalTimestamp uint64 `protobuf:"varint,5,opt,name=original_timestamp,json=originalTimestamp,proto3" json:"original_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -970,11 +971,11 @@ func (x *Cell) GetTimestamp() uint64 {
 	return 0
 }
 
-func (x *Cell) GetIsCopy() bool {
+func (x *Cell) GetOriginalTimestamp() uint64 {
 	if x != nil {
-		return x.IsCopy
+		return x.OriginalTimestamp
 	}
-	return false
+	return 0
 }
 
 type ReadRequest struct {
@@ -2241,13 +2242,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\aINVALID\x10\x06\"f\n" +
 	"\rShardLocation\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"}\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x93\x01\n" +
 	"\x04Cell\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12\x17\n" +
-	"\ais_copy\x18\x05 \x01(\bR\x06isCopy\"\xb1\x02\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12-\n" +
+	"\x12original_timestamp\x18\x05 \x01(\x04R\x11originalTimestamp\"\xb1\x02\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1d\n" +

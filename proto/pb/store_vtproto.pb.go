@@ -353,7 +353,7 @@ func (m *Cell) CloneVT() *Cell {
 	}
 	r := new(Cell)
 	r.Timestamp = m.Timestamp
-	r.IsCopy = m.IsCopy
+	r.OriginalTimestamp = m.OriginalTimestamp
 	if rhs := m.Row; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1527,7 +1527,7 @@ func (this *Cell) EqualVT(that *Cell) bool {
 	if this.Timestamp != that.Timestamp {
 		return false
 	}
-	if this.IsCopy != that.IsCopy {
+	if this.OriginalTimestamp != that.OriginalTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2892,13 +2892,8 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsCopy {
-		i--
-		if m.IsCopy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.OriginalTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalTimestamp))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -4367,8 +4362,8 @@ func (m *Cell) SizeVT() (n int) {
 	if m.Timestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
 	}
-	if m.IsCopy {
-		n += 2
+	if m.OriginalTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6622,9 +6617,9 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalTimestamp", wireType)
 			}
-			var v int
+			m.OriginalTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6634,12 +6629,11 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.OriginalTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10863,9 +10857,9 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalTimestamp", wireType)
 			}
-			var v int
+			m.OriginalTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10875,12 +10869,11 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.OriginalTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
