@@ -54,16 +54,23 @@ func encodeJSON(value any) ([]byte, error) {
 	return appendEscapedJSON(make([]byte, 0, buffer.Len()), bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))), nil
 }
 
-// appendEscapedJSON appends compact JSON with the terminal controls escaped that JSON
-// allows in a string, all of which are above "~".
-func appendEscapedJSON(encoded, compact []byte) []byte {
+// countPlainBytes returns the length of the prefix of text that is printable ASCII.
+func countPlainBytes(text []byte) (length int) {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	plainLength := 0
-	for ; plainLength+8 <= len(compact); plainLength += 8 {
-		if word := binary.LittleEndian.Uint64(compact[plainLength:]); (word|(word+ones))&highBits != 0 {
+	for ; length+8 <= len(text); length += 8 {
+		if word := binary.LittleEndian.Uint64(text[length:]); (word|(word+ones)|(word-' '*ones))&highBits != 0 {
 			break
 		}
 	}
+	for length < len(text) && ' ' <= text[length] && text[length] <= '~' {
+		length++
+	}
+	return length
+}
+
+// appendEscapedJSON appends compact JSON, with the terminal controls in its strings escaped.
+func appendEscapedJSON(encoded, compact []byte) []byte {
+	plainLength := countPlainBytes(compact)
 	encoded = append(encoded, compact[:plainLength]...)
 	for _, character := range string(compact[plainLength:]) {
 		if isTerminalControl(character) {

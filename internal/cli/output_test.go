@@ -59,3 +59,15 @@ func TestParseDurationAndSize(t *testing.T) {
 		require.Error(t, err, "size %q", text)
 	}
 }
+
+func TestCountPlainBytesStopsAtEachOtherByte(t *testing.T) {
+	for index := range 19 {
+		for character := range 256 {
+			text, expected := []byte(strings.Repeat(" ~", 10)), index
+			if text[index] = byte(character); ' ' <= character && character <= '~' {
+				expected = len(text)
+			}
+			require.Equal(t, expected, countPlainBytes(text), "byte %#x at index %d", character, index)
+		}
+	}
+}

@@ -3,9 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -74,7 +72,7 @@ func parseFeedTimestamp(text string) (client.Timestamp, error) {
 
 func watchChanges(ctx context.Context, connection *connection, options api.ChangeOptions) (err error) {
 	output := bufio.NewWriterSize(connection.stdout, watchBufferBytes)
-	appendLine := (&eventFormatter{hasTotals: options.HasTotals}).appendText
+	appendLine := new(eventFormatter).appendText
 	if connection.isJSON {
 		appendLine = func(buffer, line []byte) ([]byte, error) {
 			return append(appendEscapedJSON(buffer, line[:len(line)-1]), '\n'), nil
@@ -108,74 +106,4 @@ func watchChanges(ctx context.Context, connection *connection, options api.Chang
 		connection.stderr.printLine("to continue after the last checkpoint: --since %s", checkpoint)
 	}
 	return err
-}
-
-// watchEvent has the fields of all events that the text form shows.
-type watchEvent struct {
-	Type       string           `json:"type"`
-	Checkpoint client.Timestamp `json:"checkpoint"`
-	EventCount int64            `json:"events"`
-	Target     string           `json:"target"`
-	Count      int64            `json:"count"`
-	// Delta is a number for a count, and an object for a domain.
-	Delta json.RawMessage `json:"delta"`
-	api.Inlink
-	api.Cluster
-	api.DomainSummary
-	URL        string `json:"url"`
-	FetchedAt  string `json:"fetched_at"`
-	RedirectTo string `json:"redirect_to"`
-	IsDeleted  bool   `json:"deleted"`
-}
-
-// eventFormatter writes events as tab-separated text.
-type eventFormatter struct {
-	hasTotals, hasCheckpoint bool
-}
-
-// appendText omits the starts of batches, and the checkpoints of empty batches but the first.
-func (f *eventFormatter) appendText(buffer, line []byte) ([]byte, error) {
-	var event watchEvent
-	err := json.Unmarshal(line, &event)
-	cells := []any{event.Type}
-	switch event.Type {
-	case api.EventLinkAdded, api.EventLinkChanged:
-		cells = append(cells, event.Target, event.Source, event.Anchor, strings.Join(event.Rel, ","))
-	case api.EventLinkRemoved:
-		cells = append(cells, event.Target, event.Source)
-	case api.EventCount:
-		var delta int64
-		err = errors.Join(err, json.Unmarshal(event.Delta, &delta))
-		cells = append(cells, event.Target, f.formatDelta("", delta, event.Count))
-	case api.EventCluster:
-		cells = append(cells, event.ContentHash, event.Size, event.CanonicalURL)
-	case api.EventDomain:
-		var delta api.DomainSummary
-		err = errors.Join(err, json.Unmarshal(event.Delta, &delta))
-		cells = append(cells, event.Domain, f.formatDelta("pages ", delta.Pages, event.Pages), f.formatDelta("outlinks ", delta.Outlinks, event.Outlinks),
-			f.formatDelta("inlinks ", delta.Inlinks, event.Inlinks), f.formatDelta("external_inlinks ", delta.ExternalInlinks, event.ExternalInlinks))
-	case api.EventPage:
-		state := api.StateLive
-		if event.IsDeleted {
-			state = api.StateDeleted
-		} else if event.RedirectTo != "" {
-			state = api.StateRedirect
-		}
-		cells = append(cells, event.URL, state, event.FetchedAt)
-	case api.EventCheckpoint:
-		if event.EventCount == 0 && f.hasCheckpoint {
-			return buffer, err
-		}
-		cells, f.hasCheckpoint = append(cells, event.Checkpoint), true
-	default:
-		return buffer, err
-	}
-	return append(buffer, formatRow(cells...)...), err
-}
-
-func (f *eventFormatter) formatDelta(label string, delta, total int64) string {
-	if f.hasTotals {
-		return fmt.Sprintf("%s%+d = %d", label, delta, total)
-	}
-	return fmt.Sprintf("%s%+d", label, delta)
 }

@@ -31,7 +31,7 @@ func TestWatchPrintsEscapedEvents(t *testing.T) {
 		"cluster\th\\x1b\t1\thttps://a.com/\n" +
 		"checkpoint\t" + until + "\n"
 	require.Equal(t, expected, gateway.requireSuccess(t, arguments...).stdout)
-	expected = "count\thttps://a.com/new\t+1 = 1\ncount\thttps://a.com/old\t-1 = 0\npage\thttps://a.com/\tlive\t2021-01-01T00:00:00Z\ncheckpoint\t" + until + "\n"
+	expected = "count\thttps://a.com/new\t+1 = 1\ncount\thttps://a.com/old\t-1 = 0\npage\thttps://a.com/\t2021-01-01T00:00:00Z\th\\x1b\ncheckpoint\t" + until + "\n"
 	require.Equal(t, expected, gateway.requireSuccess(t, append(arguments, "--totals", "--views", "pages,inlink_counts")...).stdout)
 
 	jsonOutput := gateway.requireSuccess(t, append(arguments, "--json")...).stdout
