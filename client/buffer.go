@@ -263,6 +263,9 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte,
 			merged = append(merged, cell)
 		}
 	}
+	if merged == nil {
+		return stored
+	}
 	return append(merged, stored...)
 }
 

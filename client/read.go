@@ -90,6 +90,9 @@ func (r *reader) SumAndScan(ctx context.Context, sumColumn string, rows Range) (
 		if err != nil {
 			return Counter{}, nil, err
 		}
+		if cells == nil {
+			cells = make([]Cell, 0, sum.firstPageLength)
+		}
 		cells = append(cells, cell)
 	}
 	if sum.result == nil {
@@ -104,6 +107,8 @@ func (r *reader) SumAndScan(ctx context.Context, sumColumn string, rows Range) (
 type pendingSum struct {
 	column []byte
 	result *pb.Cell
+	// firstPageLength is the number of stored cells that came with result.
+	firstPageLength int
 }
 
 // uncommittedTimestamp marks a pb.Cell that the reading transaction wrote.
@@ -220,6 +225,7 @@ func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end, c
 	}
 	if needsSum {
 		sum.result = r.writes.overlayCell(mvcc.FamilyCounter, &pb.Cell{Row: start, Column: sum.column}, response.Read.Sum)
+		sum.firstPageLength = len(response.Read.Cells)
 	}
 	if len(response.Read.ResumeRow) > 0 {
 		next = response.Read.ResumeRow
