@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -97,6 +98,7 @@ func selectInputFiles(connection *connection, arguments []string, selected parti
 }
 
 func ingestFiles(ctx context.Context, connection *connection, arguments []string, stdin io.Reader, options ingestOptions) (err error) {
+	defer runtime.KeepAlive(tuneCollector("ingest"))
 	startTime := time.Now()
 	files, ignoredCount := selectInputFiles(connection, arguments, options.partition)
 	var progressLog *checkpoint
