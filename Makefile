@@ -6,6 +6,7 @@ CHROMIUM ?= chromium
 # Extra arguments of go test, such as TEST_FLAGS='-run TestIngest -count=1'.
 TEST_FLAGS ?=
 PACKAGES ?= ./...
+FUZZ_COUNT ?= 200000
 
 # Each tool is installed under bin/tools/NAME@VERSION, so a new version is a new target.
 BUF := github.com/bufbuild/buf/cmd/buf@v1.75.0
@@ -28,7 +29,7 @@ CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build test test-race check-links check-parquet check-crawlers check-console check-model lint format check-format vet generate check-generated tools clean help
+.PHONY: build test test-race fuzz check-links check-parquet check-crawlers check-console check-model lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -57,6 +58,13 @@ $(VENV)/installed $(CLIENTS_VENV)/installed:
 
 check-console: ## Test the console in Chromium. CUTWATER_SCREENSHOT_DIR, if set, receives screenshots.
 	CUTWATER_CHROMIUM="$(CHROMIUM)" $(GO) test -count=1 -run TestConsole $(TEST_FLAGS) ./internal/gateway
+
+fuzz: ## Run each fuzz target on FUZZ_COUNT inputs.
+	@for package in $$($(GO) list $(PACKAGES)); do \
+		for target in $$($(GO) test -list '^Fuzz' $$package | grep '^Fuzz'); do \
+			echo $$target && $(GO) test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_COUNT)x -fuzzminimizetime 100x $(TEST_FLAGS) $$package || exit 1; \
+		done; \
+	done
 
 check-model: ## Check the protocol models, which needs Spin and gcc.
 	test/model/run.sh

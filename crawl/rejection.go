@@ -27,6 +27,7 @@ const (
 	ReasonInvalidBody        = "invalid_body"
 	ReasonTruncatedInput     = "truncated_input"
 	ReasonInvalidCompression = "invalid_compression"
+	ReasonUnsupportedFormat  = "unsupported_format"
 	ReasonUnknown            = "unknown"
 )
 

@@ -267,6 +267,20 @@ func TestCancellationDoesNotWaitForReader(t *testing.T) {
 	})
 }
 
+func TestUnsupportedFormatIsOneRejection(t *testing.T) {
+	tarHeader := "crawl.warc" + strings.Repeat("\x00", tarMagicOffset-len("crawl.warc")) + "ustar\x00"
+	for head, expectedName := range map[string]string{
+		"BZh91AY&SY": "bzip2", "\xFD7zXZ\x00": "xz", "PK\x03\x04": "ZIP", tarHeader: "tar", "PAR1": "Parquet",
+	} {
+		content := []byte(head + "\n\xFF\n\xFF\n")
+		for _, records := range [][]Record{readAll(t, content), readAll(t, compressZstd(t, content))} {
+			require.Equal(t, []string{"line 1: unsupported_format"}, listOutcomes(records))
+			require.ErrorContains(t, records[0].Err, expectedName)
+		}
+	}
+	require.ErrorContains(t, readAll(t, compressZstd(t, compressZstd(t, []byte("{}"))))[0].Err, "compressed twice")
+}
+
 func TestZstdWindowPastTheLimitIsNamed(t *testing.T) {
 	// The window descriptor 0xA8 declares 2 GiB.
 	records := readAll(t, []byte(zstdMagic+"\x00\xA8\x01\x00\x00"))

@@ -67,6 +67,8 @@ func splitStream(ctx context.Context, reader io.Reader, pipeline *pipeline) erro
 		err = source.err
 	case errors.Is(err, io.EOF):
 		err = nil
+	case isRejection(err):
+		err = pipeline.addRejection(ctx, position, err)
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonTruncatedInput,
 			"input ends before the end of the record or of the compressed stream"))
@@ -101,6 +103,9 @@ func splitSource(ctx context.Context, source io.Reader, pipeline *pipeline) (Pos
 	}
 	if isWARC(stream) {
 		return splitWARC(ctx, stream, pipeline)
+	}
+	if err := checkFormat(stream); err != nil {
+		return Position{Line: 1}, err
 	}
 	return splitLines(ctx, stream, pipeline)
 }

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +32,8 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	if os.Getenv(runMainVariable) != "" {
+	// A fuzzing worker is a child too.
+	if os.Getenv(runMainVariable) != "" && !slices.Contains(os.Args, "-test.fuzzworker") {
 		os.Exit(Main())
 	}
 	for name, value := range map[string]string{runMainVariable: "1", endpointVariable: "", coordinatorsVariable: ""} {

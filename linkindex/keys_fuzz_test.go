@@ -1,0 +1,50 @@
+package linkindex
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
+)
+
+func FuzzInlinkKeys(f *testing.F) {
+	f.Add("https://www.example.com/a/b", "/a/c?d", "http://[::1]:81/")
+	f.Fuzz(func(t *testing.T, rawSource, firstReference, secondReference string) {
+		source, err := urlnorm.Normalize(rawSource)
+		if err != nil {
+			return
+		}
+		// Both keep state from one row to the next.
+		var writer inlinkWriter
+		var decoder inlinkDecoder
+		for _, reference := range []string{firstReference, secondReference, firstReference} {
+			target, err := urlnorm.NewBase(source, nil).Resolve(reference)
+			if err != nil || target == source {
+				continue
+			}
+			linkKey, _ := writer.buildKeys(encodeURLKey(source), target)
+			link, err := decoder.decodeLink(linkKey, client.Write{IsDelete: true})
+			require.NoError(t, err)
+			require.Equal(t, Inlink{Target: target, Source: source}, link)
+		}
+	})
+}
+
+func FuzzDecodeRow(f *testing.F) {
+	f.Add("com.example/s/a\x00\x05b")
+	f.Add(encodeMemberKey("hash\x00", "https://example.com/"))
+	f.Fuzz(func(t *testing.T, row string) {
+		if url, ok := decodeURLKey(row); ok {
+			require.Equal(t, row, encodeURLKey(url))
+		}
+		if contentHash, url, ok := decodeMemberKey(row); ok {
+			require.Equal(t, row, encodeMemberKey(contentHash, url))
+		}
+		if link, err := new(inlinkDecoder).decodeLink(client.Key{Row: row, Column: valueColumn}, client.Write{IsDelete: true}); err == nil {
+			linkKey, _ := new(inlinkWriter).buildKeys(encodeURLKey(link.Source), link.Target)
+			require.Equal(t, row, linkKey.Row)
+		}
+	})
+}
