@@ -21,6 +21,8 @@ const (
 	defaultShardsPerStore = 50
 	// Placement has converged once no shard has changed for placementQuietTime.
 	placementQuietTime = 3 * time.Second
+	// shardPollInterval keeps the stores' stable rounds at their full rate.
+	shardPollInterval = 2 * time.Second
 )
 
 // idleShardsRun measures the control plane of a cluster with many shards and no load.
@@ -74,11 +76,12 @@ func runIdleShards(ctx context.Context, s *session) error {
 	s.report.addMetric("placement_s", "Time to split and place them", time.Since(startTime).Seconds(), "s")
 	s.report.addMetric("max_replicas_per_store", "Replicas on the fullest store", float64(before.maxReplicaCount), "")
 	s.report.addMetric("peers_per_store", "Peers per store, mean", float64(before.peerPairCount)/float64(storeCount), "")
-	headline := fmt.Sprintf("%d idle shards on %d stores", before.shardCount, storeCount)
 
-	s.Logf("Idling for %s", s.Duration)
-	meter := s.newUsageMeter()
-	if err := run.measureIdleUsage(ctx, meter, storeCount); err != nil {
+	s.Logf("Measuring for %s", s.Duration)
+	if err := run.measureUsage(ctx, "idle", "Idle", s.Duration); err != nil {
+		return err
+	}
+	if err := run.measureUsage(ctx, "polled", "Every shard polled", shardPollInterval); err != nil {
 		return err
 	}
 	after, err := run.waitForPlacement(ctx)
@@ -87,11 +90,8 @@ func runIdleShards(ctx context.Context, s *session) error {
 	}
 	s.report.addCheck("no election while idle", after.termSum == before.termSum, fmt.Sprintf("%d elections", after.termSum-before.termSum))
 	s.checkNoRestart()
-	if meter != nil {
-		headline += fmt.Sprintf(" cost %s%% of a core per store and %s%% on the coordinators' leader",
-			formatNumber(s.report.Metrics["store_cpu_percent"]), formatNumber(s.report.Metrics["coordinator_cpu_percent"]))
-	}
-	s.report.setHeadline(headline)
+	s.report.setHeadline(fmt.Sprintf("%d idle shards on %d stores cost %s%% of a core per store and %s%% on the coordinators' leader", before.shardCount, storeCount,
+		formatNumber(s.report.Metrics["idle_store_cpu_percent"]), formatNumber(s.report.Metrics["idle_coordinator_cpu_percent"])))
 	if s.cluster == nil {
 		return nil
 	}
@@ -161,28 +161,37 @@ func (r *idleShardsRun) waitForPlacement(ctx context.Context) (placementSummary,
 	}
 }
 
-// measureIdleUsage waits for the duration. meter may be nil.
-func (r *idleShardsRun) measureIdleUsage(ctx context.Context, meter *usageMeter, storeCount int) error {
-	if meter == nil {
-		return rpc.Sleep(ctx, r.Duration)
+// measureUsage waits for half the duration, and reads every shard's stable timestamp
+// after each pollInterval.
+func (r *idleShardsRun) measureUsage(ctx context.Context, prefix, label string, pollInterval time.Duration) error {
+	// Stores count as idle a few seconds after their last request.
+	if err := rpc.Sleep(ctx, min(r.Duration, placementQuietTime)); err != nil {
+		return err
 	}
+	meter := r.newUsageMeter()
 	result := &operationResult{firstUsage: meter.takeSnapshot()}
 	startTime := time.Now()
-	if err := rpc.Sleep(ctx, r.Duration); err != nil {
-		return err
+	for remaining := r.Duration / 2; remaining > 0; remaining = r.Duration/2 - time.Since(startTime) {
+		err := rpc.Sleep(ctx, min(pollInterval, remaining))
+		if err == nil && pollInterval < remaining {
+			_, err = r.storage.GetStableTimestamp(ctx)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	result.elapsed, result.lastUsage = time.Since(startTime), meter.takeSnapshot()
 	var storeTime time.Duration
-	var storeBytes int64
+	storeCount := 0
 	for pid, usage := range result.lastUsage.processes {
 		if usage.role == launcher.RoleStore {
-			storeTime, storeBytes = storeTime+usage.cpuTime-result.firstUsage.processes[pid].cpuTime, storeBytes+usage.residentBytes
+			storeTime, storeCount = storeTime+usage.cpuTime-result.firstUsage.processes[pid].cpuTime, storeCount+1
 		}
 	}
-	r.report.addMetric("store_cpu_percent", "CPU per store, mean", 100*storeTime.Seconds()/result.elapsed.Seconds()/float64(storeCount), "% of a core")
-	r.report.addMetric("max_store_cpu_percent", "CPU of the busiest store", 100*result.getBusiestCoreCount(launcher.RoleStore), "% of a core")
-	r.report.addMetric("coordinator_cpu_percent", "CPU of the coordinators' leader", 100*result.getBusiestCoreCount(launcher.RoleCoordinator), "% of a core")
-	r.report.addMetric("store_memory_mib", "Resident memory per store, mean", float64(storeBytes>>20)/float64(storeCount), "MiB")
+	const unit = "% of a core"
+	r.report.addMetric(prefix+"_store_cpu_percent", label+": CPU per store, mean", 100*storeTime.Seconds()/result.elapsed.Seconds()/float64(max(storeCount, 1)), unit)
+	r.report.addMetric(prefix+"_max_store_cpu_percent", label+": CPU of the busiest store", 100*result.getBusiestCoreCount(launcher.RoleStore), unit)
+	r.report.addMetric(prefix+"_coordinator_cpu_percent", label+": CPU of the coordinators' leader", 100*result.getBusiestCoreCount(launcher.RoleCoordinator), unit)
 	return nil
 }
 
