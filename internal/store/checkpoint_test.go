@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 )
 
@@ -154,4 +156,20 @@ func TestSplitLeavesEachLockAndNotificationInOneShard(t *testing.T) {
 	}
 	f.mergeShards("a", "n")
 	f.requirePendingState("a", "n")
+}
+
+// In the other order, a crash would bring the replica back without its log.
+func TestLogIsRemovedAfterTheCatalogDropsItsReplica(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	var logsAtSync []raftlog.ID
+	f.injector.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, catalogDirectoryName) {
+			logsAtSync = f.ListLogs()
+		}
+		return nil
+	}))
+	f.destroyReplica(r, 1, nil, nil)
+	require.Equal(t, []raftlog.ID{r.id}, logsAtSync)
+	require.Empty(t, f.ListLogs())
 }

@@ -57,3 +57,16 @@ func TestInstalledSnapshotIsDurableAndReplacesTheFiles(t *testing.T) {
 	require.Equal(t, []string{"a=new", "b=new", "c=notified"}, f.listVersions("a"))
 	f.requirePendingState("c")
 }
+
+// The log caught up during the transfer. The snapshot would take the replica back to
+// before entries that the log may no longer have.
+func TestSnapshotThatTheLogHasPassedIsNotInstalled(t *testing.T) {
+	f := startFixture(t)
+	sink, err := f.ReceiveSnapshot(&pb.SnapshotHeader{GroupId: 1, ToReplicaId: 1, State: pb.MustMarshal(f.getReplica("a").state.Load())})
+	require.NoError(t, err)
+	defer sink.Close()
+	f.setCells("x", "a")
+	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	require.NoError(t, sink.Install())
+	require.Equal(t, []string{"a=x"}, f.listVersions("a"))
+}

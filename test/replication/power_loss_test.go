@@ -45,9 +45,9 @@ func TestPowerLossUnderLoadLosesNoAcknowledgedWrite(t *testing.T) {
 	}
 }
 
-// Failure: the split is only in the memtable, while the right shard's log holds
-// acknowledged entries. The restarted store takes that log for an orphan.
-func TestUnflushedSplitIsReplayedWithTheRightShardsLog(t *testing.T) {
+// Failure: the catalog lacks the split, while the right shard's log holds acknowledged
+// entries. The restarted store takes that log for an orphan.
+func TestPowerLossAfterSplitKeepsTheRightShardsLog(t *testing.T) {
 	f := startFixture(t, clustertest.Options{StoreCount: 1})
 	random := rand.New(rand.NewPCG(1, 0))
 	for _, row := range []string{"3", boundaryRow, "7"} {
@@ -73,7 +73,7 @@ func TestPowerLossAfterMergeKeepsBothSides(t *testing.T) {
 	f.workload.verifyData()
 }
 
-// Failure: a replica's log is deleted while its destruction is only in the memtable,
+// Failure: a replica's log is deleted while its destruction is not durable,
 // so a power loss brings the replica back without its log or its tombstone.
 func TestDestroyedReplicaDoesNotReturnWithoutItsLog(t *testing.T) {
 	f := startFixture(t, clustertest.Options{})
