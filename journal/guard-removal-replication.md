@@ -7,7 +7,9 @@ are in `test/replication` unless a package is named.
 
 ## Results
 
-Of 37 guards, 34 were caught at once. Two survivors got new tests; one remains.
+Of 37 guards, 34 were caught at once. Two survivors got new tests, and the third went
+away with Pebble. Four guards of that engine are left out below: its successor's are in
+[guard-removal-engine.md](guard-removal-engine.md).
 
 | Guard removed | Caught by |
 |---|---|
@@ -39,20 +41,11 @@ Of 37 guards, 34 were caught at once. Two survivors got new tests; one remains.
 | A merge reloads the locks | `TestMergeCarriesPendingState` |
 | A frozen replica is kept for its absorber | `TestFrozenReplicaIsKeptUntilLaggingLeftReplicaAbsorbsIt` |
 | An abort fences a late freeze | `TestFreezeThatArrivesAfterAbortIsRefused` |
-| The log is synced | `TestUnflushedSplitIsReplayedWithTheRightShardsLog` |
+| The log is synced | `TestPowerLossAfterSplitKeepsTheRightShardsLog` |
 | Nothing is acknowledged after a log error (with the shutdown delayed by 1 s) | `TestLogFailureStopsStoreAndAcknowledgesNothing` |
-| The engine is flushed before the log is truncated | `TestPowerLossAfterLogTruncationLosesNothing` |
-| Orphan logs are removed only after replay | `TestUnflushedSplitIsReplayedWithTheRightShardsLog`, `TestPowerLossAtEachFsyncOfSplitAndMerge` |
 | A store checks its cluster ID (both checks) | `TestStoreRefusesDiskOfAnotherCluster` (timeout) |
 | The format version is checked | `node`: `TestUnusableDirectoryIsRefusedUntouched` |
-| The engine is flushed before a log is deleted | Survived. Now `TestDestroyedReplicaDoesNotReturnWithoutItsLog` |
 | The underused verdict outlives a leader | Survived. Now `TestShardStaysUnderusedAcrossLeaderChange` |
-| The engine is flushed before a snapshot is ingested | **Survives** `TestPowerLossAtEachFsyncOfSnapshot` and `TestPowerLossUnderLoadLosesNoAcknowledgedWrite` |
-
-The last guard looks redundant. Pebble flushes a memtable that overlaps an
-ingestion, a snapshot always overlaps its shard's state key, and a destroyed
-replica is flushed separately. We found no unflushed batch that the snapshot
-depends on and does not overlap. That is an argument, not a proof, so it stays.
 
 The oracle's confirmation was at first caught only by a timeout: the test waited
 for a confirmation that it could duplicate, and none was sent. It now causes one

@@ -24,6 +24,8 @@ fail without its guard.
 ## Results
 
 Each row names the test written for the guard, and counts the other tests that failed too.
+One guard, the order of deletions in a collection, went away with Pebble. The guards of the
+present engine are in [guard-removal-engine.md](guard-removal-engine.md).
 
 ### Decisions
 
@@ -42,7 +44,7 @@ Each row names the test written for the guard, and counts the other tests that f
 | An unanswered commit is undetermined, not a conflict | `client/commit.go` | `TestUndeterminedCommitIsSettledOnce` | 2 |
 | The commit timestamp is allocated after every lock | `client/commit.go` | `TestCommitTimestampIsAllocatedAfterEveryLock` | 2 |
 | A partial release rewrites the lock record | `mvcc/writer.go` | `TestPackedLockIsReleasedRowByRow` | 2 |
-| A split partitions lock records | `store/split.go` | `TestPackedLockIsReleasedRowByRow` | 1 |
+| A split partitions lock records | `mvcc/writer.go` | `TestPackedLockIsReleasedRowByRow` | 1 |
 | Keys escape the byte 1 | `mvcc/key.go` | `TestLocksOnUnusualKeysAreRecovered` | 6 |
 
 ### Conflicts
@@ -84,7 +86,6 @@ Each row names the test written for the guard, and counts the other tests that f
 | A merge takes the higher fence and safe point * | `store/merge.go` | `TestMergeKeepsHigherFenceAndSafePoint` | 0 |
 | A rollup above the safe point covers nothing | `mvcc/garbage.go` | `TestSumAtSafePointSurvivesNewerRollup` | 1 |
 | A rollup below the safe point is not applied * | `store/apply.go` | `TestRollupBelowSafePointIsNotApplied` | 0 |
-| A tombstone is deleted after what it hides | `mvcc/garbage.go` | `TestCollectionKeepsEveryAnswerAfterEachCommand` | 0 |
 
 ### Observers
 
