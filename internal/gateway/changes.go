@@ -16,6 +16,8 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
+const restartAdvice = "export the views again, and watch from the snapshot of that export"
+
 // changeStream is one response of the change feed. It shares nothing with other
 // streams, and the stores know nothing of it between two reads.
 type changeStream struct {
@@ -34,6 +36,10 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	options, err := s.getChangeOptions(incoming)
 	if err != nil {
 		return nil, err
+	}
+	// A new cluster has no garbage collection to refuse the checkpoint of an earlier one.
+	if creation := s.index.GetCreationTimestamp(); options.Since != 0 && options.Since < creation {
+		return nil, newError(api.CodeSnapshotTooOld, "parameter since is %s, which precedes the creation of this index at %s; %s", options.Since, creation, restartAdvice)
 	}
 	events := &eventEncoder{output: &exportWriter{writer: incoming.writer}}
 	stream := &changeStream{service: s, options: options, events: events, query: events.buildQuery(options), releasePin: func() {}}
@@ -121,8 +127,8 @@ func (c *changeStream) explainError(err error) error {
 		return fmt.Errorf("change feed: %w", err)
 	}
 	return newError(api.CodeSnapshotTooOld,
-		"the changes since %s (%s) are past the retention period, which --gc-retention sets; export the views again, and watch from the snapshot of that export",
-		c.checkpoint, c.checkpoint.Time().UTC().Format(time.RFC3339))
+		"the changes since %s (%s) are past the retention period, which --gc-retention sets; %s",
+		c.checkpoint, c.checkpoint.Time().UTC().Format(time.RFC3339), restartAdvice)
 }
 
 // releaseAfter calls release after delay, or when the gateway stops.

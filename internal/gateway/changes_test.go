@@ -84,6 +84,7 @@ func TestInvalidChangeParametersAreRefused(t *testing.T) {
 	} {
 		require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodGet, "/v1/changes?"+parameters, "").Message, expected, parameters)
 	}
+	require.Contains(t, gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodGet, "/v1/changes?since=1&until=now", "").Message, "precedes the creation")
 }
 
 func TestChangeFeedFollowsIngestAndEndsWithGateway(t *testing.T) {
