@@ -96,11 +96,17 @@ func (h *Host) runLogWriter() {
 	}
 }
 
+// slowWriteDuration is that of a log write that shows in the freshness of the views.
+const slowWriteDuration = 250 * time.Millisecond
+
 func (h *Host) writeUpdates(updates []raftlog.Update, mustSync bool) error {
 	startTime := time.Now()
 	h.writeStart.Store(&startTime)
 	err := h.config.Log.Write(updates, mustSync)
-	h.recordDelay(time.Since(startTime))
+	duration := time.Since(startTime)
+	if h.recordDelay(duration); duration >= slowWriteDuration {
+		h.config.Logger.Warn("log write was slow", "duration", duration)
+	}
 	h.writeStart.Store(nil)
 	return err
 }

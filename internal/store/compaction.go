@@ -60,7 +60,14 @@ func (s *store) getMemtableLimits() (flushBytes, stallBytes int64) {
 // awaitMemory returns once a replica may add to its memtable.
 func (r *replica) awaitMemory() error {
 	s := r.store
-	for _, stallBytes := s.getMemtableLimits(); s.directory.GetMemtableBytes() >= stallBytes; {
+	_, stallBytes := s.getMemtableLimits()
+	if s.directory.GetMemtableBytes() < stallBytes {
+		return nil
+	}
+	defer func(startTime time.Time) {
+		s.Logger.Warn("shard waited for memtables to be flushed", "shard", r.id.Group, "duration", time.Since(startTime))
+	}(time.Now())
+	for s.directory.GetMemtableBytes() >= stallBytes {
 		select {
 		case <-r.group.Stopping():
 			return multiraft.ErrStopped
