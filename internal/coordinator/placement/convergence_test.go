@@ -96,6 +96,7 @@ func TestBalancesCounts(t *testing.T) {
 		s.checkFinalPlacement()
 		replicaCounts, leaderCounts := s.countPerStore()
 		tolerance := int(computeTolerance(int64(3*len(s.shards)), len(s.stores)))
+		tolerance = max(tolerance, int(computeCountSlack(int64(3*len(s.shards)/len(s.stores)))))
 		require.LessOrEqual(t, slices.Max(replicaCounts)-slices.Min(replicaCounts), 2*tolerance, "%v", replicaCounts)
 		// Leadership moves only within a shard, so the bound is between its stores.
 		tolerance = int(computeTolerance(int64(len(s.shards)), len(s.stores)))
@@ -221,6 +222,23 @@ func TestNewClusterSpreadsLoadOverFewPeers(t *testing.T) {
 		require.Less(t, s.computeMeanPeerCount(), 10.0)
 		require.Less(t, s.plannedCounts[MoveReplica], 3*len(s.shards))
 	}
+}
+
+// Failure: each change of load moves a few replicas, the counts are evened out after
+// them, and every such move gives stores more peers.
+func TestPeerSetsStaySmallWhileLoadChanges(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.spreadLoad(48, 0)
+	for i := range 2 * len(s.shards) {
+		s.addShards(1, listVoters(&s.shards[i/2])...)
+	}
+	for range 5 {
+		for i := range s.shards {
+			s.shards[i].Load = 4000 * s.random.ExpFloat64()
+		}
+		s.runToConvergence()
+	}
+	require.Less(t, s.computeMeanPeerCount(), 12.0)
 }
 
 func TestHeavyShardsSpreadAmongEvenCounts(t *testing.T) {

@@ -19,7 +19,7 @@ const (
 	// Load is split into at least loadedShardsPerStore shards per store, but not below
 	// minSplitLoad rows per second: every shard costs each transaction a request.
 	loadedShardsPerStore = 2
-	minSplitLoad         = 2000
+	minSplitLoad         = 4000
 )
 
 // ComputeSplitLoad returns the rows per second at which a shard should split, so that

@@ -62,6 +62,7 @@ type planner struct {
 	shards     []shardView
 	// replicaTolerance is the difference in replica counts that is left alone.
 	replicaTolerance   int64
+	meanReplicaCount   int64
 	heavyLoadThreshold float64
 	// peers is a lazily built matrix of the stores that share a shard.
 	peers      []bool
@@ -88,6 +89,7 @@ func newPlanner(stores []Store, shards []Shard, running []Operation, replicaCoun
 		total += p.stores[i].replicaCount
 	}
 	p.replicaTolerance = computeTolerance(total, len(p.liveStores))
+	p.meanReplicaCount = total / int64(max(1, len(p.liveStores)))
 	return p
 }
 

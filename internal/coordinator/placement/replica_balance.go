@@ -9,6 +9,26 @@ import (
 // visit every replica.
 const maxBalanceMovesPerPlan = 128
 
+// enoughPeerCount peers can share the leaders of a store that fails.
+const enoughPeerCount = 4
+
+// computeCountSlack returns the difference from the mean replica count that is not
+// worth another peer to a store that has enough.
+func computeCountSlack(meanCount int64) int64 { return min(meanCount/4, 10) }
+
+// hasEnoughPeers must follow a call of countNewPeers.
+func (p *planner) hasEnoughPeers(store storeIndex) bool {
+	count := 0
+	for _, isPeer := range p.peers[int(store)*len(p.stores):][:len(p.stores)] {
+		if isPeer {
+			if count++; count == enoughPeerCount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // planReplicaBalance moves replicas to stores that have more than
 // replicaTolerance fewer than their source. Each move lowers the sum of the
 // squared counts and keeps the shard's diversity, so balancing ends.
@@ -88,9 +108,15 @@ func (p *planner) chooseBalanceMove(stores []storeIndex, movable [][]int32, to s
 		if !p.isImbalanced(from, to) || count < minCount {
 			break
 		}
+		slack := computeCountSlack(p.meanReplicaCount)
+		isSlight := count <= p.meanReplicaCount+slack && p.stores[to].replicaCount >= p.meanReplicaCount-slack
 		for _, index := range movable[from] {
 			s := &p.shards[index]
 			if s.occupied || p.computeConflictChange(s, from, to) > 0 || s.hasReplica(to) {
+				continue
+			}
+			newPeerCount := p.countNewPeers(s, from, to)
+			if newPeerCount > 0 && isSlight && p.hasEnoughPeers(to) {
 				continue
 			}
 			// A source that is only busy still sets the bar: taking from emptier
@@ -99,7 +125,7 @@ func (p *planner) chooseBalanceMove(stores []storeIndex, movable [][]int32, to s
 			if !p.hasMoveCapacity(s, from, to, maxOptionalMoveCost) {
 				continue
 			}
-			rank := [3]float64{float64(p.countNewPeers(s, from, to)), -float64(count), p.computeResidualSkew(s, from, to)}
+			rank := [3]float64{float64(newPeerCount), -float64(count), p.computeResidualSkew(s, from, to)}
 			if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 				best, bestFrom, bestRank = s, from, rank
 			}
