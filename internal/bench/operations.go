@@ -71,7 +71,7 @@ func measureOperations(ctx context.Context, load operationLoad, meter *usageMete
 				if elapsed = time.Since(startTime); elapsed > load.duration {
 					lateCount++
 				}
-				if count%int64(max(load.sampleInterval, 1)) == 0 {
+				if (count+int64(clientIndex))%int64(max(load.sampleInterval, 1)) == 0 {
 					result.latencies.addSample(elapsed - scheduled)
 				}
 			}

@@ -49,10 +49,10 @@ func (c *coordinators) close() {
 
 // tryEach calls attempt on each coordinator, the last known leader first, until
 // one gives a final answer.
-func (c *coordinators) tryEach(attempt func(pb.CoordinatorClient) error) (isFinal bool, err error) {
+func (c *coordinators) tryEach(attempt func(*grpc.ClientConn) error) (isFinal bool, err error) {
 	for range c.connections {
 		index := c.leaderIndex.Load()
-		err = attempt(pb.NewCoordinatorClient(c.connections[index]))
+		err = attempt(c.connections[index])
 		if code := status.Code(err); err == nil || code == codes.FailedPrecondition || code == codes.NotFound {
 			return true, err
 		}
@@ -83,10 +83,10 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 	if ctx.Err() != nil {
 		return response, false, ctx.Err()
 	}
-	isFinal, err = r.coordinators.tryEach(func(client pb.CoordinatorClient) (err error) {
+	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
 		attemptContext, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 		defer cancel()
-		response, err = method(client, attemptContext, request)
+		response, err = method(pb.NewCoordinatorClient(connection), attemptContext, request)
 		return err
 	})
 	return response, isFinal, err

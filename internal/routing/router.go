@@ -32,6 +32,8 @@ type Router struct {
 	timestampWaiters *queue.Queue[timestampWaiter]
 	lastTimestamp    atomic.Uint64
 	relays           relaySelector
+	// timestampRetryMutex lets one batch at a time poll coordinators that have no leader.
+	timestampRetryMutex sync.Mutex
 	// unansweredCount follows the requests to all stores, a message at a time.
 	unansweredCount atomic.Int64
 	lookups         singleflight.Group

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -18,6 +19,13 @@ const (
 	// and not two.
 	clientLaneCount    = 3
 	clientOverlapDelay = 6 * time.Millisecond
+	// relayedRetryDelay is the longest backoff of a client that has relays. There are
+	// then many clients, whose retries would load the coordinators during an election.
+	relayedRetryDelay = 400 * time.Millisecond
+	// oracleTimeout finds a paused leader well within an election. After so many
+	// attempts, coordinatorTimeout applies, in case the leader is only slow.
+	oracleTimeout            = 500 * time.Millisecond
+	shortTimeoutAttemptCount = 5
 )
 
 type timestampWaiter struct {
@@ -69,81 +77,91 @@ func closeWaiters(waiters []timestampWaiter) {
 }
 
 // clientLane has the streams of one batch in flight.
-type clientLane struct {
-	oracleStream, relayStream timestampStream
-	// relay is the target of relayStream.
-	relay *relayConnection
-}
+type clientLane struct{ oracleStream, relayStream timestampStream }
 
-// allocateBatch retries until it has answered waiters or their contexts have ended.
-// Only its first attempt uses a relay.
+// allocateBatch answers waiters, unless their contexts end first.
 func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
 	request := r.relays.newRequest(len(waiters))
-	response := r.requestFromRelay(lane, request)
-	for backoff := newBackoff(); len(waiters) > 0; {
-		var err error
-		if response == nil {
-			request = &pb.TimestampRequest{Count: uint64(len(waiters)), RequestCount: request.RequestCount, ClientCount: request.ClientCount, RelayListVersion: request.RelayListVersion}
-			response, err = r.requestFromOracle(&lane.oracleStream, request)
-		}
-		if err == nil {
-			last := response.First + uint64(len(waiters)) - 1
-			for known := r.lastTimestamp.Load(); known < last && !r.lastTimestamp.CompareAndSwap(known, last); {
-				known = r.lastTimestamp.Load()
-			}
-			for index, waiter := range waiters {
-				waiter.result <- response.First + uint64(index)
-			}
-			return
-		}
-		if backoff.Wait(r.ctx) != nil {
+	response := r.requestFromRelay(&lane.relayStream, request)
+	if response == nil {
+		if response, waiters = r.retryAtOracle(&lane.oracleStream, request, waiters); response == nil {
 			closeWaiters(waiters)
 			return
 		}
-		waiters = slices.DeleteFunc(waiters, func(waiter timestampWaiter) bool { return waiter.ctx.Err() != nil })
+	}
+	last := response.First + uint64(len(waiters)) - 1
+	for known := r.lastTimestamp.Load(); known < last && !r.lastTimestamp.CompareAndSwap(known, last); {
+		known = r.lastTimestamp.Load()
+	}
+	for index, waiter := range waiters {
+		waiter.result <- response.First + uint64(index)
 	}
 }
 
-// requestFromRelay returns nil if there is no relay to use, or if it has failed.
-func (r *Router) requestFromRelay(lane *clientLane, request *pb.TimestampRequest) *pb.TimestampResponse {
-	relay := r.relays.selectRelay(r.dialOptions)
-	if relay != lane.relay {
-		lane.relayStream.close()
-		lane.relay = relay
+// retryAtOracle returns the waiters whose contexts have not ended, and their timestamps.
+// The response is nil if there are no such waiters, or if the router is closed.
+func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRequest, waiters []timestampWaiter) (*pb.TimestampResponse, []timestampWaiter) {
+	backoff := newBackoff()
+	if len(r.relays.getList().GetRelays()) > 0 {
+		backoff = rpc.Backoff{Initial: relayedRetryDelay / 4, Max: relayedRetryDelay}
 	}
+	for attemptIndex, timeout := 0, oracleTimeout; len(waiters) > 0; attemptIndex++ {
+		if attemptIndex == shortTimeoutAttemptCount {
+			timeout = coordinatorTimeout
+		}
+		request := template.CloneVT()
+		request.Count, request.RelayNodeId = uint64(len(waiters)), 0
+		if response, err := r.requestFromOracle(stream, request, timeout); err == nil {
+			return response, waiters
+		}
+		if attemptIndex == 0 {
+			r.timestampRetryMutex.Lock()
+			defer r.timestampRetryMutex.Unlock()
+		} else if backoff.Wait(r.ctx) != nil {
+			break
+		}
+		waiters = slices.DeleteFunc(waiters, func(waiter timestampWaiter) bool { return waiter.ctx.Err() != nil })
+	}
+	return nil, waiters
+}
+
+// requestFromRelay returns nil if there is no relay to use, or if it has failed.
+func (r *Router) requestFromRelay(stream *timestampStream, request *pb.TimestampRequest) *pb.TimestampResponse {
+	relay := r.relays.selectRelay(r.dialOptions)
 	if relay == nil {
 		return nil
 	}
 	request.RelayNodeId = relay.NodeId
 	startTime := time.Now()
-	response, err := lane.relayStream.exchange(r.ctx, pb.NewStoreClient(relay.connection), request, r.relays.getTimeout())
+	response, err := stream.exchange(r.ctx, relay.connection, request, r.relays.getTimeout())
 	r.relays.recordResult(relay, time.Since(startTime), err)
 	r.relays.updateList(response.GetRelayList())
 	return response
 }
 
 // requestFromOracle tries each coordinator once.
-func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest) (response *pb.TimestampResponse, err error) {
-	_, err = r.coordinators.tryEach(func(client pb.CoordinatorClient) (err error) {
-		response, err = stream.exchange(r.ctx, client, request, coordinatorTimeout)
+func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, timeout time.Duration) (response *pb.TimestampResponse, err error) {
+	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
+		response, err = stream.exchange(r.ctx, connection, request, timeout)
 		return err
 	})
 	r.relays.updateList(response.GetRelayList())
 	return response, err
 }
 
-// timestampSource is a coordinator or a relay.
-type timestampSource interface {
-	AllocateTimestamps(context.Context, ...grpc.CallOption) (grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse], error)
-}
-
-// timestampStream is open to one source until its first error.
+// timestampStream is open to a coordinator or a relay, until its first error or a
+// request for another connection.
 type timestampStream struct {
-	stream grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse]
-	cancel context.CancelFunc
+	connection *grpc.ClientConn
+	stream     grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse]
+	cancel     context.CancelFunc
 }
 
-func (s *timestampStream) exchange(ctx context.Context, source timestampSource, request *pb.TimestampRequest, timeout time.Duration) (_ *pb.TimestampResponse, err error) {
+func (s *timestampStream) exchange(ctx context.Context, connection *grpc.ClientConn, request *pb.TimestampRequest, timeout time.Duration) (_ *pb.TimestampResponse, err error) {
+	if s.connection != connection {
+		s.close()
+		s.connection = connection
+	}
 	if s.stream == nil {
 		ctx, s.cancel = context.WithCancel(ctx)
 	}
@@ -154,7 +172,11 @@ func (s *timestampStream) exchange(ctx context.Context, source timestampSource, 
 		}
 	}()
 	if s.stream == nil {
-		if s.stream, err = source.AllocateTimestamps(ctx); err != nil {
+		openStream := pb.NewCoordinatorClient(connection).AllocateTimestamps
+		if request.RelayNodeId != 0 {
+			openStream = pb.NewStoreClient(connection).AllocateTimestamps
+		}
+		if s.stream, err = openStream(ctx); err != nil {
 			return nil, err
 		}
 	}
