@@ -11,9 +11,14 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// lockCheckInterval is how long a lock is held before the leader asks its primary
-// about it, and how often it asks again.
-const lockCheckInterval = 500 * time.Millisecond
+const (
+	// firstLockCheckDelay is how long a lock is held before the leader asks its primary
+	// about it. On a busy cluster a live transaction holds its locks for most of a second,
+	// and checks from each of its shards would add to the load that delays it.
+	firstLockCheckDelay = pb.LockTTL - lockCheckInterval
+	// lockCheckInterval separates the later checks.
+	lockCheckInterval = 500 * time.Millisecond
+)
 
 // cellHash stands for a cell in a leader's memory. The seed is secret and new in
 // each process, so a collision is a 2^-64 accident, and its effect a needless
@@ -80,7 +85,7 @@ func hashLockedCells(lock *mvcc.Lock) []cellHash {
 
 func (h *heldLock) markApplied() {
 	now := time.Now()
-	h.isApplied, h.expiry, h.nextCheck = true, now.Add(pb.LockTTL), now.Add(lockCheckInterval)
+	h.isApplied, h.expiry, h.nextCheck = true, now.Add(pb.LockTTL), now.Add(firstLockCheckDelay)
 	close(h.settled)
 }
 
