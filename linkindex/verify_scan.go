@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 	"sync"
 	"time"
 
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	// verifyParallelism bounds the shards that Verify scans at once.
-	verifyParallelism = 8
+	// Verify scans so many shards at once for each core, since a scan mostly waits
+	// for its store.
+	verifyScansPerCore = 3
+	maxVerifyScans     = 24
 	// maxPendingCheckCount bounds the pending pages checked by one read.
 	maxPendingCheckCount = 64
 )
@@ -48,7 +51,7 @@ func (s *viewScanner) scanViews(ctx context.Context, sink rowSink, checkSources 
 	report := &Report{}
 	s.linkCount = 0
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(verifyParallelism)
+	group.SetLimit(min(verifyScansPerCore*runtime.GOMAXPROCS(0), maxVerifyScans))
 	for index, scan := range scans {
 		scans[index] = nil
 		group.Go(func() error {

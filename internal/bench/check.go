@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -11,9 +12,9 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -27,8 +28,12 @@ type pageDigest struct {
 }
 
 func (d *pageDigest) addPage(change *crawl.Change) {
+	d.addLine(jsonl.AppendLine(make([]byte, 0, 8<<10), change))
+}
+
+func (d *pageDigest) addLine(line []byte) {
 	d.count.Add(1)
-	d.checksum.Add(xxh3.Hash(jsonl.AppendLine(make([]byte, 0, 8<<10), change)))
+	d.checksum.Add(xxh3.Hash(line))
 }
 
 func (d *pageDigest) String() string {
@@ -91,12 +96,18 @@ func (s *session) checkIndex(ctx context.Context, stream changeStream, changeCou
 		return nil
 	}
 	s.Logf("Verifying the views and the stored pages")
-	if err := s.checkViews(ctx); err != nil {
+	// Each check reads the whole index, so they run at once.
+	var pageCheck Check
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.checkViews(ctx) })
+	group.Go(func() (err error) {
+		pageCheck, err = s.checkStoredPages(ctx, stream, changeCount)
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := s.checkStoredPages(ctx, stream, changeCount); err != nil {
-		return err
-	}
+	s.report.addCheck(pageCheck.Name, pageCheck.Passed, pageCheck.Detail)
 	s.checkNoRestart()
 	return nil
 }
@@ -118,40 +129,49 @@ func (s *session) checkViews(ctx context.Context) error {
 	return nil
 }
 
-// checkStoredPages adds to the report whether the exported pages are the result of
-// the first changeCount changes, which must all be acknowledged and indexed.
-func (s *session) checkStoredPages(ctx context.Context, changes changeStream, changeCount int64) error {
+// checkStoredPages reports whether the exported pages are the result of the first
+// changeCount changes, which must all be acknowledged and indexed.
+func (s *session) checkStoredPages(ctx context.Context, changes changeStream, changeCount int64) (Check, error) {
 	var expected, actual pageDigest
-	err := forEachIndex(ctx, 0, changeCount, func(index int64) {
-		if !changes.IsSuperseded(index, changeCount) {
-			change := changes.GetChange(index)
-			expected.addPage(&change)
-		}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return forEachIndex(ctx, 0, changeCount, func(index int64) {
+			if !changes.IsSuperseded(index, changeCount) {
+				change := changes.GetChange(index)
+				expected.addPage(&change)
+			}
+		})
 	})
-	if err != nil {
-		return err
-	}
-	stream, err := s.gateway.OpenExport(ctx, api.FilePages, api.ReadOptions{})
-	if err != nil {
-		return fmt.Errorf("export pages: %w", err)
-	}
-	defer stream.Close()
-	err = input.ReadRecords(ctx, stream, input.Options{}, func(record input.Record) error {
-		if record.Change == nil {
-			return fmt.Errorf("%s is no page: %w", record.Position, record.Err)
-		}
-		actual.addPage(record.Change)
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("export pages: %w", err)
+	group.Go(func() error { return s.digestStoredPages(ctx, &actual) })
+	if err := group.Wait(); err != nil {
+		return Check{}, fmt.Errorf("export pages: %w", err)
 	}
 	detail := actual.String()
 	if detail != expected.String() {
 		detail += ", expected " + expected.String()
 	}
-	s.report.addCheck("stored pages", actual.String() == expected.String(), detail)
-	return nil
+	return Check{"stored pages", actual.String() == expected.String(), detail}, nil
+}
+
+// digestStoredPages hashes the exported lines, which have the canonical encoding that
+// addPage hashes.
+func (s *session) digestStoredPages(ctx context.Context, digest *pageDigest) error {
+	stream, err := s.gateway.OpenExport(ctx, api.FilePages, api.ReadOptions{})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for lines := bufio.NewReaderSize(stream, 1<<20); ; {
+		line, err := lines.ReadBytes('\n')
+		if len(line) > 0 {
+			digest.addLine(line)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // checkNoRestart adds to the report whether every node has run since the start,

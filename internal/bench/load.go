@@ -27,8 +27,11 @@ const (
 	// maxSendDelay is how long after its end an open loop that is behind schedule
 	// still takes requests from the schedule.
 	maxSendDelay = 2 * time.Second
-	// probesPerRequest is the number of sampled changes in each request.
+	// probesPerRequest is the number of sampled changes in each request, unless an open
+	// loop would then exceed probesPerSecond in all partitions together. Each probe is
+	// looked up about 20 times, with messages to two stores.
 	probesPerRequest = 2
+	probesPerSecond  = probesPerRequest * requestsPerSecond
 )
 
 // changeStream is a sequence of changes, with the contracts of synthetic.Generator.
@@ -113,7 +116,9 @@ func (l *load) sendRequest(ctx context.Context, start, end int64) error {
 	var samples []probe
 	isSampled := map[int64]bool{}
 	for range probesPerRequest {
-		isSampled[start+rand.N(end-start)] = true
+		if rand.Int64N(int64(l.rate)*probesPerRequest+1) <= probesPerSecond*l.getRequestSize() {
+			isSampled[start+rand.N(end-start)] = true
+		}
 	}
 	// The HTTP transport may read a body after its request has returned, so a body
 	// is never reused. Its capacity suits the mean line of the default crawl.
