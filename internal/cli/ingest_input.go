@@ -29,13 +29,11 @@ const (
 	maxParallelFiles = 8
 )
 
-// tuneIngestCollector sets the pace of Go's collector for the process, unless the
-// environment does. Parsing keeps little and allocates much, so the default pace
-// collects every few milliseconds. The limit takes over for records of many MiB.
-func tuneIngestCollector() {
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetGCPercent(400)
-		debug.SetMemoryLimit(384 << 20)
+// limitIngestMemory makes Go's collector work harder once records of many MiB are in
+// memory, unless GOMEMLIMIT is set. The limit includes the ballast of tuneCollector.
+func limitIngestMemory() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(512 << 20)
 	}
 }
 

@@ -45,7 +45,7 @@ func Main() int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	if len(os.Args) > 1 && os.Args[1] == "ingest" {
-		tuneIngestCollector()
+		limitIngestMemory()
 	}
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
