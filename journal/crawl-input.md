@@ -77,3 +77,37 @@ Other inputs: one gzipped line of 2 GiB, 40 MiB; 100 bodies of 256 MiB, 364–51
 - warcio, html5lib and Ada agree on 206 page changes and 25,407 links in 15 files. The first run had one difference, an anchor in `<a><div>…</a>`: the tree builder leaves an empty `a` before its clone. The reference now treats clones as one link. warcio itself fails on two files with missing record terminators and on a record with no target URI, so the script works around both.
 - Of 27 automatic variants of a JSON Lines sample, 17 gave the same result. An offset without a colon was rejected and is now accepted. Bare CR line ends, a JSON array, comments, code fences and trailing commas stay rejected, with their cause. The other four change the data: an empty file, a URL in decomposed Unicode, and two misspelt `rel` names, which are ignored like any unknown name.
 - Six fuzz targets ran for 30 s each, 330,000 to 610,000 inputs each, with no failure.
+
+## Hostile pages
+
+Files built to reach each limit were ingested into a running cluster. Bombs were already refused quickly. Three things were not fine; the machine was busy throughout.
+
+| Input | Before | Cause | After |
+|---|---|---|---|
+| One tag with two million attributes, then three million small tags | Killed after 40 s | The tokenizer clears its map of attribute names at every tag | 4.2 s: a new tokenizer after any tag over 2 KiB |
+| A base of 2,000 path segments and 100,000 links `../x`, 1.5 MB | 166 s | The URL library joins segments with `+=`, 1.6 ms per link | 13 s: a limit on parser work per page |
+| Six 32 MiB windows-1252 pages | 1,197 MiB | The collector lets the heap double | 646 MiB with a soft memory limit |
+
+The first guess for the tokenizer was that a 1 MB page would show it. It took 0.2 s, and the fix was nearly dropped; only the 30 MB page showed the cost. For URLs, resolving against a short placeholder base would keep every link, but it adds a second resolver to a stored format, and two million links under a 4 KB base would still be slow. The limit is a count of work, not of time, so its result is reproducible.
+
+A page with 5 MB of control characters in its anchors needs 42 MB as JSON, so `ingest` cannot forward it. It is rejected with that cause. A binary request format would remove the case; it was not built.
+
+## Speed of `ingest` on WARC
+
+16 files with 40,800 Common Crawl pages, replayed so that the cluster writes nothing. Wall time, and user CPU time, on 22 cores at a load average of 60 to 110:
+
+| Version | Runs |
+|---|---|
+| One file at a time | 17.8 s (58 s), 9.5 s (56 s) |
+| Eight files at once | 11.3 s (56 s), 5.3 s (53 s) |
+| Also `GOGC=400` | 3.7 s (42 s), 3.2 s (45 s) |
+| Later: the first version | 9.1 s (46 s), 16.1 s (49 s), 17.4 s (55 s) |
+| Later: eight files and a 128 MiB ballast instead of `GOGC`, as now | 3.4 s (34 s), 7.6 s (40 s), 13.5 s (46 s) |
+
+What remains is flat: the tokenizer 32%, resolving and collecting links 13%, gzip 10%, visible text 10%, charsets 8%. A tokenizer of our own could save perhaps a third, and was not tried.
+
+## Variants and fuzzing, on a running cluster
+
+Of 46 variants of a JSON Lines sample, each ingested into a new cluster and exported, 29 gave the same pages. Five were rejected: bare CR, a code fence, a JSON array, a trailing comma, a comment. The other twelve change the data, and the export showed that change. Trying other containers by hand found that a bzip2, xz, ZIP or tar file gave up to 14,476 rejections about UTF-8 or JSON; each now gives one that names it.
+
+Seventeen fuzz targets ran on 200,000 inputs each with no failure. `make fuzz` counts inputs and not seconds, because one timed run failed with "context deadline exceeded" and no failing input.
