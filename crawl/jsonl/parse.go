@@ -98,7 +98,7 @@ func (p *Parser) decodeLine(line []byte) error {
 	}
 	err := p.scanner.readList('}', p.decodeField)
 	if p.scanner.peekByte(); err == nil && len(p.scanner.unread) > 0 {
-		return crawl.NewRejection(crawl.ReasonInvalidJSON, "expected the end of the line after the JSON object")
+		return crawl.NewRejection(crawl.ReasonInvalidJSON, "expected the end of the line after the JSON object; each object needs a line that ends in LF or CRLF")
 	}
 	if err == nil && p.deferredLinks != nil && p.fields&fieldURL != 0 {
 		p.scanner.unread = p.deferredLinks
