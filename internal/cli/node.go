@@ -93,7 +93,7 @@ func tuneCollector(role string) (ballast []byte) {
 		debug.SetGCPercent(30)
 		return make([]byte, 256<<20)
 	default:
-		// Gateways, workers and bench allocate far more than they keep. Untouched memory
+		// Gateways, workers and clients allocate far more than they keep. Untouched memory
 		// that counts as live spaces their collections out by at least its size.
 		return make([]byte, 128<<20)
 	}
