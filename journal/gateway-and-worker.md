@@ -1,0 +1,85 @@
+# CPU of the gateway and the workers
+
+## Problem
+
+In `bench --rate 10000` the gateway cost 136 µs a change and the workers 77 µs, of a budget of 667 µs for the cluster. The aims were 45 and 30 µs.
+
+**Result: ingest costs the gateway about 47 µs and the workers about 60 µs. The workers' aim is missed, and so is the gateway's once 1,000 queries a second are counted.**
+
+All figures are from a 32-core AMD EPYC VM that other jobs kept at a load average of 10 to 700. One binary varied by up to 45% between runs, so parent and child ran alternately, and only large differences mean anything. Every cluster run passed verify.
+
+## Roofline
+
+These are estimates from the bytes and items of a change, at about 1 ns a byte for a socket, 0.3 ns a byte for a pass or a copy, and 5 ns for a mispredicted branch.
+
+| Role | Work | Floor | In a profile at 10,000 changes/s, without queries |
+|---|---|---|---|
+| Gateway | Receive 5.5 KB; three passes over it; 45 links; copy and send 2.5 KB | 18 µs | Parse 16, encode 6, read the body 3, transaction 3, gRPC 8, scheduler 5, other 6 |
+| Worker | Receive 3.5 KB; decode 72 links; sort 47 writes; copy and send 3 KB | 15 µs | Diff 19, sort 16, build batches 5, gRPC and runtime 16 (at 6,000 changes/s) |
+
+Comparisons and copies are the top of the worker's profile. A batch of 1,000 pages is about 5 MB of writes, so they probably miss the cache; no hardware counters were read.
+
+## Each change against its parent
+
+Three runs of each side. Cluster runs are `bench` at 5,000 to 8,000 changes a second for 12 to 15 s.
+
+| Commit | Change | Measure | Parent | Child |
+|---|---|---|---|---|
+| `acad0cd` | Parse a small body in its read buffer, with a scanner for plain strings and a cached origin | `BenchmarkParseAndEncode`, µs (two runs) | 43, 46 | 22, 23 |
+| | | Gateway without queries, µs | 82, 96, 95 | 53, 66, 62 |
+| `d188e79` | Merge ascending runs of writes instead of a radix sort | Buffering and encoding recorded batches of 1,000 pages, µs | 35, 42, 47 | 21, 26, 19 |
+| | | Workers, µs | 93, 88, 70 | 67, 86, 58 |
+| `dd5b342` | Ingest reads 10 bytes of the stored page | Network per change, KB | 29.6, 32.1, 30.0 | 28.0, 28.2, 28.0 |
+| | A scan carries the count | Median latency of a list over that of a count | 1.44, 1.48, 1.49 | 1.18, 1.06, 1.01 |
+| `c0aac8d` | Claims survive splits and transfers | Conflicts in `--saturate` with five splits | 623, 891 (older parents) | 0 (one run) |
+| `17f8d12` | No intermediate copy of the writes; large buffers are recycled | Bytes that a worker allocates per byte that it receives (one run) | 6.8 | 3.6 |
+| | | Workers without queries, µs | 84, 74, 73 | 73, 73, 76 |
+| `5fb1980` | A page summary reads 288 bytes of each version | `large-pages`, whose probes read summaries: network per change, MB | 1.26, 1.28, 1.27 | 0.78, 0.79, 0.79 |
+| `d8d9c3a` | Fewer collections in `ingest` (measured as `GOGC=800`) | Its CPU, µs a change (two runs) | 14.8, 11.6 | 10.4, 8.1 |
+
+`17f8d12` shows no gain in CPU above the noise. It does not compile without the `original_timestamp` field of the next commit, and was measured with that one assignment removed.
+
+## Conflicts under saturation
+
+The guess was that the gateway's retries met their own rolled-back locks. A log of every failed commit showed none in the gateway and 103 in the workers, against 400 commits, nearly all on link, cluster and page rows. A split or a leader transfer rebuilt the notification queue without its claims, so the rows of running batches went to a second worker, and each overlapping pair lost a transaction of up to 80,000 rows.
+
+A claim now keeps its rows, a new leader restores the store's live claims, and a transfer first sends them to the target. A restored claim is not renewed, so it delays its rows by 2 s at most. A crash, or a transfer inside a replica move, still loses the claims. Not built: holding all inherited rows for a renewal interval, which covers crashes but adds 0.5 s to freshness at every split.
+
+## Tried and rejected
+
+**Compressing pages in the gateway.** A page is encoded once and decoded about 1.6 times. The 121 real pages are from public WARC files.
+
+| Codec | Synthetic: 2,506 bytes become | Encode, decode, µs | Real: 7,302 bytes become | Encode, decode, µs |
+|---|---|---|---|---|
+| Huffman (`huff0`) | 1,735 | 13, 6.5 | 5,158 | 31, 11 |
+| zstd, fastest | 1,646 | 25, 8.8 | 3,587 | 55, 14 |
+| S2 | 2,196 | 5.5, 1.9 | 4,652 | 17, 5.6 |
+
+To break even on the synthetic crawl, a byte would have to cost the cluster 27 to 45 ns; the stores' profile suggests about 25. On the real pages S2 breaks even at 10 ns, so it deserves a cluster run on a real crawl. None was made.
+
+**Merging, combining and encoding the writes in one pass**, so that each is fetched once: 24, 26, 24 µs against 21, 26, 19 for separate passes.
+
+**Profile-guided optimization.** In three pairs that ingested 150,000 changes, the cluster used about 3% less CPU each time, which is less than the drift between pairs. The first build took 230 s of CPU, and the profile would go stale.
+
+**`GOMAXPROCS=2`** in every process made 13 to 20% more queries per CPU-second at 1,000 queries a second (one run each). It cannot be a default.
+
+Not built: storing a re-crawl as a patch against the indexed version. It would about halve the page bytes written, but adds a cell to each of the reads, and those are already 18% of the stores' CPU. Link rows keep their layout; the batch encoding now prefix-codes their targets.
+
+## Queries
+
+At 1,000 queries a second a query costs the gateway about 600 µs, and at 19,000 a second about 160 µs. In both profiles most of it is system calls, futex wake-ups and `net/http`. The handler, with the client and JSON, is about a quarter. At that cost 100,000 counts a second need about 16 gateway cores. A p99 of 10 ms could not be checked on the busy machine.
+
+## Other workloads
+
+One run each, at `c0aac8d`, without queries. Figures are µs per change.
+
+| Workload | Link changes | Gateway | Workers | Stores |
+|---|---|---|---|---|
+| `large-pages`, 200/s | 821 | 4,238 | 2,133 | 20,017 |
+| `mass-deletion`, 4,000/s | 45 | 99 | 113 | 760 |
+| `giant-cluster`, 4,000/s | 45 | 65 | 93 | 526 |
+| `hot-domain`, 4,000/s | 22 | 80 | 82 | 394 |
+| `text-recrawl`, 8,000/s | 0 | 74 | 44 | 338 |
+| `hot-pages`, 10,000/s, per change sent | | 55 | 12 | 114 |
+
+The outlier was the gateway on large pages, where summaries read whole pages; `5fb1980` fixed that. `verify` of 150,000 changes took 1.6 s, with 4.4 s of CPU in the gateway and 5.4 s in the stores, and no function above 15% of either.
