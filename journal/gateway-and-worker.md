@@ -67,7 +67,7 @@ Not built: storing a re-crawl as a patch against the indexed version. It would a
 
 ## Queries
 
-At 1,000 queries a second a query costs the gateway about 600 µs, and at 19,000 a second about 160 µs. In both profiles most of it is system calls, futex wake-ups and `net/http`. The handler, with the client and JSON, is about a quarter. At that cost 100,000 counts a second need about 16 gateway cores. A p99 of 10 ms could not be checked on the busy machine.
+At 1,000 queries a second a query costs the gateway about 600 µs, and at 19,000 a second about 160 µs. In both profiles most of it is system calls, futex wake-ups and `net/http`. At the higher rate the handler, with the client and JSON, is about a quarter. At that cost 100,000 counts a second need about 16 gateway cores. A p99 of 10 ms could not be checked on the busy machine.
 
 ## Other workloads
 
@@ -82,4 +82,4 @@ One run each, at `c0aac8d`, without queries. Figures are µs per change.
 | `text-recrawl`, 8,000/s | 0 | 74 | 44 | 338 |
 | `hot-pages`, 10,000/s, per change sent | | 55 | 12 | 114 |
 
-The outlier was the gateway on large pages, where summaries read whole pages; `5fb1980` fixed that. `verify` of 150,000 changes took 1.6 s, with 4.4 s of CPU in the gateway and 5.4 s in the stores, and no function above 15% of either.
+The outlier was the gateway on large pages, where summaries read whole pages; `5fb1980` fixed that. `verify` of 150,000 changes took 1.6 s, with 4.4 s of CPU in the gateway and 5.4 s in the stores, and no function's own time was above 15% of either profile.
