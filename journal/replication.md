@@ -4,7 +4,7 @@
 
 One event loop owns all groups and does no I/O; the log writer and the appliers are separate (`AsyncStorageWrites`). A pool of loops was not needed: payloads pass through the loop as pointers.
 
-Idle groups are not quiescent. The stable timestamp needs a quorum round for every shard ten times a second anyway, and those rounds share one message per peer. Whether that holds 20,000 shards on 400 stores within budget has not been measured.
+Idle groups are quiescent; see [idle-shards.md](idle-shards.md).
 
 ## Snapshots outside Raft
 
@@ -21,6 +21,13 @@ An old disk forgets acknowledgements and votes.
 - A store that is replaced by an empty one, or declared lost, counts as having answered: it is the one disk of the minority. Without this, a wipe followed by a restart of the whole cluster would never recover.
 - A leader that holds a lost acknowledgement could remove the replica and add it again as a learner. Forcing a new term resets the leader's progress with no membership change, for the price of one election.
 - A split's child could have voted in an earlier run. It skips recovery only if the split entry is beyond every log that the parent's recovery saw. Otherwise every split would need all three stores.
+
+A restarted replica cannot rely on the leader alone while the third replica is down, although that leader never stepped down. These two histories look the same to both:
+
+1. The third replica died, and the follower crashed and restarted.
+2. The third replica won an election with the follower's vote and committed with it, while the leader was paused. Then it was cut off, and the follower's disk was rolled back.
+
+Acknowledging the old leader in the second loses commits with only one damaged disk; `TestRolledBackReplicaDoesNotConfirmDeposedLeader` runs it. Only a clock could tell the two apart. A replica that stops gracefully could leave its last term with the leader, to be used once. That was not built: it needs a guard against a delayed message of an earlier run, and it does not help after a crash.
 
 The fault harness then found three ways for recovery to wait for ever; see [fault-testing.md](fault-testing.md). A fourth, found by the replication tests, affects one-replica clusters: the removed voter of two destroyed itself, and the other lost the unsynced commit index. Two-voter groups now sync that index before sending it.
 
