@@ -12,17 +12,18 @@ import (
 	"github.com/minio/minlz"
 )
 
-// bytesPerWriteback spreads a file's disk writes out, so that the final fsync
-// does not delay those of the Raft log.
-const bytesPerWriteback = 1 << 20
+// maxUnsyncedBytes makes a writer wait for the disk. An fsync of the Raft log can
+// queue behind everything that has been written and not synced.
+const maxUnsyncedBytes = 4 << 20
 
 // FileWriter writes one run. Call Finish or Abort.
 type FileWriter struct {
-	ctx       context.Context
-	directory *Directory
-	number    uint64
-	output    vfs.File
-	err       error
+	ctx           context.Context
+	directory     *Directory
+	number        uint64
+	output        vfs.File
+	unsyncedBytes int
+	err           error
 
 	isCompressed bool
 	blockBytes   int
@@ -138,13 +139,13 @@ func (w *FileWriter) write(data []byte) {
 		w.err = w.ctx.Err()
 	}
 	if w.err == nil && w.output == nil {
-		var output vfs.File
-		if output, w.err = w.directory.options.FS.Create(w.directory.getPath(w.number), vfs.WriteCategoryUnspecified); w.err == nil {
-			w.output = vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: bytesPerWriteback})
-		}
+		w.output, w.err = w.directory.options.FS.Create(w.directory.getPath(w.number), vfs.WriteCategoryUnspecified)
 	}
 	if w.err == nil {
 		_, w.err = w.output.Write(data)
+	}
+	if w.unsyncedBytes += len(data); w.err == nil && w.unsyncedBytes >= maxUnsyncedBytes {
+		w.unsyncedBytes, w.err = 0, w.output.SyncData()
 	}
 }
 

@@ -143,7 +143,8 @@ func (s *store) startCompactions(replicas []replicaStatus, slots chan struct{}) 
 		}
 		switch isCollectionDue := r.planCollection(); {
 		case len(slots) == cap(slots):
-		case isCollectionDue:
+		// A collection takes long, so one slot stays free for merges.
+		case isCollectionDue && len(slots) < cap(slots)-1:
 			r.planned, r.overdueSafePoint = nil, 0
 			s.startStorageJob(slots, &r.isCompacting, r.collectGarbage)
 		case r.NeedsMerge:
