@@ -67,11 +67,10 @@ func (c *fileCursor) seek(target *seekTarget) bool {
 	if !c.enterSection(number) {
 		return false
 	}
+	// A section in which a group begins has a separator no longer than the group, so the
+	// group cannot begin after this section.
 	if target.group != nil && !c.index.filter.mayContain(target.groupHash) {
-		// The group may still begin in the next section.
-		if !c.enterSection(c.sectionNumber + 1) {
-			return false
-		}
+		return false
 	}
 	block := sort.Search(c.index.countBlocks()-1, func(block int) bool { return bytes.Compare(c.index.getSeparator(block+1), key) > 0 })
 	hasEntry := c.enterBlock(block) && c.advance()
