@@ -149,7 +149,7 @@ func addCoordinatorTuningFlags(command *cobra.Command, retention, deadStoreTimeo
 
 func addStoreTuningFlags(command *cobra.Command, memoryBytes, splitBytes, logRetentionBytes *int64, maxBacklog *int) {
 	addSizeFlag(command, memoryBytes, "memory", "memory of a store for its memtables, indexes and filters (default 2GiB)")
-	addSizeFlag(command, splitBytes, "split-bytes", "uncompressed size at which a shard splits (default 512MiB)")
+	addSizeFlag(command, splitBytes, "split-bytes", "uncompressed size at which a shard splits (default 2GiB)")
 	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas (default half of --memory)")
 	addIntegerFlag(command, maxBacklog, 1, "max-backlog", "unindexed pages in a shard at which ingest is slowed (default 20000)")
 }

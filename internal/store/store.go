@@ -31,7 +31,7 @@ type Config struct {
 	FailureDomain string
 	// MemoryBytes is for the engine's memtables, indexes and filters. The default is 2 GiB.
 	MemoryBytes int64
-	// SplitBytes is the uncompressed size at which a shard splits. The default is 512 MiB.
+	// SplitBytes is the uncompressed size at which a shard splits. The default is 2 GiB.
 	SplitBytes int64
 	// SplitLoad is the rows per second at which a shard splits, even if the load is
 	// already spread over all stores. The default is 300,000.
@@ -87,7 +87,7 @@ type store struct {
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
 func Run(ctx context.Context, config Config) error {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 2<<30)
-	config.SplitBytes = cmp.Or(config.SplitBytes, 512<<20)
+	config.SplitBytes = cmp.Or(config.SplitBytes, 2<<30)
 	config.SplitLoad = cmp.Or(config.SplitLoad, 300_000)
 	config.MergeDelay = cmp.Or(config.MergeDelay, 5*time.Minute)
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
