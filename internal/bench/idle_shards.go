@@ -68,7 +68,7 @@ func runIdleShards(ctx context.Context, s *session) error {
 		if err := run.splitRows(ctx, 0, shardCount/stride, stride); err != nil {
 			return err
 		}
-		if before, err = run.waitForPlacement(ctx); err != nil {
+		if before, err = waitForPlacement(ctx, run.router); err != nil {
 			return err
 		}
 	}
@@ -84,7 +84,7 @@ func runIdleShards(ctx context.Context, s *session) error {
 	if err := run.measureUsage(ctx, "polled", "Every shard polled", shardPollInterval); err != nil {
 		return err
 	}
-	after, err := run.waitForPlacement(ctx)
+	after, err := waitForPlacement(ctx, run.router)
 	if err != nil {
 		return err
 	}
@@ -144,9 +144,9 @@ func summarizePlacement(shards []*pb.ShardStatus) placementSummary {
 }
 
 // waitForPlacement returns once every shard has a leader and nothing moves.
-func (r *idleShardsRun) waitForPlacement(ctx context.Context) (placementSummary, error) {
+func waitForPlacement(ctx context.Context, router *routing.Router) (placementSummary, error) {
 	for previous := (placementSummary{}); ; {
-		status, err := routing.CallCoordinator(ctx, r.router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
+		status, err := routing.CallCoordinator(ctx, router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
 		if err != nil {
 			return previous, err
 		}
@@ -198,7 +198,7 @@ func (r *idleShardsRun) measureUsage(ctx context.Context, prefix, label string, 
 // measureRestart kills nodes, which the launcher restarts, and waits until the stable
 // timestamp of every shard has passed the kill.
 func (r *idleShardsRun) measureRestart(ctx context.Context, prefix, label string, names []string) error {
-	before, err := r.waitForPlacement(ctx)
+	before, err := waitForPlacement(ctx, r.router)
 	if err != nil {
 		return err
 	}
@@ -213,7 +213,7 @@ func (r *idleShardsRun) measureRestart(ctx context.Context, prefix, label string
 		return err
 	}
 	r.report.addMetric(prefix+"_s", label+": time until every shard serves", time.Since(killTime).Seconds(), "s")
-	after, err := r.waitForPlacement(ctx)
+	after, err := waitForPlacement(ctx, r.router)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/routing"
 )
 
 const (
@@ -59,8 +61,14 @@ func runSmallTransactions(ctx context.Context, s *session) error {
 			return fmt.Errorf("create the accounts: %w", err)
 		}
 	}
-	s.Logf("Transferring between %s accounts from %d clients for %s", formatNumber(float64(s.PreloadPages)), s.ClientCount, s.Duration)
 	load := operationLoad{clientCount: s.ClientCount, rate: s.Rate, duration: s.Duration, runOperation: accounts.transferAmount}
+	if len(status.Stores) > launcher.DefaultStoreCount {
+		if err := s.spreadShards(ctx, status, load); err != nil {
+			return err
+		}
+		accounts.attemptCount.Store(0)
+	}
+	s.Logf("Transferring between %s accounts from %d clients for %s", formatNumber(float64(s.PreloadPages)), s.ClientCount, s.Duration)
 	result, err := s.measurePartitionedOperations(ctx, "transfers", load, s.newUsageMeter())
 	if err != nil {
 		return err
@@ -82,6 +90,26 @@ func runSmallTransactions(ctx context.Context, s *session) error {
 	}
 	s.report.setHeadline(headline)
 	return nil
+}
+
+// spreadShards lets the coordinator move the shards of a new table, which all begin on
+// the stores of one shard: first by their number, and then by an unmeasured run of load.
+func (s *session) spreadShards(ctx context.Context, status *client.Status, load operationLoad) error {
+	s.Logf("Spreading the shards over %d stores", len(status.Stores))
+	if s.Partition.isFirst() {
+		router, err := routing.New(listCoordinatorAddresses(status), nil)
+		if err != nil {
+			return err
+		}
+		defer router.Close()
+		placementContext, cancel := context.WithTimeout(ctx, stallTimeout)
+		defer cancel()
+		if _, err := waitForPlacement(placementContext, router); err != nil {
+			return fmt.Errorf("wait for the shards to stop moving: %w", err)
+		}
+	}
+	_, err := s.measurePartitionedOperations(ctx, "warm-up", load, nil)
+	return err
 }
 
 // mergePartitions adds the transfers of the other partitions to those of the first.
