@@ -43,15 +43,15 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		}
 		// Locks are checked before the engine is read. The other way round, a commit
 		// could apply and unlock between the two.
-		for _, held := range l.listBlockingLocks(c, request, response.Timestamp) {
-			if request.MinTimestamp != 0 && lockFreeTimestamp < response.Timestamp {
-				return &pb.ReadResponse{Timestamp: lockFreeTimestamp, IsRestart: true}, nil
-			}
-			if c.isShared {
-				return nil, errMustWait
-			}
-			l.store.events.record(eventLockWait, 1)
-			for ; held != nil && blocksRead(held.Lock, c, request); held = held.remainder {
+		for _, held := range l.listCandidateLocks(c, request, response.Timestamp) {
+			for held = skipReleased(held); held != nil && blocksRead(held.Lock, c, request); held = skipReleased(held) {
+				if request.MinTimestamp != 0 && lockFreeTimestamp < response.Timestamp {
+					return &pb.ReadResponse{Timestamp: lockFreeTimestamp, IsRestart: true}, nil
+				}
+				if c.isShared {
+					return nil, errMustWait
+				}
+				l.store.events.record(eventLockWait, 1)
 				if err := l.await(c, held.released); err != nil {
 					return nil, err
 				}
@@ -145,10 +145,10 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 	}
 }
 
-// listBlockingLocks returns the locks that may commit to what the request reads,
+// listCandidateLocks returns the locks that may commit to what the request reads,
 // at or below timestamp. A lock that is applied later commits above timestamp, so
 // a reader waits for these alone, and a hot row cannot starve it.
-func (l *leader) listBlockingLocks(c call, request *pb.ReadRequest, timestamp uint64) []*heldLock {
+func (l *leader) listCandidateLocks(c call, request *pb.ReadRequest, timestamp uint64) []*heldLock {
 	var candidates []*heldLock
 	consider := func(held *heldLock) {
 		if held != nil && held.isApplied && held.Bound < timestamp && held.Overlaps(c.Start, c.End) {
@@ -169,10 +169,21 @@ func (l *leader) listBlockingLocks(c call, request *pb.ReadRequest, timestamp ui
 		}
 	}
 	l.mutex.Unlock()
-	if isCellGet {
-		return candidates
+	return candidates
+}
+
+// skipReleased returns the lock of the rows of held that are still locked, or nil. Most
+// locks of a hot row are released while a reader waits for the first few.
+func skipReleased(held *heldLock) *heldLock {
+	for held != nil {
+		select {
+		case <-held.released:
+			held = held.remainder
+		default:
+			return held
+		}
 	}
-	return slices.DeleteFunc(candidates, func(held *heldLock) bool { return !blocksRead(held.Lock, c, request) })
+	return nil
 }
 
 // blocksRead reports whether the lock holds a write that the request would read.

@@ -155,8 +155,13 @@ func (l *leader) runGets(calls []call) {
 	for _, isAboveStable := range [...]bool{false, true} {
 		for _, c := range calls {
 			if read := c.GetRead(); isAboveStable == (max(read.Timestamp, read.MinTimestamp) > stable) {
-				c.isShared, c.confirm = len(calls) > 1, confirm
-				c.run(l)
+				// A sum above the stable timestamp scans the shard's locks, and would do so again
+				// after errMustWait.
+				if c.isShared, c.confirm = len(calls) > 1, confirm; c.isShared && isAboveStable && read.IsCounter {
+					c.start(l)
+				} else {
+					c.run(l)
+				}
 			}
 		}
 	}
