@@ -12,9 +12,10 @@ import (
 
 const (
 	maxChangesPerEntry = 1024
-	// maxRoundWait is how long a round of proposals delays the next, and so the most
-	// that a slow shard costs the others.
-	maxRoundWait = 5 * time.Millisecond
+	// A round of proposals delays the next by at most twice the usual time of a round's
+	// fastest entry, within these bounds. That is the most that a slow shard costs the others.
+	minRoundTimeout = 5 * time.Millisecond
+	maxRoundTimeout = 25 * time.Millisecond
 	// maxSharedLockBytes is the size above which a lock has an entry of its own.
 	maxSharedLockBytes = 16 << 10
 	// maxSharedEntryBytes bounds the lock records of a shared entry.
@@ -44,6 +45,8 @@ type proposer struct {
 	mutex     sync.Mutex
 	queued    map[*leader][]lockChange
 	isRunning bool
+	// usualLatency is a moving average, and belongs to the running goroutine.
+	usualLatency time.Duration
 }
 
 func (p *proposer) enqueue(l *leader, change lockChange) {
@@ -87,34 +90,45 @@ func (s *store) startProposals() {
 }
 
 func (s *store) runProposalRounds() {
-	for round := s.proposer.takeRound(); round != nil; round = s.proposer.takeRound() {
-		// This goroutine counts as one, until every entry has been started.
-		var pendingCount atomic.Int64
-		pendingCount.Store(1)
-		done := make(chan struct{})
-		finishOne := func() {
-			if pendingCount.Add(-1) == 0 {
-				close(done)
-			}
-		}
-		for l, changes := range round {
-			for len(changes) > 0 {
-				count := queue.CountPrefix(changes[:min(len(changes), maxChangesPerEntry)], maxSharedEntryBytes, lockChange.countBytes)
-				entry := changes[:count]
-				changes = changes[count:]
-				pendingCount.Add(1)
-				s.tasks.Go(func() {
-					defer finishOne()
-					l.proposeChanges(entry)
-				})
-			}
-		}
-		finishOne()
-		select {
-		case <-done:
-		case <-time.After(maxRoundWait):
+	const averagedRoundCount = 8
+	p := &s.proposer
+	for round := p.takeRound(); round != nil; round = p.takeRound() {
+		latency := s.runProposalRound(round, min(max(2*p.usualLatency, minRoundTimeout), maxRoundTimeout))
+		p.usualLatency += (latency - p.usualLatency) / averagedRoundCount
+	}
+}
+
+// runProposalRound waits until all entries are done or timeout has passed. It returns
+// the latency of the first that was done, or timeout.
+func (s *store) runProposalRound(round map[*leader][]lockChange, timeout time.Duration) time.Duration {
+	startTime, firstLatency := time.Now(), new(atomic.Int64)
+	// This goroutine counts as one, until every entry has been started.
+	pendingCount, done := new(atomic.Int64), make(chan struct{})
+	pendingCount.Store(1)
+	finishOne := func() {
+		if pendingCount.Add(-1) == 0 {
+			close(done)
 		}
 	}
+	for l, changes := range round {
+		for len(changes) > 0 {
+			count := queue.CountPrefix(changes[:min(len(changes), maxChangesPerEntry)], maxSharedEntryBytes, lockChange.countBytes)
+			entry := changes[:count]
+			changes = changes[count:]
+			pendingCount.Add(1)
+			s.tasks.Go(func() {
+				defer finishOne()
+				l.proposeChanges(entry)
+				firstLatency.CompareAndSwap(0, int64(time.Since(startTime)))
+			})
+		}
+	}
+	finishOne()
+	select {
+	case <-done:
+	case <-time.After(timeout):
+	}
+	return min(cmp.Or(time.Duration(firstLatency.Load()), timeout), timeout)
 }
 
 // confirmWithWrites is confirm, but sends no message of its own if writes are queued:
