@@ -12,6 +12,9 @@ import (
 	"github.com/cutwater/cutwater/internal/launcher"
 )
 
+// clientStartTime delays a schedule, so that starting its goroutines is not taken for latency.
+const clientStartTime = 5 * time.Microsecond
+
 // operationLoad repeats one operation from concurrent clients.
 type operationLoad struct {
 	clientCount int
@@ -46,7 +49,7 @@ func measureOperations(ctx context.Context, load operationLoad, meter *usageMete
 	}
 	ctx, cancel := context.WithTimeout(ctx, load.duration+stallTimeout)
 	defer cancel()
-	startTime := time.Now()
+	startTime := time.Now().Add(time.Duration(load.clientCount) * clientStartTime)
 	var claimedCount, totalCount, timelyCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for clientIndex := range load.clientCount {
@@ -54,6 +57,9 @@ func measureOperations(ctx context.Context, load operationLoad, meter *usageMete
 			// A context per client keeps them from contending on one Done channel.
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
+			if err := sleepUntil(ctx, startTime); err != nil {
+				return err
+			}
 			var count, lateCount int64
 			for elapsed := time.Since(startTime); lateCount == 0; count++ {
 				scheduled := elapsed
