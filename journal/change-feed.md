@@ -48,8 +48,11 @@ Changes per CPU-second of whole runs, alternating, without and with a feed:
 | 8,000 a second, seeds 41 to 43 | 1,505; 1,682; 1,424 | 1,525; 1,395; 1,392 | 1,532; 1,407; 1,345 |
 | The same after the last changes, seeds 51 to 53 | 1,656; 2,049; 1,347 (stalled, at a load average over 130) | 1,822; 2,057; 1,573 | 1,455; 1,825; 1,482 |
 | Saturated for 8 s, seeds 61 to 64, load average 230 to 720 | 2,400; 2,341; 2,496; 1,939 | 2,129; 2,256; 1,781; 1,885 | |
+| The same, seeds 71 to 75, load average 25 to 60 | 2,366; 2,392; 2,789; 2,356; 1,995 | 2,257; 2,109; 2,088; 1,904; 1,771 | |
 
-In the saturated pairs the run with the feed had the higher rate each time, by 12 to 18%, which shows only that the machine decided them. The profiles give about 9%, so the bound holds with little margin, and a cheaper ingest would break it.
+With seeds 61 to 64 the run with the feed had the higher rate each time, by 12 to 18%, which shows only that the machine decided them. With seeds 71 to 75 the rates were 31,925; 32,927; 37,094; 25,233 and 27,290 without a feed, and 29,066; 34,533; 26,175; 15,202 and 27,839 with one. Those runs also count the idle CPU of the 6 to 12 s in which the feed catches up. So the profiles give about 9% at 8,000 changes a second, and at saturation the bound is not established and may be missed.
+
+I guessed that a saturated feed waits for its requests, and raised the read-ahead from two pages a shard to eight. In three pairs the slowest batch took 9.3 to 10.4 s against 6.4 to 9.7 s, and CPU per change rose by 14 to 23%. It was not committed. The next thing to try is encoding shards in parallel into ordered buffers.
 
 ## Retention
 
