@@ -163,7 +163,7 @@ func (w *FileWriter) Finish(lower, upper []byte) (Runs, error) {
 	}
 	block := sealBlock(w.fileIndex, 0, encodingPlain)
 	if w.write(binary.LittleEndian.AppendUint32(block, uint32(len(block)))); w.err == nil {
-		w.err = errors.Join(w.output.Sync(), w.output.Close(), w.directory.handle.Sync())
+		w.err = errors.Join(w.output.SyncData(), w.output.Close(), w.directory.handle.Sync())
 		w.output = nil
 	}
 	if w.err != nil {

@@ -135,7 +135,7 @@ func TestFewDeletionsOfLargeValuesAreCollectedAfterDelay(t *testing.T) {
 	require.NoError(t, r.collectGarbage())
 	f.applyCommand("a", f.newCommit("large", mvcc.OperationDelete, ""))
 	runStorageRound := func() (keyCount int64) {
-		f.startCompactions([]replicaStatus{{r, r.tree.GetStatus()}}, make(chan struct{}, 1))
+		f.startCompactions([]replicaStatus{{r, r.tree.GetStatus()}}, make(chan struct{}, 2))
 		f.tasks.Wait()
 		return r.tree.GetStatus().Total.KeyCount
 	}
