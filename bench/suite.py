@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Runs the single-machine scenarios of docs/performance.md, and prints each figure's median and range."""
+
+import argparse
+import json
+import subprocess
+import sys
+from pathlib import Path
+from statistics import median
+
+CRAWL = "changes_per_s changes_per_cpu_s freshness_p99_ms"
+LATENCY = f"{CRAWL} freshness_p50_ms freshness_p999_ms count_query_p99_ms count_query_p999_ms inlinks_query_p99_ms inlinks_query_p999_ms"
+COST = (
+    f"{LATENCY} link_changes_per_s cpu_store_us_per_change cpu_gateway_us_per_change cpu_worker_us_per_change"
+    " cpu_coordinator_us_per_change disk_bytes_per_change network_bytes_per_change peak_memory_mib verify_s"
+)
+PEAK = "changes_per_s link_changes_per_s changes_per_cpu_s"
+KILL = "commit_resume_s freshness_recovery_s"
+SHORT = "--duration 15s --preload 20000"
+WORKLOADS = ["crawl", "first-crawl", "text-recrawl", "mass-deletion", "hot-pages", "giant-cluster", "viral-target", "hot-domain"]
+
+# The arguments of "cutwater bench" and the metrics to print, by the name of the run.
+RUNS: dict[str, tuple[str, str]] = {
+    "crawl": ("--rate 10000", COST),
+    "sustained": ("--sustained --rate 10000", COST),
+    **{f"load-{rate}": (f"--rate {rate} {SHORT}", LATENCY) for rate in (1000, 3000, 10000, 20000, 30000, 40000)},
+    **{f"peak-{name}": (f"--workload {name} --saturate {SHORT}", PEAK) for name in WORKLOADS},
+    **{f"large-{name}": (f"--workload {name} --saturate --duration 15s --preload 200000", PEAK) for name in WORKLOADS},
+    "peak-large-pages": ("--workload large-pages --saturate --duration 15s --preload 500", PEAK),
+    "large-large-pages": ("--workload large-pages --saturate --duration 15s --preload 5000", PEAK),
+    "peak-watch": (f"watch --saturate {SHORT}", PEAK),
+    "burst": (f"burst --rate 60000 {SHORT}", "changes_per_s burst_drain_s"),
+    **{f"hot-{name}": (f"hot-{name} --rate 10000 {SHORT}", f"{CRAWL} hot_read_p99_ms") for name in ("url", "domain", "cluster")},
+    **{f"kill-{name}": (f"kill-{name} --rate 20000 --duration 24s --preload 20000", KILL) for name in ("store", "oracle")},
+    "hot-counter": ("hot-counter --duration 8s", ""),
+    "contended-cell": ("contended-cell --duration 16s", ""),
+    "small-transactions": ("small-transactions --duration 8s", ""),
+    "oracle": ("oracle --duration 9s", ""),
+    "queries": ("queries --preload 30000 --duration 10s", ""),
+    "export": ("export", ""),
+    "many-inlinks": ("many-inlinks --inlinks 10000000 --duration 12s --gc-retention 1m", ""),
+}
+
+
+def format_number(value: float) -> str:
+    return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def summarize_run(name: str, output_directory: Path) -> str:
+    """Without a list of metrics, it gives the headline of each repeat."""
+    reports = [json.loads(path.read_text()) for path in sorted(output_directory.glob(f"{name}.*.json"))]
+    passed = [report for report in reports if report["passed"]]
+    lines = [f"{name}: {len(passed)} of {len(reports)} passed"]
+    for metric in RUNS[name][1].split():
+        if values := [report["metrics"][metric] for report in passed if metric in report["metrics"]]:
+            low, middle, high = map(format_number, (min(values), median(values), max(values)))
+            lines.append(f"  {metric} {middle} ({low} to {high})")
+    if not RUNS[name][1]:
+        lines += [f"  {report['headline']}" for report in passed]
+    return "\n".join(lines)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"Runs: {' '.join(RUNS)}")
+    parser.add_argument("prefixes", nargs="+", metavar="PREFIX", help="selects the runs whose names start with it")
+    parser.add_argument("--binary", default="bin/cutwater")
+    parser.add_argument("--output-dir", type=Path, required=True, help="the summary covers all JSON files there")
+    parser.add_argument("--seed", type=int, default=1, help="seed of the first repeat")
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    names = [name for name in RUNS if name.startswith(tuple(arguments.prefixes))]
+    if not names:
+        parser.error(f"no run starts with any of {arguments.prefixes}")
+    arguments.output_dir.mkdir(parents=True, exist_ok=True)
+    failure_count = 0
+    for seed in range(arguments.seed, arguments.seed + arguments.repeats):
+        for name in names:
+            output_path = arguments.output_dir / f"{name}.{seed}.json"
+            command = [arguments.binary, "bench", *RUNS[name][0].split(), f"--seed={seed}", f"--output={output_path}"]
+            with output_path.with_suffix(".log").open("w") as log:
+                if subprocess.run(command, stdout=log, stderr=log, check=False).returncode != 0:
+                    failure_count += 1
+                    print(f"{name} failed with seed {seed}: see {log.name}", file=sys.stderr)
+    print("\n".join(summarize_run(name, arguments.output_dir) for name in names))
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
