@@ -77,7 +77,7 @@ Both were measured on top of the ballast, as in its table, and were not kept.
 - Stack growth of new goroutines is 5% of the stores' CPU. A pool behind one unbuffered channel cost more than that in channel locks and futex calls.
 - Neither `GOMAXPROCS=4` (1,528) nor 4,000 clients (1,409) changed the cost per transaction, in one run each.
 
-## What remains
+## What remained after those changes
 
 | Target | Best run | Usual under load | Cause |
 |---|---|---|---|
@@ -93,3 +93,53 @@ The profile of small transactions is flat. Of the stores' CPU, reads are 16%, ap
 Two suspects were left alone. All of a batch's commit, which includes marshalling the deferred lock indexes, is 5%. All of Raft's `sendAppend`, which includes the empty appends that carry a commit index, is 1%, without their transport.
 
 `many-inlinks` found a gap outside these paths. After a target with 500,000 inlinks lost the first 99%, its first page took 545 ms at p99, and 823 ms after garbage collection had deleted 1.9 million keys. The likely cause is that the scan then steps over the engine's tombstones, whose density triggers no compaction.
+
+## Batching every stage
+
+The next changes followed that profile. Timestamps from many clients are in [timestamp-relays.md](timestamp-relays.md).
+
+`small-transactions --duration 5s`, with each binary in turn for three rounds and a new seed for each run. The machine was far busier than above, with load averages of 200 to 580, which makes batches larger and so flatters the first rows. Every run passed its check.
+
+| Each row adds to the one above | Commit | Per cluster CPU-second | Median | With the client |
+|---|---|---|---|---|
+| Before | `d70688c` | 2,405; 1,645; 1,902 | 1,902 | 1,375 |
+| Shared entries, with two in flight per shard; no goroutine for a small write; one goroutine and confirmation for a batch's gets | `9d547ab` | 2,209; 2,730; 2,650 | 2,650 | 1,791 |
+| Other work: the first version of the new engine, and quiescence | | 2,414; 2,438; 2,905 | 2,438 | 1,594 |
+| Proposals in rounds across the store's shards | `cff173e` | 2,348; 2,636; 3,149 | 2,636 | 1,722 |
+| A queued entry confirms leadership for gets | `cff173e` | 2,994; 2,543; 3,563 | 2,994 | 1,857 |
+| The client fans out without goroutines | `5f51d0e` | 3,122; 2,310; 3,997 | 3,122 | 2,106 |
+| 1 ms between a busy client's messages | `5f51d0e` | 3,832; 3,378; 4,109 | 3,832 | 2,553 |
+| 2 ms between a busy client's timestamp requests | `1b745a9` | 4,578; 3,349; 4,483 | 4,483 | 3,031 |
+| Other work, such as an index of the engine's memory runs; a collector ballast in `bench` | `db66c14` | 6,039; 4,448; 5,188 | 5,188 | 3,536 |
+
+The first change was expected to do most of the work, and gave 12% in its first run. Goroutines and entries were not the main cost: messages were. Idle cores send whatever is queued at once, so the cluster still made two `write` calls per transaction, each with its chain of wake-ups at both ends. What helped was waiting, but only under load. The gains of the rounds and of the fan-out are each within the noise.
+
+Three more changes came from larger set-ups:
+
+| Change | Set-up | Per cluster CPU-second before | After |
+|---|---|---|---|
+| The client's interval follows its total load and the number of stores (`172452e`) | `small-transactions`, 12 stores | 1,312; 1,556 | 1,502; 1,747 |
+| A round may last twice the usual latency, up to 25 ms, and not 5 ms (`f5cd59d`) | `small-transactions --clients 3000`, 12 stores on 8 cores | 2,524; 2,432; 2,141 | 2,967; 3,608; 2,163 |
+| A fresh read parses only unreleased locks, and once (`5892d8c`) | `hot-counter --clients 12000 --rate 100000`, `GOMAXPROCS=2` | 21,715; 19,993; 25,048 | 29,724; 23,645; 25,175 |
+
+### The result
+
+At `81fd846`, in runs of 4 s with load averages of 20 to 40:
+
+| | Before, at `d70688c` | After |
+|---|---|---|
+| `small-transactions`, per second | 13,343; 10,103; 18,210 | 24,302; 17,388; 23,946 |
+| Per cluster CPU-second | 1,701; 1,522; 1,996 | 4,015; 4,380; 4,223 |
+| With the client | 1,213; 1,096; 1,421 | 2,619; 2,879; 2,692 |
+| `hot-counter` at 40,000 offered (read p99, ms) | | 39,846 (6.0); 39,763 (17.6); 31,749 (20.2) |
+| `hot-counter --rate 100000 --clients 4000` | | 69,673 (19.6); 64,044 (18.4); 78,992 (13.8) |
+
+In quieter moments, at `f5cd59d`, the counter took 39,906 a second with reads at p99 2.5 ms (and 38,132 at 17.2 ms), and 97,104 and 99,475 of 100,000 with reads at 12.7 and 13.7 ms. Saturated and alternately, at `db66c14`, it made 15,142 to 19,184 transactions per CPU-second, against 6,308 to 7,477 before. No run had an abort.
+
+### What remains
+
+- **200,000 transactions a second is not shown.** One run on 48 two-core machines made 11,633, and one with 16,000 clients failed, because the new table's shards were all still on three stores. The scenario now lets them spread (`6bb0103`), but has not been run there again.
+- **Efficiency needs load.** Twelve stores with 1,200 transactions a second each and idle cores made 1,142 per CPU-second, since their rounds were nearly empty.
+- **The hot counter made 23,709 a second on a two-core machine** behind a tunnel, before the last two changes above. It was not profiled there.
+- The first default reads after each stable round add up 100 to 200 ms of deltas, which is probably their p99 at 100,000 a second. Computing the sum before the stable timestamp is published was not tried.
+- After a split the leader's commit history is empty, so the transactions in flight are checked against the engine.
