@@ -33,6 +33,9 @@ type batchRunner struct {
 	observer Observer
 	// repeatedRowCount counts the rows of the transactions that failed and were run again.
 	repeatedRowCount atomic.Uint64
+	// isObserverBound reports that the last transaction succeeded, and spent over two
+	// thirds of its time in Observe.
+	isObserverBound atomic.Bool
 }
 
 // process reports a result for each row, bisecting until the rows that fail are
@@ -114,9 +117,12 @@ func (r *batchRunner) runTransaction(ctx context.Context, rows []claimedRow) ([]
 	if len(changedRows) == 0 {
 		return results, nil
 	}
+	startTime := time.Now()
 	if err := r.callObserver(ctx, transaction, slices.Clone(changedRows)); err != nil {
+		r.isObserverBound.Store(false)
 		return nil, err
 	}
+	observeTime := time.Since(startTime)
 	if !r.observer.Weak {
 		ack := binary.BigEndian.AppendUint64(nil, uint64(transaction.StartTimestamp()))
 		for _, row := range changedRows {
@@ -124,6 +130,7 @@ func (r *batchRunner) runTransaction(ctx context.Context, rows []claimedRow) ([]
 		}
 	}
 	_, err = transaction.Commit(ctx)
+	r.isObserverBound.Store(err == nil && 3*observeTime > 2*time.Since(startTime))
 	return results, classifyClusterError(err)
 }
 
@@ -158,7 +165,9 @@ func (r *batchRunner) readAcks(ctx context.Context, transaction client.Reader, r
 // callObserver turns a panic into an error, so that one row cannot crash every
 // worker in turn.
 func (r *batchRunner) callObserver(ctx context.Context, transaction client.ReadWriter, rows []string) (err error) {
+	r.observingCount.Add(1)
 	defer func() {
+		r.observingCount.Add(-1)
 		if recovered := recover(); recovered != nil {
 			err = fmt.Errorf("observer panicked: %v", recovered)
 		}

@@ -30,9 +30,10 @@ const (
 	failureMemory = 3 * time.Second
 	// rateWindow is the time constant of a store's measured rate.
 	rateWindow = time.Second
-	// A worker that has waited stallTimeout for a slot asks for help, as does one that
-	// waits while rows remain in its stores. It then reports at least saturatedLoad.
-	stallTimeout  = 2 * time.Second
+	// A worker whose slots are all busy reports saturatedLoad, if the cause is its
+	// observer's own code. If the cause is the cluster, more workers would add to it.
+	// stallTimeout is for calls of Observe that do not return at all.
+	stallTimeout  = 10 * time.Second
 	saturatedLoad = 2
 )
 
@@ -122,12 +123,12 @@ func (g *gatherer) measureLoads(now time.Time) (loads []client.StoreLoad) {
 	targetRows := min(g.pacer.getFanOut()*batchRowsPerStore, g.maxBatchRows)
 	_, remainingCount := g.sumSources(now)
 	waitStart := g.pacer.slotWaitStart
-	isSaturated := !waitStart.IsZero() && len(g.slots) == cap(g.slots) && (remainingCount > 0 || now.Sub(waitStart) > stallTimeout)
+	isStalled := now.Sub(waitStart) > stallTimeout && int(g.observingCount.Load()) == cap(g.slots)
+	isSaturated := !waitStart.IsZero() && (remainingCount > 0 && g.isObserverBound.Load() || isStalled)
 	for _, s := range g.sources {
 		load := s.getRate(now) * g.pacer.getTargetInterval().Seconds() / float64(targetRows)
 		if isSaturated {
-			// A backlog needs as many more workers as it can give a full batch for every slot.
-			load = max(load, saturatedLoad/float64(len(g.sources))) + float64(s.remainingCount)/float64(g.maxBatchRows*cap(g.slots))
+			load = max(load, saturatedLoad/float64(len(g.sources)))
 		}
 		loads = append(loads, client.StoreLoad{StoreID: s.storeID, Load: load, IsFailing: now.Sub(time.Unix(0, s.failureTime.Load())) < failureMemory})
 	}

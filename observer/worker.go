@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type worker struct {
 	logger *slog.Logger
 	// slots has an element for each batch in progress.
 	slots chan struct{}
+	// observingCount counts the calls of Observe in progress.
+	observingCount atomic.Int64
 }
 
 // Run processes the notifications of the observers until ctx ends, when it returns

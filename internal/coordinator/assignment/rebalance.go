@@ -39,14 +39,21 @@ func (p *pool) takeStore(taker, source *worker, nodeID uint64) {
 	if load, isAssigned := source.loads[nodeID]; isAssigned {
 		taker.loads[nodeID] += load
 		if delete(source.loads, nodeID); len(source.loads) == 0 {
-			delete(p.active, source.id)
+			p.deactivateWorker(source)
 		}
 	}
 }
 
 // rebalance gives caller the stores that it should take from nobody or from others.
 func (p *pool) rebalance(caller *worker, stores Stores) {
-	p.takeUnservedStores(caller, stores)
+	isStandby := len(caller.loads) == 0
+	// Failures must not activate workers, whose new connections would cause more.
+	if !isStandby || len(p.active) < maxFailingWorkers {
+		p.takeUnservedStores(caller, stores)
+	}
+	if isStandby = len(caller.loads) == 0; isStandby && p.warm[caller.id] == nil && len(p.warm) > 0 {
+		return
+	}
 	var heaviest, lightest *worker
 	callerLoad, heaviestLoad, lightestLoad := caller.sumLoads(), 0.0, math.Inf(1)
 	for _, other := range p.active {
@@ -61,7 +68,7 @@ func (p *pool) rebalance(caller *worker, stores Stores) {
 			lightest, lightestLoad = other, load
 		}
 	}
-	switch isStandby := len(caller.loads) == 0; {
+	switch {
 	case heaviestLoad > 1 && (isStandby || p.countStandby() == 0 && heaviestLoad > 2*callerLoad):
 		partCount := min(math.Ceil(heaviestLoad/targetLoad), float64(max(p.countStandby(), 1)+1))
 		p.relieveWorker(caller, heaviest, (heaviestLoad-callerLoad)/partCount)

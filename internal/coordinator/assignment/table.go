@@ -52,6 +52,9 @@ type pool struct {
 	workers map[uint64]*worker
 	// active has the workers with stores.
 	active map[uint64]*worker
+	// warm has the standby workers that have been active. They have connections to the
+	// stores and a shard map, so they are activated before any other.
+	warm map[uint64]*worker
 	// orphanLoads has the last load of the stores whose worker is gone.
 	orphanLoads map[uint64]float64
 }
@@ -72,6 +75,7 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 	defer t.mutex.Unlock()
 	p := t.getPool(request.Observer)
 	p.removeExpired(p.active, now)
+	p.removeExpired(p.warm, now)
 	caller := p.recordReport(request)
 	if request.IsLeaving {
 		p.removeWorker(caller)
@@ -81,11 +85,18 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 	p.rebalance(caller, stores)
 	if len(caller.loads) > 0 {
 		p.active[caller.id] = caller
+		delete(p.warm, caller.id)
 		return slices.Sorted(maps.Keys(caller.loads)), renewalInterval
 	}
-	delete(p.active, caller.id)
+	if p.active[caller.id] != nil {
+		p.deactivateWorker(caller)
+	}
 	p.removeExpired(p.workers, now)
-	delay = min(max(time.Duration(p.countStandby())*standbyCallInterval, renewalInterval), maxStandbyDelay)
+	peerCount := p.countStandby()
+	if p.warm[caller.id] != nil {
+		peerCount = len(p.warm)
+	}
+	delay = min(max(time.Duration(peerCount)*standbyCallInterval, renewalInterval), maxStandbyDelay)
 	caller.expiry = now.Add(delay + leaseTimeout)
 	return nil, delay
 }
@@ -113,7 +124,7 @@ func (t *Table) getPool(observer string) *pool {
 		t.pools = map[string]*pool{}
 	}
 	if t.pools[observer] == nil {
-		t.pools[strings.Clone(observer)] = &pool{workers: map[uint64]*worker{}, active: map[uint64]*worker{}, orphanLoads: map[uint64]float64{}}
+		t.pools[strings.Clone(observer)] = &pool{workers: map[uint64]*worker{}, active: map[uint64]*worker{}, warm: map[uint64]*worker{}, orphanLoads: map[uint64]float64{}}
 	}
 	return t.pools[observer]
 }
@@ -132,6 +143,12 @@ func (p *pool) removeWorker(w *worker) {
 	maps.Copy(p.orphanLoads, w.loads)
 	delete(p.workers, w.id)
 	delete(p.active, w.id)
+	delete(p.warm, w.id)
+}
+
+func (p *pool) deactivateWorker(w *worker) {
+	delete(p.active, w.id)
+	p.warm[w.id] = w
 }
 
 // recordReport returns the calling worker, which is in p.workers but not always in p.active.
