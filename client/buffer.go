@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -295,8 +296,15 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 	encoded := &encodedRows{buffer: b, rows: b.rows[:0], bounds: append(b.bounds[:0], rowBound{}), primaryIndex: -1}
 	// sharedLength is what the current row shares with the previous one.
 	byteCount, mutationBytes, sharedLength := 0, 0, 0
+	// Large transactions all begin in the same shard, which would decide every one of
+	// them and answer every check of their locks.
+	const minRandomPrimaryWrites = 64
+	lastPrimaryWrite := 0
+	if len(b.writes) >= minRandomPrimaryWrites {
+		lastPrimaryWrite = rand.N(len(b.writes))
+	}
 	for index, w := range b.writes {
-		if encoded.primaryIndex < 0 && w.operation.GetTargetKind() == mvcc.OperationSet {
+		if (encoded.primaryIndex < 0 || index <= lastPrimaryWrite) && w.operation.GetTargetKind() == mvcc.OperationSet {
 			encoded.primaryIndex = len(encoded.rows)
 		}
 		mutationBytes += int(w.columnLength) + int(w.valueLength) + maxMutationFramingBytes

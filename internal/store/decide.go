@@ -156,8 +156,22 @@ func (l *leader) sweepLocks(now time.Time) {
 				continue
 			}
 			held.nextCheck = now.Add(lockCheckInterval)
-			l.startJob(&held.isResolving, func() { l.resolveLock(l.ctx, held) })
+			l.startJob(&held.isResolving, func() {
+				if acquireSlot(l.store.sweepSlots, l.ctx.Done()) {
+					defer func() { <-l.store.sweepSlots }()
+					l.resolveIfHeld(held)
+				}
+			})
 			break
 		}
+	}
+}
+
+// resolveIfHeld skips a lock that was released while its check waited for a slot.
+func (l *leader) resolveIfHeld(held *heldLock) {
+	select {
+	case <-held.released:
+	default:
+		l.resolveLock(l.ctx, held)
 	}
 }

@@ -22,6 +22,10 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// maxConcurrentSweeps bounds the checks of old locks. When a shard stalls, every
+// store has locks whose primary is there, and their retries would keep it stalled.
+const maxConcurrentSweeps = 16
+
 // Config configures a store. Zero values select the defaults.
 type Config struct {
 	Node         node.Config
@@ -72,6 +76,7 @@ type store struct {
 
 	dispatchers, claims, checksums               sync.Map
 	snapshotSlots                                chan struct{}
+	sweepSlots                                   chan struct{}
 	heartbeatSignal, stableSignal, storageSignal chan struct{}
 	// splitLoad is Config.SplitLoad, or less if the coordinator asks for more shards.
 	splitLoad atomic.Pointer[float64]
@@ -105,6 +110,7 @@ func newStore(ctx context.Context, n *node.Node, config Config) *store {
 		replayed:        make(chan struct{}),
 		storageSignal:   make(chan struct{}, 1),
 		snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
+		sweepSlots:      make(chan struct{}, maxConcurrentSweeps),
 		heartbeatSignal: make(chan struct{}, 1),
 		stableSignal:    make(chan struct{}, 1),
 	}
