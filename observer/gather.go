@@ -80,7 +80,7 @@ func (g *gatherer) gatherBatches(ctx context.Context) {
 		startTime := time.Now()
 		var freshClaims []*storeClaim
 		for _, claim := range claims {
-			if claim.IsRetry || isPerStore {
+			if claim.IsRetry {
 				g.startBatches(ctx, []*storeClaim{claim})
 			} else {
 				freshClaims = append(freshClaims, claim)

@@ -2,7 +2,6 @@ package observer
 
 import (
 	"math"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -36,10 +35,6 @@ const (
 	stallTimeout  = 10 * time.Second
 	saturatedLoad = 2
 )
-
-// isPerStore gives the rows of each store a transaction of their own. It exists to
-// compare that design with gathered batches; journal/fan-out.md has the result.
-var isPerStore = os.Getenv("CUTWATER_PER_STORE_BATCHES") != ""
 
 // source is an assigned store. The gatherer's mutex guards all fields but failureTime.
 type source struct {
@@ -109,7 +104,7 @@ func (g *gatherer) getRoundInterval(now time.Time) time.Duration {
 	defer g.mutex.Unlock()
 	rowsPerSecond, remainingCount := g.sumSources(now)
 	interval, missingCount := g.pacer.getTargetInterval(), targetBatchFill*float64(g.maxBatchRows)-float64(remainingCount)
-	if rowsPerSecond*interval.Seconds() > missingCount && !isPerStore {
+	if rowsPerSecond*interval.Seconds() > missingCount {
 		interval = time.Duration(max(missingCount, 0) / max(rowsPerSecond, 1) * float64(time.Second))
 	}
 	return interval
