@@ -83,3 +83,19 @@ func BenchmarkEncode(b *testing.B) {
 		})
 	}
 }
+
+func TestPrimariesOfLargeTransactionsAreSpreadOverWrittenCells(t *testing.T) {
+	primaryIndexes := map[int]bool{}
+	for range 20 {
+		buffer := new(writeBuffer)
+		for index := range 200 {
+			operation := []mvcc.Operation{mvcc.OperationAdd, mvcc.OperationSet}[index%2]
+			buffer.appendWrite(operation, Key{Table: "t", Row: fmt.Sprintf("%03d", index), Column: "c"}, mvcc.Vector{1}.AppendEncoded(nil))
+		}
+		encoded, err := buffer.encode()
+		require.NoError(t, err)
+		require.Equal(t, 1, encoded.primaryIndex%2, "the primary row has a written cell")
+		primaryIndexes[encoded.primaryIndex] = true
+	}
+	require.Greater(t, len(primaryIndexes), 1)
+}

@@ -32,12 +32,14 @@ type simulation struct {
 	// loads has the true load of each store, which its workers share equally.
 	loads     map[uint64]float64
 	callCount int
+	// activatedIDs has the workers that have ever had a store.
+	activatedIDs map[uint64]bool
 }
 
 func newSimulation(storeCount, workerCount int) *simulation {
 	s := &simulation{
 		table: &assignment.Table{}, directory: &pb.Directory{}, random: rand.New(rand.NewPCG(1, 2)),
-		now: time.Unix(1_000_000, 0), workers: map[uint64]*simulatedWorker{}, loads: map[uint64]float64{},
+		now: time.Unix(1_000_000, 0), workers: map[uint64]*simulatedWorker{}, loads: map[uint64]float64{}, activatedIDs: map[uint64]bool{},
 	}
 	for index := range storeCount {
 		s.directory.Stores = append(s.directory.Stores, &pb.StoreRecord{NodeId: uint64(index + 1)})
@@ -78,7 +80,9 @@ func (s *simulation) callTable(id uint64, isLeaving bool, workerCounts map[uint6
 	var delay time.Duration
 	worker.nodeIDs, delay = s.table.Assign(request, assignment.Stores{Directory: s.directory, IsLive: func(uint64) bool { return true }}, s.now)
 	worker.nextCall = s.now.Add(delay - time.Duration(s.random.Int64N(int64(delay/2+1))))
-	s.callCount++
+	if s.callCount++; len(worker.nodeIDs) > 0 {
+		s.activatedIDs[id] = true
+	}
 }
 
 // runFor returns the least number of stores that had a worker after any step.
@@ -204,4 +208,32 @@ func TestLostStoreIsUnassigned(t *testing.T) {
 	s.directory.Stores[0].IsLost = true
 	s.runFor(time.Second)
 	require.Equal(t, map[uint64]int{2: 1, 3: 1}, s.countWorkersByStore())
+}
+
+// Each new worker would open a connection to every store of a cluster that is already failing.
+func TestFailuresActivateOnlyOneMoreWorker(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(50, 100)
+	for nodeID := range uint64(50) {
+		for _, worker := range s.workers {
+			worker.failingNodeID = nodeID + 1
+		}
+		s.runFor(500 * time.Millisecond)
+	}
+	require.LessOrEqual(t, len(s.activatedIDs), 2)
+}
+
+func TestWorkersThatWereActiveAreActivatedFirst(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(100, 300)
+	var firstCount int
+	for cycle := range 3 {
+		s.setTotalLoad(10)
+		if s.runFor(5 * time.Second); cycle == 0 {
+			firstCount = len(s.activatedIDs)
+		}
+		s.setTotalLoad(0)
+		s.runFor(40 * time.Second)
+	}
+	require.Less(t, len(s.activatedIDs), 3*firstCount/2)
 }
