@@ -38,4 +38,14 @@ type Record struct {
 	Err error
 	// LinkStats counts the links that were left out of Change.
 	LinkStats crawl.LinkStats
+	// AppendOriginal appends the line or WARC record itself to a buffer, as a complete
+	// input. It is set for every Change that exceeds crawl.MaxRecordBytes as a JSON
+	// line, and nil for ordinary pages.
+	AppendOriginal func(buffer []byte) []byte
+}
+
+// mayExceedLineLimit reports false if change is certain to fit in a JSON line. An
+// escape has at most 6 bytes, and the syntax around all links takes under 2 MiB.
+func mayExceedLineLimit(change *crawl.Change) bool {
+	return countLinkBytes(change) > crawl.MaxRecordBytes/8
 }

@@ -138,9 +138,13 @@ func splitWARC(ctx context.Context, stream io.Reader, pipeline *pipeline) (Posit
 		if err == nil {
 			err = pipeline.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
 				result, err := converter.ConvertRecord(record, now)
-				return Record{
+				parsed := Record{
 					Position: position, Change: result.Change, SkipReason: result.SkipReason, Err: err, LinkStats: result.LinkStats,
 				}
+				if mayExceedLineLimit(parsed.Change) {
+					parsed.AppendOriginal = record.AppendTo
+				}
+				return parsed
 			})
 		} else if isRejection(err) {
 			err = pipeline.addRejection(ctx, position, err)
@@ -163,7 +167,11 @@ func splitLines(ctx context.Context, stream io.Reader, pipeline *pipeline) (Posi
 				if err != nil {
 					return Record{Position: position, Err: err}
 				}
-				return Record{Position: position, Change: &change, LinkStats: stats}
+				parsed := Record{Position: position, Change: &change, LinkStats: stats}
+				if mayExceedLineLimit(parsed.Change) {
+					parsed.AppendOriginal = func(buffer []byte) []byte { return append(buffer, line...) }
+				}
+				return parsed
 			})
 		} else if isRejection(err) {
 			err = pipeline.addRejection(ctx, position, err)

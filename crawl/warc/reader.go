@@ -44,6 +44,18 @@ func (r *Record) CountBytes() int {
 	return byteCount
 }
 
+// AppendTo appends a WARC file of this one record to buffer. It converts to the same
+// result, provided that the block is within the size limit.
+func (r *Record) AppendTo(buffer []byte) []byte {
+	buffer = append(buffer, "WARC/1.1\r\n"...)
+	for _, entry := range r.header {
+		// The shortest form, so that the header stays within maxHeaderBytes.
+		buffer = append(buffer, entry.name+":"+entry.value+"\n"...)
+	}
+	buffer = append(buffer, '\n')
+	return append(append(buffer, r.block...), terminator...)
+}
+
 // Reader splits a decompressed WARC stream into records. It is not safe for
 // concurrent use.
 type Reader struct {

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -136,8 +135,8 @@ func (r *inputReader) convertRecords(ctx context.Context, file *inputFile, strea
 		}
 		line = jsonl.AppendLine(line[:0], record.Change)
 		if len(line)-1 > crawl.MaxRecordBytes {
-			return r.pipeline.addProblem(ctx, problem{source: source, reason: crawl.ReasonRecordTooLarge, cause: fmt.Sprintf(
-				"the links of the page need %d bytes as a JSON line, the limit is %d (32 MiB); POST /v1/ingest accepts the record itself", len(line)-1, crawl.MaxRecordBytes)})
+			// Escapes and resolved URLs can make the line longer than its record.
+			return r.pipeline.addSeparateRequest(ctx, source, record.AppendOriginal(nil))
 		}
 		return r.pipeline.addLine(ctx, source, line[:len(line)-1], record.LinkStats.CountDropped())
 	})

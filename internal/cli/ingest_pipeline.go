@@ -51,7 +51,7 @@ type ingestBatch struct {
 	recordCount    int
 	progressByFile map[*inputFile]fileProgress
 	body           []byte
-	// lineSources has one item per line of body.
+	// lineSources has one item per line or WARC record of body.
 	lineSources     []recordSource
 	problems        []problem
 	skippedByReason map[string]int64
@@ -154,6 +154,19 @@ func (p *ingestPipeline) addLine(ctx context.Context, source recordSource, line 
 		batch.body = append(append(batch.body, line...), '\n')
 		batch.droppedLinks += int64(droppedLinks)
 	})
+}
+
+// addSeparateRequest sends body, one record in any input format, in a batch of its
+// own, because a request has only one format.
+func (p *ingestPipeline) addSeparateRequest(ctx context.Context, source recordSource, body []byte) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.flushLocked(ctx); err != nil {
+		return err
+	}
+	p.pending.body, p.pending.lineSources, p.pending.recordCount = body, []recordSource{source}, 1
+	p.pending.progressByFile[source.file] = fileProgress{RecordCount: 1}
+	return p.flushLocked(ctx)
 }
 
 func (p *ingestPipeline) addProblem(ctx context.Context, found problem) error {
@@ -267,10 +280,11 @@ func (p *ingestPipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*ap
 		return nil, fmt.Errorf("the gateway accounted for %d of the %d lines of a request", accountedCount, lineCount)
 	}
 	for _, rejection := range response.Rejections {
-		if rejection.Line < 1 || rejection.Line > lineCount {
-			return nil, fmt.Errorf("the gateway rejected line %d of a request of %d lines: %s", rejection.Line, lineCount, rejection.Cause)
+		lineNumber := cmp.Or(rejection.Line, rejection.Record)
+		if lineNumber < 1 || lineNumber > lineCount {
+			return nil, fmt.Errorf("the gateway rejected line %d of a request of %d lines: %s", lineNumber, lineCount, rejection.Cause)
 		}
-		batch.problems = append(batch.problems, problem{source: batch.lineSources[rejection.Line-1], reason: rejection.Reason, cause: rejection.Cause})
+		batch.problems = append(batch.problems, problem{source: batch.lineSources[lineNumber-1], reason: rejection.Reason, cause: rejection.Cause})
 	}
 	p.committedCount.Add(response.Committed)
 	return response, nil

@@ -205,3 +205,33 @@ func TestBackpressureDoesNotCountTowardTheRetryTimeout(t *testing.T) {
 	proxy.requireSuccess(t, "ingest", writeInputFile(t, "pages.jsonl", formatPageLine("https://a.example/")), "--retry-timeout", "1ms")
 	require.EqualValues(t, 4, requestCount.Load())
 }
+
+func TestIngestCommitsPageWhoseLinksExceedLineLimitAsJSON(t *testing.T) {
+	t.Parallel()
+	// JSON escapes each byte of an anchor to 6, and the base makes each URL long.
+	var page strings.Builder
+	page.WriteString("<base href=https://t.example/" + strings.Repeat("p", 150) + "/><a href=mailto:a></a>")
+	for index := range crawl.MaxLinksPerPage {
+		fmt.Fprintf(&page, "<a href=%d>%s</a>", index, strings.Repeat("\x01", crawl.MaxAnchorBytes))
+	}
+	formatResponse := func(url, body string) string {
+		return formatWARCRecord("response", url, "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n"+body)
+	}
+	const largeURL, link = "https://large.example/", "<a href=" + testTarget + ">target</a>"
+	largeLine := fmt.Sprintf(`{"url":%q,"fetched_at":"2020-01-01T00:00:00Z","html":"%s"}`, largeURL, strings.ReplaceAll(page.String(), "\x01", `\u0001`))
+	for name, content := range map[string]string{
+		"pages.warc":     formatResponse("https://a.example/", link) + formatResponse(largeURL, page.String()) + formatResponse("https://b.example/", link),
+		"pages.jsonl.gz": compressText(t, formatPageLine("https://a.example/", testTarget)+"\n"+largeLine+"\n"+formatPageLine("https://b.example/", testTarget)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			gateway := startIndex(t)
+			arguments := []string{"ingest", writeInputFile(t, name, content), "--json", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
+			summary := decodeResult[ingestSummary](t, gateway.requireSuccess(t, arguments...))
+			require.EqualValues(t, 3, summary.Committed)
+			require.EqualValues(t, 1, summary.DroppedLinks)
+			require.EqualValues(t, 3, decodeResult[ingestSummary](t, gateway.requireSuccess(t, arguments...)).ResumedRecords)
+			gateway.requireInlinkCount(t, 2)
+			require.Regexp(t, `outlinks +20,?000\n`, gateway.requireSuccess(t, "domain", largeURL).stdout)
+		})
+	}
+}
