@@ -288,13 +288,23 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 
 func TestCollectedSnapshotGives410(t *testing.T) {
 	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{Retention: 2 * time.Second}), defaultIngestLimits)
-	var err error
+	count, err := gateway.Count(t.Context(), targetURL, api.ReadOptions{Fresh: true})
+	require.NoError(t, err)
+	options := api.ReadOptions{Exact: count.Timestamp}
 	waitUntil(t, func() bool {
-		_, err = gateway.Count(t.Context(), targetURL, api.ReadOptions{Exact: 1})
+		_, err = gateway.Count(t.Context(), targetURL, options)
 		return err != nil
 	})
 	requireErrorCode(t, api.CodeSnapshotTooOld, err)
-	gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodGet, "/v1/inlinks?snapshot=1&url="+targetURL, "")
-	_, err = gateway.OpenExport(t.Context(), api.FilePages, api.ReadOptions{Exact: 1})
+	gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodGet, "/v1/inlinks?snapshot="+options.Exact.String()+"&url="+targetURL, "")
+	_, err = gateway.OpenExport(t.Context(), api.FilePages, options)
 	requireErrorCode(t, api.CodeSnapshotTooOld, err)
+}
+
+func TestSnapshotBeforeIndexCreationGives410(t *testing.T) {
+	t.Parallel()
+	gateway, _ := startSystem(t)
+	for _, path := range []string{"/v1/count?snapshot=1&url=" + targetURL, "/v1/export/pages.jsonl?snapshot=1"} {
+		require.Contains(t, gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodGet, path, "").Message, "precedes the creation")
+	}
 }

@@ -73,6 +73,10 @@ func (s *service) refuseFutureTimestamp(ctx context.Context, timestamp client.Ti
 // which satisfies every other option.
 func (s *service) openSnapshot(ctx context.Context, options api.ReadOptions) (*client.Snapshot, error) {
 	if options.Exact != 0 {
+		// A new cluster has no garbage collection to refuse the snapshot of an earlier one.
+		if creation := s.index.GetCreationTimestamp(); options.Exact < creation {
+			return nil, newError(api.CodeSnapshotTooOld, "snapshot %s precedes the creation of this index at %s; repeat the request without snapshot and cursor", options.Exact, creation)
+		}
 		return s.cluster.NewSnapshotAt(ctx, options.Exact)
 	}
 	if err := s.refuseFutureTimestamp(ctx, options.Minimum); err != nil {
