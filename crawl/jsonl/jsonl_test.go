@@ -56,7 +56,7 @@ func TestParseLineRejects(t *testing.T) {
 	}
 	for _, testCase := range []struct{ line, reason, message string }{
 		{``, crawl.ReasonInvalidJSON, "one JSON object"},
-		{`[{}]`, crawl.ReasonInvalidJSON, "one JSON object"},
+		{`[{}]`, crawl.ReasonInvalidJSON, "found a JSON array; jq"},
 		{linePrefix + `"links":[`, crawl.ReasonInvalidJSON, "unexpected end"},
 		{linePrefix + `"links":[],}`, crawl.ReasonInvalidJSON, "at byte 81"},
 		{linePrefix + `"links":[]}{}`, crawl.ReasonInvalidJSON, "end of the line"},

@@ -92,7 +92,10 @@ func (p *Parser) decodeLine(line []byte) error {
 	if !utf8.Valid(line) {
 		return crawl.NewRejection(crawl.ReasonInvalidUTF8, "line is not valid UTF-8; convert the input to UTF-8")
 	}
-	if p.scanner.unread = line; p.scanner.peekByte() != '{' {
+	if p.scanner.unread = line; p.scanner.peekByte() == '[' {
+		return crawl.NewRejection(crawl.ReasonInvalidJSON,
+			"expected one JSON object on each line, found a JSON array; jq -c '.[]' converts it to JSON Lines")
+	} else if p.scanner.peekByte() != '{' {
 		return crawl.NewRejection(crawl.ReasonInvalidJSON,
 			"expected one JSON object on each line, found %.40q", bytes.TrimSpace(line))
 	}
