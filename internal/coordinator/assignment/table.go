@@ -7,7 +7,7 @@
 //
 // A call only ever adds stores to the caller, which learns of them before their
 // previous worker learns of the loss. So a change leaves no store unserved. All
-// state is soft, and no safety property depends on it. journal/finding-work.md has
+// state is soft, and no safety property depends on it. journal/fan-out.md has
 // the alternatives.
 package assignment
 
