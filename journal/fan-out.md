@@ -49,7 +49,7 @@ On a busy 32-core machine at 1,000 a second, one pair gave 592 and 274 ms, with 
 | 12 | A store exited with "data engine: EOF" | The error of an interrupted snapshot stream was taken for a disk error | Fixed |
 | 48 | 4,700 roll-forwards a second with no dead client; p99 5.9 s at 30,000 a second | Locks were checked at 0.5 s, and live transactions held them longer | First check at 1.5 s |
 | 48 | Moves looked like the cause of the tail | Wrong: p99 was 3.0 s with moves and 3.5 s without, then 1.6 s without moves or transfers and 2.0 s with throttled moves | None |
-| 400 | 306 active workers, 87 pages indexed a second | Slow commits filled the slots, which activated workers, whose 400 connections each saturated their machines' tunnels, so leases expired and activated more | Only a slow observer asks for help; failures activate nobody; warm workers go first. At most 20 were active afterwards. |
+| 400 | 306 active workers, 87 pages indexed a second | Slow commits filled the slots, which activated workers, whose 400 connections each saturated their machines' tunnels, so leases expired and activated more | Only a slow observer asks for help; failures activate nobody; warm workers go first. Later samples had 6 to 20 active. |
 | 400 | Three stores stopped answering, and stayed so without load | Every primary was in the first `cm` shard, which got the lock checks of 2,600 shards | Random primaries, and 16 checks at a time per store. It did not recur. |
 
 ## 400 stores: not solved
@@ -58,5 +58,7 @@ After those changes, ingest took 39,000 of 50,000 changes a second while the bac
 
 1. **Shards multiply.** Bursts exceed the least split load of 4,000 rows a second, so there were 2,899 shards of 3 MB with a median load of 970, and 60 to 120 moves a second. Each transaction touches nearly every shard, so its cost grows with their number, and stores sent 2,000 messages a second each for 12,000 changes.
 2. **One conflict reruns a whole batch.** Shards reported 10,000 conflicts a second, and those that `wait` named were between two observer runs of one page. The likely cause is claims lost in moves or expired. A batch of 1,536 pages is then run three times and bisected, across 2,000 shards each time.
+
+The first loop also shows on 48 stores: a load that returned after a pause of a minute caused 54 splits, 265 moves and 10 s of high freshness. The split threshold follows the total load, so it probably falls to its minimum during a pause.
 
 Next: stop splitting by load at about two loaded shards per store, rerun a batch without the rows that conflicted, and tighten the copysets. On 48 stores each had 18 peers, and each message costs about 0.35 ms of tunnel and kernel time.
