@@ -38,7 +38,7 @@ RUNS: dict[str, tuple[str, str]] = {
     "oracle": ("oracle --duration 9s", ""),
     "queries": ("queries --preload 30000 --duration 10s", ""),
     "export": ("export", ""),
-    "many-inlinks": ("many-inlinks --inlinks 10000000 --duration 12s --gc-retention 1m", ""),
+    "many-inlinks": ("many-inlinks --inlinks 10000000 --duration 48s --gc-retention 1m", ""),
 }
 
 
