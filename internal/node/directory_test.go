@@ -36,10 +36,10 @@ func TestIdentityLivesAsLongAsItsDirectory(t *testing.T) {
 func TestUnusableDirectoryIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ fileName, content, expectedError string }{
-		"newer format":     {"IDENTITY", `{"formatVersion": 3, "role": "store", "nodeId": "1", "newField": true}`, "format version 3"},
+		"newer format":     {"IDENTITY", `{"formatVersion": 999, "role": "store", "nodeId": "1", "newField": true}`, "format version 999"},
 		"no format":        {"IDENTITY", `{}`, "format version 0"},
 		"corrupt identity": {"IDENTITY", `{"formatVer`, "IDENTITY"},
-		"other role":       {"IDENTITY", `{"formatVersion": 2, "role": "coordinator", "nodeId": "1"}`, "belongs to a coordinator"},
+		"other role":       {"IDENTITY", `{"formatVersion": 3, "role": "coordinator", "nodeId": "1"}`, "belongs to a coordinator"},
 		"no identity":      {"notes.txt", "unrelated", "use an empty directory"},
 	} {
 		t.Run(name, func(t *testing.T) {
