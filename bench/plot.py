@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots JSON files of "cutwater bench --endpoint" as SVG line charts."""
+"""Plots JSON files of "cutwater bench" as SVG line charts."""
 
 import argparse
 import json
@@ -100,6 +100,19 @@ def draw_curve(reports: list[Report]) -> str:
     return draw_chart(panels, x_axis, has_markers=True)
 
 
+def draw_load(reports: list[Report]) -> str:
+    runs = sorted((report["metrics"] for report in reports), key=lambda metrics: metrics["changes_per_s"])
+
+    def list_samples(name: str) -> list[Point]:
+        return [(metrics["changes_per_s"], metrics[name]) for metrics in runs]
+
+    panels = [
+        Panel("Freshness, ms", {"p50": list_samples("freshness_p50_ms"), "p99": list_samples("freshness_p99_ms")}),
+        Panel("Changes per CPU-second", {"": list_samples("changes_per_cpu_s")}),
+    ]
+    return draw_chart(panels, build_linear_axis("Changes per second", runs[-1]["changes_per_s"]), has_markers=True)
+
+
 def draw_timeline(report: Report) -> str:
     entries = report["timeline"]
 
@@ -122,16 +135,19 @@ def draw_timeline(report: Report) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("chart", choices=["curve", "timeline"], help="a file per cluster size, or one run by second")
+    charts = {"curve": draw_curve, "load": draw_load, "timeline": lambda reports: draw_timeline(reports[0])}
+    parser.add_argument("chart", choices=charts, help="a file per cluster size, a file per rate, or one run by second")
     parser.add_argument("report_paths", type=Path, nargs="+", metavar="JSON_FILE")
     parser.add_argument("--output", type=Path, required=True, help="SVG file to write")
     arguments = parser.parse_args()
     reports = [json.loads(path.read_text()) for path in arguments.report_paths]
-    if not all(report["passed"] and "store_processes" in report["metrics"] for report in reports):
-        parser.error("every file must be the first partition's, of a run with --endpoint that failed no check")
+    if not all(report["passed"] for report in reports):
+        parser.error("every file must be of a run that failed no check")
+    if arguments.chart != "load" and not all("store_processes" in report["metrics"] for report in reports):
+        parser.error("every file must be the first partition's, of a run with --endpoint")
     if arguments.chart == "timeline" and len(reports) > 1:
         parser.error("a timeline takes one file")
-    arguments.output.write_text(draw_curve(reports) if arguments.chart == "curve" else draw_timeline(reports[0]))
+    arguments.output.write_text(charts[arguments.chart](reports))
 
 
 if __name__ == "__main__":

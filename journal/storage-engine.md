@@ -1,0 +1,63 @@
+# The storage engine
+
+## Problem
+
+With Pebble the crawl cost 1,166 µs a change against a target of 667, and the estimated floor was 900 ([crawl-efficiency.md](crawl-efficiency.md)). Each of three replicas inserted, flushed and compacted 54 keys a change, at 0.7 to 0.9 µs a key for each pass. Denser link layouts had not helped ([reverse-link-layout.md](reverse-link-layout.md)).
+
+Most of that work serves features that this data does not use. Every key ends in a timestamp and is written once, so nothing needs sequence numbers, overwrites or an order among files. Pebble has no compaction filter, so garbage was deleted through the log: a scan, a Raft entry, and a tombstone on each replica for every dead key.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The leader builds Pebble tables, and followers ingest them | Not built. It saves two of three flushes, but every replica still compacts. |
+| Runs packed into large Pebble values | Not built. It is a second LSM on top of the first, and every byte passes through both. |
+| **A set of sorted runs for each shard** (`c99e1e3`) | Kept. The parent, `f3984a9`, is the last commit with Pebble. |
+
+The catalog could have stayed in Pebble, but a full disk there ends in a panic. A second `raftlog.Log` gives atomic, checksummed writes that return errors. Only Pebble's file system interface remains in use, for fault injection.
+
+`bench --rate 10000 --seed 1101` on an idle 32-core VM, alternating. All six runs passed their checks.
+
+| | Pebble | Sorted runs |
+|---|---|---|
+| Changes per CPU-second | 727, 824, 868 | 1,316, 1,411, 1,443 |
+| Stores, µs a change | 1,165, 1,023, 962 | 564, 528, 514 |
+| Freshness p99, s | 3.3, 0.63, 0.67 | 0.66, 0.52, 2.4 |
+| Inlinks p99, ms | 16.3, 11.6, 11.3 | 9.1, 8.8, 9.5 |
+| Peak memory of all nodes, GiB | 11.4 to 11.8 | 5.1 to 5.8 |
+
+The price is about 1,500 lines of our own in the path of every byte. [guard-removal-engine.md](guard-removal-engine.md) has its review, which found four defects. The deferred lock records, the write buffer and the replicated size estimates went away.
+
+## Later changes
+
+These were not each timed against their parent. The evidence is a share of the stores' CPU profile before and after, from single runs at different rates on a busy machine. Together with the gateway's changes they took the run above from 1,411 to 1,460, 1,570 and 1,671 (`a303d9f`, other seeds, a host with more contention).
+
+| Commit | Change | Evidence |
+|---|---|---|
+| `38b604e` | A hash index for memory runs that are read; followers merge 128 runs at once, not 8; a probing table for the leader's cells | Searches of memory runs 8.9% → 4.0%, their merges 5.4% → 3.0%, lock admission and release 6.9% → about 5% |
+| `b425efd` | Prefix-coded rows in a batch | Network 28.7 → 21.2 KB a change |
+| `6cec2ce` | Finer buffer sizes for gRPC | Clearing pooled buffers was 2% |
+| `5dfd80e` | Scans skip known spans of deleted cells | First page after losing 99% of 1 million links: 209 ms for the slowest query, p99 7.8 ms |
+| `e10837c` | Collect once half of a shard is below the safe point | Before it, a store rewrote 10.5 GB for 5.7 GB written, often for under 5% of garbage; collections in a run fell from 39 to 15–26 |
+| `a303d9f`, `f8a00ab` | Split at three times the load and four times the size | See the next section |
+
+## The disk is the next limit
+
+The first run on 3 million pages made 1,045 changes per CPU-second, with a p99 freshness of 3.6 s. 746 log writes took over 250 ms, up to 1.8 s. The three stores share one virtual disk, which wrote 4 GB at 328 MB/s under `dd`; `/proc/diskstats` showed 49 KB a change, or 490 MB/s. The benchmark's own figure of over 110 KB counts whole folios.
+
+One run each of `bench --preload 600000 --split-bytes 2GiB --rate 10000`:
+
+| Writing run files | Slow log writes in the preload, and in the run | Preload | Freshness p99 |
+|---|---|---|---|
+| `sync_file_range` each MiB | 94, 0 | over 40 s | 0.68 s |
+| **`fdatasync` every 4 MiB** (`c72bb9a`) | 4, 10 | under 30 s | 1.9 s |
+| The same, never deleting a file | 50, 0 | over 30 s | 0.78 s |
+
+That is too noisy to rank them. The periodic `fdatasync` stays because it bounds what a log fsync can queue behind. Deletion with `discard` was the other suspect, and is not the only cause.
+
+## Wrong guesses
+
+- That a tree of losers with offset-value codes would beat a heap. On 100 runs of links (`BenchmarkMergeMemoryRuns`) it took 74 to 116 ns a key against 65 to 102. Keys come in long streaks from one run, which the heap decides with one comparison. It was not committed.
+- That loading the next entry early would hide its cache miss: 81 to 120 ns.
+- That a pass over a key would cost 100 ns. Apply, flush and collection each cost about 200 to 280 ns on these machines, in flat profiles.
+- That collecting less often would save much. Merges would then do the rewriting: about two passes over each byte either way, by estimate.
