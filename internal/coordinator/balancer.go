@@ -113,7 +113,7 @@ func (b *balancer) plan() {
 		shards[index], indexes[shard.ID] = shard, index
 	}
 	b.loads, b.totalLoad = loads, max(totalLoad, loadDecay*b.totalLoad)
-	b.splitLoad.Store(int64(placement.ComputeSplitLoad(stores, b.totalLoad, b.config.ReplicaCount)))
+	b.splitLoad.Store(int64(placement.ComputeSplitLoad(stores, shards, b.totalLoad, b.config.ReplicaCount)))
 	b.mutex.Lock()
 	maps.DeleteFunc(b.reports, func(shardID uint64, status *pb.ShardStatus) bool {
 		_, exists := indexes[shardID]

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,8 +28,10 @@ const (
 	// would have to move them all, whereas the stores that receive one split it further.
 	maxLoadedLeaderCount = 16
 	splitTimeout         = 10 * time.Second
-	// overloadDuration is how long a shard's load must stay high before it splits.
-	overloadDuration = 2 * time.Second
+	// A shard splits once its load has been high for overloadDuration, and its mean over
+	// about sustainedLoadWindow is high too. From idle, twice the split load takes 7 s.
+	overloadDuration    = 2 * time.Second
+	sustainedLoadWindow = 10 * time.Second
 	// A shard is underused below these fractions of the size and load that split it.
 	underusedSizeDivisor = 8
 	underusedLoadDivisor = 50
@@ -44,6 +47,8 @@ type loadMeter struct {
 	// rowsPerSecond is valid once isMeasured is set.
 	rowsPerSecond float64
 	isMeasured    bool
+	// sustainedLoad is a slower mean of the rows per second, which starts at zero.
+	sustainedLoad float64
 	windowStart   time.Time
 	windowLoad    int
 	// The load has been high, or the shard underused, ever since these times.
@@ -88,6 +93,7 @@ func (m *loadMeter) update(now time.Time, byteCount int64, s *store) {
 		return
 	}
 	rate, splitLoad := float64(m.windowLoad)/elapsed.Seconds(), *s.splitLoad.Load()
+	m.sustainedLoad = rate + (m.sustainedLoad-rate)*math.Exp(-elapsed.Seconds()/sustainedLoadWindow.Seconds())
 	if m.isMeasured {
 		rate = (m.rowsPerSecond + rate) / 2
 	}
@@ -103,7 +109,7 @@ func (m *loadMeter) update(now time.Time, byteCount int64, s *store) {
 // findSplitRows returns, in order, the rows that cut a lasting high load into equal
 // pieces below splitLoad. A row that has most of the load yields fewer pieces, or none.
 func (m *loadMeter) findSplitRows(now time.Time, splitLoad float64) (rows [][]byte) {
-	if m.windowStart.Sub(m.overloadedSince) < overloadDuration || len(m.samples) < loadSampleCount/2 {
+	if m.windowStart.Sub(m.overloadedSince) < overloadDuration || m.sustainedLoad < splitLoad || len(m.samples) < loadSampleCount/2 {
 		return nil
 	}
 	m.overloadedSince = now

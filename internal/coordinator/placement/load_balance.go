@@ -16,25 +16,39 @@ const (
 	overloadMargin  = 0.15
 	underloadMargin = 0.25
 
-	// Load is split into at least loadedShardsPerStore shards per store, but not below
+	// Load is split into about loadedShardsPerStore shards per store, but not below
 	// minSplitLoad rows per second: every shard costs each transaction a request.
 	loadedShardsPerStore = 2
 	minSplitLoad         = 4000
+	// A shard counts as loaded from loadedFraction of the unscaled split load. Surplus
+	// loaded shards multiply the split load by up to maxSplitLoadFactor.
+	loadedFraction     = 1.0 / 8
+	maxSplitLoadFactor = 3
 )
 
 // ComputeSplitLoad returns the rows per second at which a shard should split, so that
 // totalLoad can be balanced. It is zero if every store holds every shard anyway.
-func ComputeSplitLoad(stores []Store, totalLoad float64, replicaCount int) float64 {
-	spareCount := -replicaCount
+//
+// A split does not divide the requests of large transactions, which go to both halves.
+// So the result grows with the number of loaded shards, or splits would not end.
+func ComputeSplitLoad(stores []Store, shards []Shard, totalLoad float64, replicaCount int) float64 {
+	var storeCount, loadedCount int
 	for _, store := range stores {
 		if store.State == StoreLive || store.State == StoreSuspect {
-			spareCount++
+			storeCount++
 		}
 	}
-	if spareCount <= 0 {
+	if storeCount <= replicaCount {
 		return 0
 	}
-	return max(minSplitLoad, totalLoad/float64(loadedShardsPerStore*spareCount))
+	splitLoad := max(minSplitLoad, totalLoad/float64(loadedShardsPerStore*(storeCount-replicaCount)))
+	for i := range shards {
+		if shards[i].Load >= loadedFraction*splitLoad {
+			loadedCount++
+		}
+	}
+	loadedRatio := float64(loadedCount) / float64(loadedShardsPerStore*storeCount)
+	return splitLoad * min(max(loadedRatio*loadedRatio, 1), maxSplitLoadFactor)
 }
 
 // loadBalancer spreads the replicas of heavy shards by load. It ignores the other
