@@ -26,6 +26,8 @@ type Move struct {
 	FromNodeID, ToNodeID uint64
 	// MinVoterCount is the least number of voters that a removal may leave.
 	MinVoterCount int
+	// BeforeTransfer, if set, is called before a leaving leader offers the leadership to nodeID.
+	BeforeTransfer func(nodeID uint64)
 }
 
 // AdvanceMove takes the next step of a move, if it can: add a learner, promote it
@@ -34,6 +36,7 @@ type Move struct {
 // Call it until it reports that the move is complete.
 func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error) {
 	var change *raftpb.ConfChange
+	var successorNodeID uint64
 	g.host.call(func() {
 		if g.leadership == nil || g.leadership.term != term {
 			err = ErrNotLeader
@@ -42,9 +45,15 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 		isComplete = g.membership.FindNode(move.FromNodeID) == nil &&
 			(move.ToNodeID == 0 || isVoter(g.membership.FindNode(move.ToNodeID)))
 		if !isComplete {
-			change, err = g.planMoveStep(move)
+			change, successorNodeID, err = g.planMoveStep(move)
 		}
 	})
+	if successorNodeID != 0 {
+		if move.BeforeTransfer != nil {
+			move.BeforeTransfer(successorNodeID)
+		}
+		g.TransferLeadership(successorNodeID)
+	}
 	if change == nil {
 		return isComplete, err
 	}
@@ -61,12 +70,13 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 
 func isVoter(member *pb.Member) bool { return member != nil && !member.IsLearner }
 
-// planMoveStep returns no change if the move has to wait.
-func (g *Group) planMoveStep(move Move) (*raftpb.ConfChange, error) {
+// planMoveStep returns no change if the move has to wait, or if the leadership must
+// first go to successorNodeID.
+func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNodeID uint64, err error) {
 	next := g.membership.CloneVT()
 	next.Version++
-	newChange := func(changeType raftpb.ConfChangeType, member *pb.Member) (*raftpb.ConfChange, error) {
-		return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: &member.ReplicaId, Context: pb.MustMarshal(next)}, nil
+	newChange := func(changeType raftpb.ConfChangeType, member *pb.Member) (*raftpb.ConfChange, uint64, error) {
+		return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: &member.ReplicaId, Context: pb.MustMarshal(next)}, 0, nil
 	}
 	caughtUp := g.listCaughtUpReplicas()
 	switch added := next.FindNode(move.ToNodeID); {
@@ -80,22 +90,20 @@ func (g *Group) planMoveStep(move Move) (*raftpb.ConfChange, error) {
 		added.IsLearner = false
 		return newChange(raftpb.ConfChangeAddNode, added)
 	default:
-		return nil, nil
+		return nil, 0, nil
 	}
 
 	removed := next.FindNode(move.FromNodeID)
 	next.Members = slices.DeleteFunc(next.Members, func(member *pb.Member) bool { return member == removed })
 	if !removed.IsLearner && next.CountVoters() < max(move.MinVoterCount, 1) {
-		return nil, fmt.Errorf("%w: %d remain of the required %d", ErrTooFewVoters, next.CountVoters(), move.MinVoterCount)
+		return nil, 0, fmt.Errorf("%w: %d remain of the required %d", ErrTooFewVoters, next.CountVoters(), move.MinVoterCount)
 	}
 	liveVoters := slices.DeleteFunc(caughtUp, func(replicaID uint64) bool { return !isVoter(next.FindReplica(replicaID)) })
 	if len(liveVoters) <= next.CountVoters()/2 {
-		return nil, nil
+		return nil, 0, nil
 	}
 	if removed.ReplicaId == g.id.Replica {
-		g.node.TransferLeader(liveVoters[len(liveVoters)-1])
-		g.markChanged()
-		return nil, nil
+		return nil, next.FindReplica(liveVoters[len(liveVoters)-1]).NodeId, nil
 	}
 	return newChange(raftpb.ConfChangeRemoveNode, removed)
 }

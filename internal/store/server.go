@@ -133,7 +133,9 @@ func (l *leader) move(request *pb.MoveRequest) error {
 	if request.ShardId != l.shard.Id {
 		return pb.NewFailure(pb.Failure_INVALID, "the rows of shard %d now belong to shard %d", request.ShardId, l.shard.Id)
 	}
-	isComplete, err := l.replica.group.AdvanceMove(l.term, multiraft.Move{FromNodeID: request.FromNodeId, ToNodeID: request.ToNodeId, MinVoterCount: int(request.MinVoterCount)})
+	isComplete, err := l.replica.group.AdvanceMove(l.term, multiraft.Move{
+		FromNodeID: request.FromNodeId, ToNodeID: request.ToNodeId, MinVoterCount: int(request.MinVoterCount), BeforeTransfer: l.handOverClaims,
+	})
 	switch {
 	case errors.Is(err, multiraft.ErrTooFewVoters):
 		return pb.NewFailure(pb.Failure_INVALID, "shard %d: %v", l.shard.Id, err)

@@ -156,6 +156,23 @@ func (f *fixture) rotateLeader(row string) {
 	}
 }
 
+// moveOnlyReplica moves the shard of row, which must have one replica, to another store.
+func (f *fixture) moveOnlyReplica(row string) {
+	f.t.Helper()
+	shard := f.findShard(row)
+	move := &pb.MoveRequest{ShardId: shard.Id, FromNodeId: shard.Membership.Members[0].NodeId}
+	f.waitUntil("another store is listed", func() bool {
+		storeIDs, _ := f.client.ListStores(f.ctx)
+		for _, storeID := range storeIDs {
+			if uint64(storeID) != move.FromNodeId {
+				move.ToNodeId = uint64(storeID)
+			}
+		}
+		return move.ToNodeId != 0
+	})
+	f.callRow(row, &pb.Request{Body: &pb.Request_Move{Move: move}})
+}
+
 // forEachLeaderChange runs test once for each event that discards the memory of
 // the leader of the rows from "t:m" on.
 func forEachLeaderChange(t *testing.T, test func(t *testing.T, f *fixture, changeLeader func())) {

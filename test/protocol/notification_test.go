@@ -132,13 +132,17 @@ func TestNotifiedRowsAreOfferedAfterLeaderChange(t *testing.T) {
 // them, and one of the two transactions would abort.
 func TestRunningClaimSurvivesPlannedLeaderChange(t *testing.T) {
 	t.Parallel()
-	for name, changeLeader := range map[string]func(*fixture){
-		"split":    func(f *fixture) { f.splitAt(fmt.Sprint("t:l", f.allocateTimestamp())) },
-		"transfer": func(f *fixture) { f.rotateLeader("t:m") },
+	for name, test := range map[string]struct {
+		replicaCount int
+		changeLeader func(*fixture)
+	}{
+		"split":    {3, func(f *fixture) { f.splitAt(fmt.Sprint("t:l", f.allocateTimestamp())) }},
+		"transfer": {3, func(f *fixture) { f.rotateLeader("t:m") }},
+		"move":     {1, func(f *fixture) { f.moveOnlyReplica("t:m") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFixture(t, clustertest.Options{StoreCount: 3})
+			f := startFixture(t, clustertest.Options{StoreCount: 3, ReplicaCount: test.replicaCount})
 			f.subscribe()
 			// A queue that forgets the claim always offers row m first. One that keeps it
 			// does so only if a stall lets the claim expire during the change.
@@ -146,7 +150,7 @@ func TestRunningClaimSurvivesPlannedLeaderChange(t *testing.T) {
 				f.setCells("x", "t:m")
 				running := f.claimRows(10)
 				committed := f.setCells("x", "t:n")
-				changeLeader(f)
+				test.changeLeader(f)
 				next := f.claimRows(1)
 				f.reportResult(running, client.RowResult{Row: "m", ProcessedThrough: committed})
 				f.reportResult(next, client.RowResult{Row: "n", ProcessedThrough: committed})
