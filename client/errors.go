@@ -38,9 +38,13 @@ func IsTransient(err error) bool {
 		errors.Is(err, ErrUndetermined) || errors.Is(err, ErrSnapshotTooOld)
 }
 
+// maxPrintedKeys is how many of its Keys the message of a ConflictError has.
+const maxPrintedKeys = 8
+
 // ConflictError is an ErrConflict with its cause.
 type ConflictError struct {
-	// Keys has some of the cells that another transaction wrote or locked.
+	// Keys has some of the cells that another transaction wrote or locked, from
+	// each shard that had a conflict.
 	Keys   []Key
 	Reason string
 }
@@ -49,7 +53,7 @@ func (e *ConflictError) Error() string {
 	if len(e.Keys) == 0 {
 		return fmt.Sprintf("%s: %s", ErrConflict, e.Reason)
 	}
-	return fmt.Sprintf("%s on %v: %s", ErrConflict, e.Keys, e.Reason)
+	return fmt.Sprintf("%s on %v: %s", ErrConflict, e.Keys[:min(len(e.Keys), maxPrintedKeys)], e.Reason)
 }
 
 // Is reports whether target is ErrConflict.

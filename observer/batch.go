@@ -12,13 +12,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 const (
 	// runTimeout bounds one transaction, so that a claim cannot be held for ever.
 	runTimeout = time.Minute
-	// maxConflictRetries is how often a batch is rerun whole before it is halved.
+	// maxConflictRetries is how often a batch is rerun before it is halved.
 	maxConflictRetries = 2
+	// maxConflictDelay bounds the wait before a batch is rerun with the same rows.
+	maxConflictDelay = 500 * time.Millisecond
 )
 
 // claimedRow is a notified row with the claim that holds it.
@@ -39,11 +42,20 @@ type batchRunner struct {
 }
 
 // process reports a result for each row, bisecting until the rows that fail are
-// alone. Rows that succeed are reported at once.
+// alone. Rows that a conflict names run after the others. Rows that succeed are
+// reported at once.
 func (r *batchRunner) process(ctx context.Context, rows []claimedRow) {
+	startTime := time.Now()
 	results, err := r.runTransaction(ctx, rows)
 	for retryCount := 0; retryCount < maxConflictRetries && isRetryable(err); retryCount++ {
 		r.repeatedRowCount.Add(uint64(len(rows)))
+		if conflicting, others := r.partitionByConflict(rows, err); len(conflicting) > 0 && len(others) > 0 {
+			defer r.process(ctx, conflicting)
+			rows = others
+		} else {
+			// The other transaction needs about as long as this one to release its locks.
+			_ = rpc.Sleep(ctx, min(time.Since(startTime), maxConflictDelay))
+		}
 		results, err = r.runTransaction(ctx, rows)
 	}
 	switch {
@@ -68,6 +80,27 @@ func (r *batchRunner) process(ctx context.Context, rows []claimedRow) {
 		}
 	}
 	r.reportResults(ctx, rows, results)
+}
+
+// partitionByConflict separates the rows in which err names a conflicting cell. Another
+// worker usually has the same rows, after a claim was lost.
+func (r *batchRunner) partitionByConflict(rows []claimedRow, err error) (conflicting, others []claimedRow) {
+	isConflicting := map[string]bool{}
+	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict {
+		for _, key := range conflict.Keys {
+			if key.Table == r.observer.Table {
+				isConflicting[key.Row] = true
+			}
+		}
+	}
+	for _, row := range rows {
+		if isConflicting[row.Row] {
+			conflicting = append(conflicting, row)
+		} else {
+			others = append(others, row)
+		}
+	}
+	return conflicting, others
 }
 
 // reportResults reports results[i] to the claim of rows[i], in parallel for all claims.

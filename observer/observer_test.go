@@ -257,6 +257,44 @@ func TestFailingRowIsIsolatedByBisection(t *testing.T) {
 	}
 }
 
+// The rows "03" and "12" are in different shards, and conflict in every run that has other rows too.
+func TestBatchIsRerunWithoutConflictingRows(t *testing.T) {
+	t.Parallel()
+	const rowCount = 16
+	f := startFixture(t)
+	require.NoError(t, f.client.Split(f.ctx, "source", "08"))
+	conflictingRows := []string{"03", "12"}
+	batchSizes := make(chan int, 100)
+	marker := newRunCounter("marker")
+	marker.Observe = func(ctx context.Context, transaction client.ReadWriter, rows []string) error {
+		batchSizes <- len(rows)
+		for _, row := range rows {
+			key := client.Key{Table: "source", Row: row, Column: "mark"}
+			if transaction.Set(key, nil); slices.Contains(conflictingRows, row) && len(rows) > len(conflictingRows) {
+				if _, err := f.client.Update(ctx, func(other client.ReadWriter) error { other.Set(key, nil); return nil }); err != nil {
+					return err
+				}
+			}
+		}
+		return newRunCounter("marker").Observe(ctx, transaction, rows)
+	}
+	require.NoError(t, observer.Register(f.ctx, f.client, marker))
+	committed := f.setRows(rowCount, "x")
+	require.Eventually(t, func() bool {
+		watermark, err := observer.GetWatermark(f.ctx, f.client, marker)
+		return err == nil && watermark.Backlog == rowCount
+	}, testTimeout, pollInterval)
+	f.startWorker(marker)
+	f.waitForObserver(marker, committed)
+	require.EqualValues(t, rowCount, f.getTotal(marker))
+	// The stores' claims can arrive in separate rounds, so the sizes of the batches vary.
+	observedCount := 0
+	for len(batchSizes) > 0 {
+		observedCount += <-batchSizes
+	}
+	require.Equal(t, 2*rowCount, observedCount, "each row is expected in one aborted and one committed run")
+}
+
 func TestOversizedBatchIsHalvedWithoutBlockingRows(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -157,7 +158,7 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 	if err != nil {
 		return err
 	}
-	var retries *errgroup.Group
+	var retries *retryGroup
 	done := make(chan *exchange, min(len(pieces), maxParallelCalls))
 	for sentCount, doneCount := 0, 0; doneCount < len(pieces); doneCount++ {
 		for ; sentCount < len(pieces) && sentCount-doneCount < cap(done); sentCount++ {
@@ -184,13 +185,13 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 			piece.low, failed = next, nil
 		}
 		if retries == nil {
-			retries = new(errgroup.Group)
+			retries = new(retryGroup)
 			retries.SetLimit(maxParallelCalls)
 		}
 		r.startRetry(ctx, retries, call, piece, failed)
 	}
 	if retries != nil {
-		err = cmp.Or(retries.Wait(), err)
+		err = cmp.Or(retries.waitForError(), err)
 	}
 	return err
 }
@@ -211,9 +212,33 @@ func (r *Router) partitionRows(ctx context.Context, call *RowsCall) ([]rowRange,
 	return pieces, nil
 }
 
+// retryGroup runs the pieces of a RowsCall that need a second request.
+type retryGroup struct {
+	errgroup.Group
+	mutex     sync.Mutex
+	conflicts []*pb.Cell
+}
+
+func (g *retryGroup) recordConflicts(err error) {
+	if failure, isFailure := errors.AsType[*pb.Failure](err); isFailure {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.conflicts = append(g.conflicts, failure.Conflicts...)
+	}
+}
+
+// waitForError returns the first error. A conflict names the cells of all shards.
+func (g *retryGroup) waitForError() error {
+	err := g.Wait()
+	if failure, isFailure := errors.AsType[*pb.Failure](err); isFailure && failure.Code == pb.Failure_CONFLICT {
+		failure.Conflicts = g.conflicts
+	}
+	return err
+}
+
 // startRetry requests the rows of piece until all are handled. failed, if not nil, is
 // the first attempt.
-func (r *Router) startRetry(ctx context.Context, group *errgroup.Group, call RowsCall, piece rowRange, failed *exchange) {
+func (r *Router) startRetry(ctx context.Context, group *retryGroup, call RowsCall, piece rowRange, failed *exchange) {
 	group.Go(func() error {
 		for low := piece.low; low < piece.high; failed = nil {
 			var high int
@@ -225,6 +250,7 @@ func (r *Router) startRetry(ctx context.Context, group *errgroup.Group, call Row
 				low, err = call.handleResponse(low, high, response)
 			}
 			if err != nil {
+				group.recordConflicts(err)
 				return err
 			}
 		}

@@ -8,8 +8,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxNamedConflicts is how many cells a conflict error names.
-const maxNamedConflicts = 8
+// maxNamedConflicts is how many cells a shard's conflict error names. It is meant to
+// cover the rows that an observer's batch has in one shard.
+const maxNamedConflicts = 64
 
 func checkFence(state *pb.ShardState, startTimestamp uint64) error {
 	if startTimestamp < state.Fence {
