@@ -77,3 +77,37 @@ It also found five tests that had become less strict, two of them shortened afte
 **The second campaign, with the same seeds and limits, passed all 200.** Its totals are in [docs/fault-testing.md](../docs/fault-testing.md#results).
 
 The run on separate machines was made twice, before the last engine settings and after the last fix. Both passed; the first had 17 faults and 170,000 changes.
+
+## After the new engine
+
+The storage engine, Raft quiescence, timestamp relays, shared Raft entries and the workers' assignment all changed after d70688c. So an author of none of them repeated the checks.
+
+**Separate machines** (5831321) passed at the first attempt. The earlier runs used `ingest`, whose retries hide what the gateway answered, so this one used an HTTP client that records each response. Its figures are in [docs/fault-testing.md](../docs/fault-testing.md#separate-machines). After the last power loss alone the stores counted 99 collections, 21 splits, 22 moves and 28 snapshots. No ingest request failed: the gateways held each until its shards were back.
+
+**A million changes** (5831321). The first attempt ran both tests at once, and filled the 24 GB disk; the stores exited with "no space left on device". Each passed on a disk of its own.
+
+**Data larger than memory** (5831321, 8-core VMs, one run each). The command was `cutwater bench --memory 256MiB --preload 780000 --rate 2000`, with the three stores in one memory cgroup, which counts their page cache. The directories held 11.0 to 12.6 GiB during the measurement, at least 4.4 times the cap.
+
+| | Cap of 2.5 GiB | No cap |
+|---|---|---|
+| Preload | 124 s | 78 s |
+| Changes per second | 1,993 | 1,994 |
+| Freshness p99 | 295 ms | 278 ms |
+| Count query p99 | 6.2 ms | 4.7 ms |
+| Inlinks query p99 | 7.1 ms | 5.2 ms |
+| Changes per CPU-second | 560 | 646 |
+| `verify` of 36.9 million links, which passed | 49 s | 39 s |
+
+The first attempt put all nine nodes and the load generator under 3 GiB, and the kernel killed nodes 58 times in under three minutes. `--memory` bounds only a store's engine: during the preload a store had about 570 MB resident, a worker up to 930 MB and the gateway 440 MB, 4 GB in all. With `GOMEMLIMIT=450MiB` they got through the preload under 4 GiB. That run was stopped, because the data shrinks by about 40% after a preload, to less than four times that cap.
+
+**Changed tests.** The fault harness's limits, schedule and checks are unchanged; even seeds now also use relays. Of the other changes to existing tests, these could have weakened one:
+
+| Test | Change | Judgement |
+|---|---|---|
+| `TestBalancesCounts` | Replica counts may differ from the mean by a quarter, up to 10, instead of 5%. | Looser. It follows a deliberate trade for fewer peers (a8621be), and guards no promise. The bound comes from the planner's own function, so the test would not notice a wider one. |
+| The placement simulator | Limits the cost of a store's incoming moves, not their number. | Equal for large shards, and looser by design for small ones. |
+| `TestMergeAbortsWhileFreezeIsNotDurable` | Blocks the catalog's fsync, not a table's. | As strict. With `confirmFreeze` not waiting for its checkpoint, it failed in 3 of 5 runs and did not end within 12 s in the others. Unmodified, it passed 5 of 5. |
+| `TestExportWritesEveryFileAtOneSnapshot` | Ignores the order of rows. | Right: exports promise none. |
+| `TestKillScenariosPass` | Accepts any worker as the victim. | Right: the scenario now kills the active one. |
+| `TestCollectionKeepsEveryAnswerAfterEachCommand` and two more | Removed. | Collection has no commands any more. It installs one file atomically, which `internal/store/compaction_test.go` covers. |
+| Tests of the write buffer and of Pebble's comparer | Removed with that code. | |
