@@ -74,7 +74,7 @@ A review of the changes since the baseline reproduced two more defects, which th
 
 It also found five tests that had become less strict, two of them shortened after timeouts on an overloaded machine. All five were restored.
 
-**The second campaign, with the same seeds and limits, passed all 200.** Its totals are in [docs/fault-testing.md](../docs/fault-testing.md#results).
+**The second campaign, with the same seeds and limits, passed all 200.** It had 6,726 faults and 890,012 commits.
 
 The run on separate machines was made twice, before the last engine settings and after the last fix. Both passed; the first had 17 faults and 170,000 changes.
 
@@ -82,7 +82,9 @@ The run on separate machines was made twice, before the last engine settings and
 
 The storage engine, Raft quiescence, timestamp relays, shared Raft entries and the workers' assignment all changed after d70688c. So an author of none of them repeated the checks.
 
-**Separate machines** (5831321) passed at the first attempt. The earlier runs used `ingest`, whose retries hide what the gateway answered, so this one used an HTTP client that records each response. Its figures are in [docs/fault-testing.md](../docs/fault-testing.md#separate-machines). After the last power loss alone the stores counted 99 collections, 21 splits, 22 moves and 28 snapshots. No ingest request failed: the gateways held each until its shards were back.
+**The campaign** (2f9ed4d) passed seeds 1001 to 1200 at the first attempt, with the same limits, in 16 minutes on one 32-core VM. The slowest seed took 90 s. Its totals are in [docs/fault-testing.md](../docs/fault-testing.md#results). Twenty other seeds had passed on 2-core VMs at b8b8065.
+
+**Separate machines** (5831321) passed at the first attempt. It precedes three changes that only the campaign covers: ec5e618, 2c05b78 and 9fde052. The earlier runs used `ingest`, whose retries hide what the gateway answered, so this one used an HTTP client that records each response. Its figures are in [docs/fault-testing.md](../docs/fault-testing.md#separate-machines). After the last power loss alone the stores counted 99 collections, 21 splits, 22 moves and 28 snapshots. No ingest request failed: the gateways held each until its shards were back.
 
 **A million changes** (5831321). The first attempt ran both tests at once, and filled the 24 GB disk; the stores exited with "no space left on device". Each passed on a disk of its own.
 
