@@ -52,13 +52,29 @@ On a busy 32-core machine at 1,000 a second, one pair gave 592 and 274 ms, with 
 | 400 | 306 active workers, 87 pages indexed a second | Slow commits filled the slots, which activated workers, whose 400 connections each saturated their machines' tunnels, so leases expired and activated more | Only a slow observer asks for help; failures activate nobody; warm workers go first. Later samples had 6 to 20 active. |
 | 400 | Three stores stopped answering, and stayed so without load | Every primary was in the first `cm` shard, which got the lock checks of 2,600 shards | Random primaries, and 16 checks at a time per store. It did not recur. |
 
-## 400 stores: not solved
+## 400 stores: two feedback loops
 
-After those changes, ingest took 39,000 of 50,000 changes a second while the backlog grew by 24,000 a second. The cluster was two minutes old and had been overloaded throughout, first by a stream without a preload whose pages conflict. Verify passed. Two feedback loops remain:
+After those changes, ingest took 39,000 of 50,000 changes a second while the backlog grew by 24,000 a second. The cluster was two minutes old and had been overloaded throughout, first by a stream without a preload whose pages conflict. Verify passed. There were two feedback loops:
 
 1. **Shards multiply.** Bursts exceed the least split load of 4,000 rows a second, so there were 2,899 shards of 3 MB with a median load of 970, and 60 to 120 moves a second. Each transaction touches nearly every shard, so its cost grows with their number, and stores sent 2,000 messages a second each for 12,000 changes.
 2. **One conflict reruns a whole batch.** Shards reported 10,000 conflicts a second, and those that `wait` named were between two observer runs of one page. The likely cause is claims lost in moves or expired. A batch of 1,536 pages is then run three times and bisected, across 2,000 shards each time.
 
 The first loop also shows on 48 stores: a load that returned after a pause of a minute caused 54 splits, 265 moves and 10 s of high freshness. The split threshold follows the total load, so it probably falls to its minimum during a pause.
 
-Next: stop splitting by load at about two loaded shards per store, rerun a batch without the rows that conflicted, and tighten the copysets. On 48 stores each had 18 peers, and each message costs about 0.35 ms of tunnel and kernel time.
+## 400 stores: the rate holds, the freshness does not
+
+| Change | Reason | By itself |
+|---|---|---|
+| `ec5e618`: a split needs a high 10 s mean, and the threshold rises with surplus loaded shards | Both halves of a shard get each large transaction's request, so a split does not divide that load | In a model of 400 stores, splits end below 2.5 shards a store |
+| `2c05b78`: moves hand over claims | Only explicit transfers did. A move transferred the leadership inside the Raft layer. | Its test fails without it |
+| `9fde052`: rows that a conflict names run apart | The error named the cells of one shard only, and nothing used them | Two conflicting rows of 16 cost 32 row runs, against 136 when no cell is named |
+
+On machines they were measured only together, and the set-up changed as well: 200 four-core machines instead of 400 of two cores, 25 worker machines instead of 8, and a preload. That run had 1,341 shards instead of 2,899, 773 conflicts in five minutes instead of 10,000 a second, and held 50,000 changes a second at p99 3.8 s. 32 stores hold the same at 1.7 s with a quarter of the CPU.
+
+What remains:
+
+- The aim of two loaded shards per store was missed: there were 3.4 shards a store on 400 and 5.3 on 32. Nearly all split during the preload, and only idle shards merge.
+- 400 stores send 14 messages per change, against 2.6 on 32. Tighter copysets were not tried.
+- Replicas move when the load pauses, and a load that then resumes starts with 4 to 8 s of freshness.
+- In the burst on 32 stores, one gateway's ingest nearly stopped for 30 s. The cause was not found.
+- `verify` of 9 million pages took 390 s on 32 stores and 646 s on 400.
