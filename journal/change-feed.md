@@ -52,6 +52,8 @@ Changes per CPU-second of whole runs, alternating, without and with a feed:
 
 With seeds 61 to 64 the run with the feed had the higher rate each time, by 12 to 18%, which shows only that the machine decided them. With seeds 71 to 75 the rates were 31,925; 32,927; 37,094; 25,233 and 27,290 without a feed, and 29,066; 34,533; 26,175; 15,202 and 27,839 with one. Those runs also count the idle CPU of the 6 to 12 s in which the feed catches up. So the profiles give about 9% at 8,000 changes a second, and at saturation the bound is not established and may be missed.
 
+On an idle machine, saturated for 15 s, the rates were 38,053; 34,663 and 32,772 without a feed, and 28,778; 29,135 and 35,127 with one.
+
 I guessed that a saturated feed waits for its requests, and raised the read-ahead from two pages a shard to eight. In three pairs the slowest batch took 9.3 to 10.4 s against 6.4 to 9.7 s, and CPU per change rose by 14 to 23%. It was not committed. The next thing to try is encoding shards in parallel into ordered buffers.
 
 ## Retention

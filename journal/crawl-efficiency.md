@@ -1,6 +1,6 @@
 # CPU per page change
 
-The target is 1,500 changes per CPU-second, or 667 µs a change for the whole cluster. It is not met. [docs/performance.md](../docs/performance.md) has the present figures.
+The target is 1,500 changes per CPU-second, or 667 µs a change for the whole cluster. [docs/performance.md](../docs/performance.md) has the present figures. All but the last section describe the store on Pebble, which [storage-engine.md](storage-engine.md) then replaced.
 
 ## What a change is
 
@@ -67,3 +67,21 @@ Part of the gain of a deep level 0 is compaction that a 60-second run never reac
 At 15,000 changes a second and depth 10, the stores' CPU was compaction 28%, apply 20% (skip list 14%), reads 17%, flush 11%, collection 3%, and the log and transport 5%.
 
 PostgreSQL pays once to find where a link goes, and its standbys replay page changes. Here each of three replicas sorts, flushes and compacts every key. One replica reaches 1,882 changes per CPU-second against 810 with three, on the same input. So the largest step left is to do that work once: the leader builds table files and followers ingest them. Smaller ones are blind revisions (4%, see [page-storage.md](page-storage.md)), following a reference without a second seek (2%), and prefix-coding rows in the log.
+
+## With sorted runs
+
+Three profiles of 40 s at 10,000 changes a second (`a303d9f`), in µs a change over all three stores:
+
+| Part | µs |
+|---|---|
+| Collections and merges, a third of it compression | 75 to 114 |
+| Apply | 59 to 65 |
+| Reads, queries included | 52 to 58 |
+| Flushes | 49 to 54 |
+| Raft log | 21 to 25 |
+| Prewrites | 18 to 20 |
+| gRPC, the scheduler, the Raft loop and the rest | 120 to 135 |
+
+The gateway, workers and coordinators add about 180 µs, of which about 60 are for the queries. No part is above a fifth of the whole.
+
+Twice PostgreSQL is about 295 µs a change in the peer run, against 466 measured. By estimate, files that only the leader builds would save 85 µs, and counts derived from the link rows 65. That gives a limit of about 315 µs, or 1.9 times PostgreSQL, with both. Neither was built.

@@ -26,7 +26,7 @@ The catalog could have stayed in Pebble, but a full disk there ends in a panic. 
 | Inlinks p99, ms | 16.3, 11.6, 11.3 | 9.1, 8.8, 9.5 |
 | Peak memory of all nodes, GiB | 11.4 to 11.8 | 5.1 to 5.8 |
 
-The price is about 1,500 lines of our own in the path of every byte. [guard-removal-engine.md](guard-removal-engine.md) has its review, which found four defects. The deferred lock records, the write buffer and the replicated size estimates went away.
+The price is about 1,800 lines of our own in the path of every byte. [guard-removal-engine.md](guard-removal-engine.md) has its review, which found four defects. The deferred lock records, the write buffer and the replicated size estimates went away.
 
 ## Later changes
 
@@ -54,6 +54,10 @@ One run each of `bench --preload 600000 --split-bytes 2GiB --rate 10000`:
 | The same, never deleting a file | 50, 0 | over 30 s | 0.78 s |
 
 That is too noisy to rank them. The periodic `fdatasync` stays because it bounds what a log fsync can queue behind. Deletion with `discard` was the other suspect, and is not the only cause.
+
+With both changes, three runs on 3 million pages made 1,307, 1,394 and 1,400 changes per CPU-second, at a p99 freshness of 1.9, 3.7 and 2.6 s. The slow seconds come in bursts of 10 to 30 s, which fits three replicas collecting the same shards at once. Not tried: making a compaction pause in proportion to its last `fdatasync`.
+
+Skipping deleted cells works at 4 million, and not at 10 million, where every query took 1.9 s for the 8 s measured. The cause was not isolated. A shard remembers 128 spans of 100,000 cells, and a leader change forgets them.
 
 ## Wrong guesses
 
