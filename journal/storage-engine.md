@@ -59,6 +59,8 @@ With both changes, three runs on 3 million pages made 1,307, 1,394 and 1,400 cha
 
 Skipping deleted cells works at 4 million, and not at 10 million, where every query took 1.9 s for the 8 s measured. The cause was not isolated. A shard remembers 128 spans of 100,000 cells, and a leader change forgets them.
 
+One of six runs of `bench --saturate --duration 15s --preload 20000` (`384b0a5`, seed 1623) had not ended after about 5 minutes, mostly idle. Its output was not kept, and the cause is unknown.
+
 ## Wrong guesses
 
 - That a tree of losers with offset-value codes would beat a heap. On 100 runs of links (`BenchmarkMergeMemoryRuns`) it took 74 to 116 ns a key against 65 to 102. Keys come in long streaks from one run, which the heap decides with one comparison. It was not committed.
