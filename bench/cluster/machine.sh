@@ -44,7 +44,7 @@ start_nodes() {
     for ((index = 0; index < ${count:-1}; index++)); do
       name=$role-$host-$index port=$((first_ports[$role] + index))
       flags=(--name "$name" --coordinators "$coordinators")
-      [[ $role == worker ]] || flags+=(--listen "0.0.0.0:$port" --debug-listen "127.0.0.1:$((port + 1000))")
+      [[ $role == worker ]] || flags+=(--listen "0.0.0.0:$port" --debug --monitor-listen "127.0.0.1:$((port + 1000))")
       [[ $role == worker || $role == gateway ]] || flags+=(--advertise "$host:$port" --data-dir "$directory/$name")
       [[ $role != store ]] || flags+=(--failure-domain "$host")
       supervise_node "$directory/$name" "$executable" "$role" "${flags[@]}" "${extra_flags[@]}" </dev/null &>/dev/null &

@@ -83,7 +83,7 @@ is the headline figure. A run that fails a check exits with 1.
 	flags.Lookup("gc-retention").Usage = "how long old snapshots stay readable"
 	addStoreTuningFlags(command, &config.StoreMemoryBytes, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
-	flags.BoolVar(&config.EnableDebug, "debug", false, "serve /debug/pprof/ on every node; cluster.json lists the addresses")
+	flags.BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 
 	command.MarkFlagsMutuallyExclusive("rate", "saturate")
 	command.MarkFlagsMutuallyExclusive("sustained", "preload")

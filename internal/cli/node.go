@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
-	"net/http/pprof"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -40,13 +37,13 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 	var (
 		options                    nodeOptions
 		logLevel                   slog.Level
-		debugAddress               string
+		monitor                    monitorOptions
 		logsJSON, exitOnStdinClose bool
 	)
 	flags := command.Flags()
 	flags.StringSliceVar(&options.coordinators, "coordinators", nil, "comma-separated `addresses` of all coordinators (default $"+coordinatorsVariable+")")
 	flags.StringVar(&options.name, "name", "", "`name` of the node in status and logs")
-	addAddressFlag(command, &debugAddress, "debug-listen", "serve /debug/pprof/ on this loopback address")
+	monitor.addFlags(command)
 	addLogLevelFlag(command, &logLevel, "level of the log on stderr")
 	flags.BoolVar(&logsJSON, "log-json", false, "write the log as JSON Lines")
 	flags.BoolVar(&exitOnStdinClose, "exit-on-stdin-close", false, "exit when stdin is closed, so as not to outlive a supervisor")
@@ -61,13 +58,11 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if exitOnStdinClose {
 			go exitAfterClose(command.InOrStdin(), cancel)
 		}
-		if debugAddress != "" {
-			server, err := startDebugServer(debugAddress, options.logger)
-			if err != nil {
-				return err
-			}
-			defer server.Close()
+		stopMonitor, err := monitor.startServer(options)
+		if err != nil {
+			return err
 		}
+		defer stopMonitor()
 		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version)
 		defer runtime.KeepAlive(tuneCollector(command.Name()))
 		err = run(ctx, options)
@@ -148,34 +143,4 @@ func exitAfterClose(stdin io.Reader, stop func()) {
 	stop()
 	time.Sleep(orphanExitTimeout)
 	os.Exit(exitFailure)
-}
-
-// startDebugServer serves net/http/pprof on address. It must be a loopback address,
-// since profiles expose the process and have no authentication.
-func startDebugServer(address string, logger *slog.Logger) (*http.Server, error) {
-	const (
-		mutexProfileFraction = 100
-		readHeaderTimeout    = 10 * time.Second
-	)
-	if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return nil, newUsageError("--debug-listen %s is not a loopback address", address)
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("--debug-listen: %w", err)
-	}
-	runtime.SetMutexProfileFraction(mutexProfileFraction)
-	routes := http.NewServeMux()
-	routes.HandleFunc("/debug/pprof/", pprof.Index)
-	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: readHeaderTimeout}
-	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			logger.Error("the debug server failed", "error", err)
-		}
-	}()
-	logger.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
-	return server, nil
 }

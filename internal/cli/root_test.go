@@ -38,12 +38,12 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 		"up --data-dir D --stores 0":         "expected an integer from 1",
 		"up --data-dir D --memory much":      "expected a positive size",
 		"up --data-dir D --replicas 5":       "replica count 5 is not between 1 and the store count 3",
-		"up --data-dir D --base-port 65535":  "ports 65535 to 65541",
+		"up --data-dir D --base-port 65535":  "ports 65535 to 65550",
 		"worker":                             "--coordinators or CUTWATER_COORDINATORS is required",
 		"worker --coordinators localhost":    "expected host:port",
 		"worker --log-level loud":            "expected debug, info, warn or error",
 
-		"worker --coordinators 127.0.0.1:1 --debug-listen :6060":                   "not a loopback address",
+		"worker --coordinators 127.0.0.1:1 --monitor-listen :6060":                 "not a loopback address",
 		"store --data-dir D --coordinators 127.0.0.1:1 --listen 0.0.0.0:1":         "set --advertise",
 		"coordinator --data-dir D --coordinators 127.0.0.1:1 --listen 127.0.0.1:2": "does not include this node's address",
 	} {

@@ -46,7 +46,7 @@ endpoint and processes. The logs are in D/logs.`,
 	addStoreTuningFlags(command, &config.StoreMemoryBytes, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
 	addLogLevelFlag(command, &config.LogLevel, "level of the logs of the nodes")
-	command.Flags().BoolVar(&config.EnableDebug, "debug", false, "serve /debug/pprof/ on every node; cluster.json lists the addresses")
+	command.Flags().BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the content of cluster.json once the cluster serves")
 	return command
 }

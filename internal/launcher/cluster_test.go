@@ -124,7 +124,7 @@ func TestClusterServesStopsAndReopens(t *testing.T) {
 	require.Equal(t, filepath.Join(config.DataDirectory, "store-4"), findProcess(processes, "store-4").DataDirectory)
 	addInlink(t, cluster.Endpoint(), 1)
 	for _, process := range processes {
-		response, err := http.Get("http://" + process.DebugAddress + "/debug/pprof/heap")
+		response, err := http.Get("http://" + process.MonitorAddress + "/debug/pprof/heap")
 		require.NoError(t, err)
 		response.Body.Close()
 		require.Equal(t, http.StatusOK, response.StatusCode, process.Name)

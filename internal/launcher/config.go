@@ -67,7 +67,7 @@ type Config struct {
 	// WorkerConcurrency is the number of batches that each worker processes at once.
 	WorkerConcurrency int
 
-	// EnableDebug makes every node serve net/http/pprof at its Process.DebugAddress.
+	// EnableDebug makes every node serve net/http/pprof at its Process.MonitorAddress.
 	EnableDebug bool
 	// LogLevel is the minimum level of the logs of the nodes.
 	LogLevel slog.Level
@@ -131,9 +131,6 @@ func (c *Config) validate() error {
 
 // countPorts returns the number of consecutive ports that the cluster listens on.
 func (c *Config) countPorts() int {
-	listenerCount := 1 + coordinatorCount + c.StoreCount
-	if c.EnableDebug {
-		return 2*listenerCount + c.WorkerCount
-	}
-	return listenerCount
+	// Every node has a monitoring port, and all but the workers have a second port.
+	return 2*(1+coordinatorCount+c.StoreCount) + c.WorkerCount
 }

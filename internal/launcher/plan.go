@@ -31,8 +31,8 @@ type Process struct {
 	DataDirectory string `json:"data_dir"`
 	// Address is the listen address, and empty for a worker.
 	Address string `json:"address,omitempty"`
-	// DebugAddress serves /debug/pprof/ if Config.EnableDebug is set.
-	DebugAddress string `json:"debug_address,omitempty"`
+	// MonitorAddress serves /metrics, /healthz and /readyz.
+	MonitorAddress string `json:"monitor_address"`
 	// LogFile receives the stdout and stderr of the node.
 	LogFile string `json:"log_file"`
 }
@@ -51,7 +51,7 @@ func listCoordinatorAddresses(config *Config) []string {
 func planNodes(config *Config) []*node {
 	coordinators := listCoordinatorAddresses(config)
 	firstStorePort := config.BasePort + 1 + coordinatorCount
-	firstDebugPort := firstStorePort + config.StoreCount
+	firstMonitorPort := firstStorePort + config.StoreCount
 
 	var nodes []*node
 	addNode := func(role Role, index int, address string) {
@@ -60,9 +60,7 @@ func planNodes(config *Config) []*node {
 		if role == RoleCoordinator || role == RoleStore {
 			process.DataDirectory = filepath.Join(config.DataDirectory, name)
 		}
-		if config.EnableDebug {
-			process.DebugAddress = formatAddress(firstDebugPort + len(nodes))
-		}
+		process.MonitorAddress = formatAddress(firstMonitorPort + len(nodes))
 		nodes = append(nodes, &node{process: process, arguments: buildArguments(config, process, coordinators)})
 	}
 	for index, address := range coordinators {
@@ -83,7 +81,8 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 	arguments := []string{string(process.Role), "--name=" + process.Name, "--coordinators=" + strings.Join(coordinators, ","), "--exit-on-stdin-close"}
 	arguments = appendFlag(arguments, "data-dir", process.DataDirectory)
 	arguments = appendFlag(arguments, "listen", process.Address)
-	arguments = appendFlag(arguments, "debug-listen", process.DebugAddress)
+	arguments = appendFlag(arguments, "monitor-listen", process.MonitorAddress)
+	arguments = appendFlag(arguments, "debug", config.EnableDebug)
 	arguments = appendFlag(arguments, "log-level", config.LogLevel)
 	switch process.Role {
 	case RoleCoordinator:

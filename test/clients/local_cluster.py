@@ -13,7 +13,7 @@ REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BINARY_PATH = REPOSITORY_ROOT / "bin" / "cutwater"
 COMMAND_TIMEOUT_SECONDS = 180
 # A gateway, three coordinators and three stores.
-CLUSTER_PORT_COUNT = 7
+CLUSTER_PORT_COUNT = 16
 
 
 class Cluster:
