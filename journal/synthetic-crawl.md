@@ -54,3 +54,7 @@ The stores keep working after the backlog has drained. At 2,000 changes/s for 30
 Network bytes come from `sock_diag` for the nodes' own sockets. The counters of the loopback interface would include the load generator and every other program.
 
 One polling loop per probe would have added about as many requests as the background queries. Due probes share one lookup every 20 ms instead. A lookup reads at the oldest stable timestamp of all its shards, which can only overstate freshness.
+
+## Counting disk writes
+
+The benchmark first took `write_bytes` from `/proc/PID/io`. That grows by a whole page cache folio whenever a write dirties one, and gave over 110 KB a change in a long run where the device received 49 KB. The nodes now count their own writes, and a page for each fsync. With 100,000 changes on a loop device that nothing else used, they counted 27,916 bytes a change and `/proc/diskstats` 28,124. At 500 changes a second the file system's journal is a larger share, which they do not see.

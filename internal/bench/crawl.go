@@ -43,8 +43,10 @@ type crawlRun struct {
 	endIndex int64
 	// unsentCount counts the scheduled changes that no sender took in time.
 	unsentCount int64
-	// firstCounts has the nodes' event counts at the start of the load.
-	firstCounts map[string]int64
+	// firstCounts and firstDiskBytes are the nodes' event counts and disk writes at the
+	// start of the load.
+	firstCounts    map[string]int64
+	firstDiskBytes int64
 }
 
 func runCrawl(ctx context.Context, s *session) error {
@@ -85,7 +87,9 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	r.report.addMetric(metricSettleSeconds, "Disk writes continued after the drain for", r.settleTime.Seconds(), "s")
 	r.report.addMetric("settle_cpu_s", "Cluster CPU time after the drain, counted", (last.sumCPUTime() - drained.sumCPUTime()).Seconds(), "s")
 	// The usage includes the changes with which partitions completed the prefix.
-	meter.addMetrics(r.report, first, last, float64(r.endIndex-firstIndex-r.load.unchangedCount.Load()), r.elapsed+r.settleTime)
+	changeCount := float64(r.endIndex - firstIndex - r.load.unchangedCount.Load())
+	meter.addMetrics(r.report, first, last, changeCount, r.elapsed+r.settleTime)
+	r.report.addMetric("disk_bytes_per_change", "Disk writes per change", float64(r.counters.getUsage().sumDiskBytes()-r.firstDiskBytes)/changeCount, "bytes")
 	return r.checkIndex(ctx, r.generator, r.endIndex)
 }
 
@@ -154,7 +158,7 @@ func (s *session) preloadIndex(ctx context.Context, changeCount int64) error {
 // measureLoad sends changes, probes and queries until the backlog has drained.
 func (r *crawlRun) measureLoad(ctx context.Context, firstIndex int64) error {
 	r.readStatus(ctx)
-	r.firstCounts = r.counters.sumEvents()
+	r.firstCounts, r.firstDiskBytes = r.counters.sumEvents(), r.counters.getUsage().sumDiskBytes()
 	startTimes, err := exchange(ctx, r.session, "start", time.Now())
 	if err != nil {
 		return err

@@ -25,8 +25,9 @@ const (
 
 // processUsage holds the totals of one process since it started.
 type processUsage struct {
-	role             launcher.Role
-	cpuTime          time.Duration
+	role    launcher.Role
+	cpuTime time.Duration
+	// diskBytesWritten is overstated if it comes from the kernel, which counts whole folios.
 	diskBytesWritten int64
 	// residentBytes is the current value, or the peak if the node reported it.
 	residentBytes int64
@@ -177,7 +178,6 @@ func (m *usageMeter) addMetrics(report *Report, first, last usageSnapshot, chang
 		report.addMetric(fmt.Sprintf("cpu_%s_us_per_change", role), fmt.Sprintf("CPU per change, %ss", role), float64(cpuTimeByRole[role].Microseconds())/changeCount, "µs")
 	}
 	report.addMetric("load_generator_cpu_s", "Load generator CPU time, not counted", (last.loadGeneratorTime - first.loadGeneratorTime).Seconds(), "s")
-	report.addMetric("disk_bytes_per_change", "Disk writes per change", float64(last.sumDiskBytes()-first.sumDiskBytes())/changeCount, "bytes")
 	if m.cluster == nil {
 		addReportedMetrics(report, first, last, changeCount, elapsed)
 		return

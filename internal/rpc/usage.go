@@ -10,18 +10,19 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// diskBlockBytes is the unit of ru_oublock in getrusage(2).
-const diskBlockBytes = 512
-
 var (
 	processID                       = rand.Uint64()
 	sentMessageCount, sentByteCount atomic.Int64
+	diskByteCount                   atomic.Int64
 )
 
 func recordSentMessage(byteCount int) {
 	sentMessageCount.Add(1)
 	sentByteCount.Add(int64(byteCount))
 }
+
+// RecordDiskWrite adds byteCount to the disk writes of this process.
+func RecordDiskWrite(byteCount int) { diskByteCount.Add(int64(byteCount)) }
 
 // ReadUsage returns the totals of this process since it started.
 func ReadUsage() *pb.ProcessUsage {
@@ -34,7 +35,7 @@ func ReadUsage() *pb.ProcessUsage {
 	return &pb.ProcessUsage{
 		ProcessId:         processID,
 		CpuMicroseconds:   time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds(),
-		DiskBytesWritten:  usage.Oublock * diskBlockBytes,
+		DiskBytesWritten:  diskByteCount.Load(),
 		SentMessageCount:  sentMessageCount.Load(),
 		SentBytes:         sentByteCount.Load(),
 		PeakResidentBytes: usage.Maxrss,

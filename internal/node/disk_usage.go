@@ -1,0 +1,53 @@
+package node
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+// syncOverheadBytes is the page that a sync writes out partly filled, and that the
+// next append makes dirty again.
+const syncOverheadBytes = 4096
+
+// countingFS adds the writes to its files to the usage of the process. The kernel's
+// count for a process is no substitute: it includes the whole page cache folio, of
+// up to 2 MiB, each time a write makes one dirty.
+type countingFS struct{ vfs.FS }
+
+func (f countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return countWrites(f.FS.Create(name, category))
+}
+
+func (f countingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return countWrites(f.FS.OpenReadWrite(name, category, options...))
+}
+
+func countWrites(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return countingFile{file}, nil
+}
+
+type countingFile struct{ vfs.File }
+
+func (f countingFile) Write(data []byte) (int, error) {
+	rpc.RecordDiskWrite(len(data))
+	return f.File.Write(data)
+}
+
+func (f countingFile) WriteAt(data []byte, offset int64) (int, error) {
+	rpc.RecordDiskWrite(len(data))
+	return f.File.WriteAt(data, offset)
+}
+
+func (f countingFile) Sync() error {
+	rpc.RecordDiskWrite(syncOverheadBytes)
+	return f.File.Sync()
+}
+
+func (f countingFile) SyncData() error {
+	rpc.RecordDiskWrite(syncOverheadBytes)
+	return f.File.SyncData()
+}
