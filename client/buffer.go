@@ -277,7 +277,8 @@ type encodedRows struct {
 	rows   [][]byte
 	// bounds has the start of each row, and the end of the last.
 	bounds []rowBound
-	// primaryIndex is the first row that sets or deletes a cell, or else zero.
+	// primaryIndex is a row that sets or deletes a cell, or else the first that has more
+	// than read locks. It is negative if there is no such row.
 	primaryIndex int
 }
 
@@ -299,13 +300,16 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 	// Large transactions all begin in the same shard, which would decide every one of
 	// them and answer every check of their locks.
 	const minRandomPrimaryWrites = 64
-	lastPrimaryWrite := 0
+	lastPrimaryWrite, firstWrittenRow := 0, -1
 	if len(b.writes) >= minRandomPrimaryWrites {
 		lastPrimaryWrite = rand.N(len(b.writes))
 	}
 	for index, w := range b.writes {
 		if (encoded.primaryIndex < 0 || index <= lastPrimaryWrite) && w.operation.GetTargetKind() == mvcc.OperationSet {
 			encoded.primaryIndex = len(encoded.rows)
+		}
+		if firstWrittenRow < 0 && w.operation != mvcc.OperationReadLock {
+			firstWrittenRow = len(encoded.rows)
 		}
 		mutationBytes += int(w.columnLength) + int(w.valueLength) + maxMutationFramingBytes
 		row := b.getRow(w)
@@ -324,7 +328,7 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 		mutationBytes, sharedLength = 0, nextSharedLength
 		encoded.rows, encoded.bounds = append(encoded.rows, slices.Clip(row)), append(encoded.bounds, rowBound{index + 1, byteCount})
 	}
-	b.rows, b.bounds, encoded.primaryIndex = encoded.rows, encoded.bounds, max(encoded.primaryIndex, 0)
+	b.rows, b.bounds, encoded.primaryIndex = encoded.rows, encoded.bounds, max(encoded.primaryIndex, firstWrittenRow)
 	return encoded, nil
 }
 

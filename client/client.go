@@ -3,7 +3,8 @@
 //
 // Transactions have snapshot isolation. Each reads the database as of its start
 // timestamp, and of two overlapping transactions that set or delete the same
-// cell at most one commits. Adding to a counter never conflicts.
+// cell at most one commits. Adding to a counter never conflicts. LockForRead
+// extends the conflict to a cell that a transaction only reads.
 //
 //	_, err := c.Update(ctx, func(transaction client.ReadWriter) error {
 //		cell, err := transaction.Get(ctx, key)

@@ -28,6 +28,11 @@ type ReadWriter interface {
 	Add(key Key, deltas ...int64)
 	// Notify makes the observers of a column run for a row, without writing to it.
 	Notify(key Key)
+	// LockForRead makes this transaction conflict with every overlapping one that sets
+	// or deletes the cell, which need not exist. That prevents write skew. Any number
+	// of transactions can hold the read lock of a cell, and it delays no read. It is
+	// taken at the commit, and only if the transaction writes something.
+	LockForRead(key Key)
 }
 
 // Transaction is a ReadWriter that can commit. Until then it holds nothing in
@@ -78,6 +83,9 @@ func (t *Transaction) Add(key Key, deltas ...int64) {
 // Notify makes the observers of a column run for a row, without writing to it.
 func (t *Transaction) Notify(key Key) { t.writes.appendWrite(mvcc.OperationNotify, key, nil) }
 
+// LockForRead makes this transaction conflict with overlapping writers of a cell.
+func (t *Transaction) LockForRead(key Key) { t.writes.appendWrite(mvcc.OperationReadLock, key, nil) }
+
 // Commit makes all the writes durable and visible at the timestamp that it
 // returns, or none of them. A transaction without writes returns its start
 // timestamp. Only after an *UndeterminedError is the outcome unknown.
@@ -92,7 +100,7 @@ func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 	if err != nil {
 		return 0, err
 	}
-	if len(encoded.rows) == 0 {
+	if encoded.primaryIndex < 0 {
 		buffer.release()
 		return t.StartTimestamp(), nil
 	}

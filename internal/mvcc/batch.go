@@ -14,7 +14,7 @@ import (
 // Operation is the kind of a mutation. The values are part of the stored format.
 type Operation byte
 
-// The operations. Only those that write a cell can conflict.
+// The operations. Only those that write or read-lock a cell can conflict.
 const (
 	OperationSet Operation = 1 + iota
 	OperationDelete
@@ -24,6 +24,8 @@ const (
 	OperationNotify
 	// OperationCopy sets a cell to a Reference.
 	OperationCopy
+	// OperationReadLock conflicts with concurrent writes to a cell, and changes no value.
+	OperationReadLock
 )
 
 // GetTargetKind is equal for operations on one column that replace or combine with
@@ -50,7 +52,7 @@ func (m Mutation) isValid() bool {
 	if m.Operation == OperationCopy {
 		return len(m.Value) > timestampLength && bytes.Compare(m.Column, Reference(m.Value).getColumn()) < 0
 	}
-	return m.Value != nil && OperationSet <= m.Operation && m.Operation <= OperationNotify
+	return m.Value != nil && OperationSet <= m.Operation && m.Operation <= OperationReadLock
 }
 
 // Reference stands for the value of another version in the same row, which is so

@@ -97,7 +97,7 @@ func TestValidateNamesTheDefect(t *testing.T) {
 		"trailing byte":      {append(slices.Clone(valid), 0x80), "malformed"},
 		"empty row":          {newBatch(""), "malformed"},
 		"no mutations":       {Batch(nil).Append(nil, []byte("b"), nil), "no mutations"},
-		"unknown operation":  {Batch(nil).Append(nil, []byte("b"), Mutations(nil).Append(Mutation{Operation: OperationNotify + 1})), "malformed mutation"},
+		"unknown operation":  {Batch(nil).Append(nil, []byte("b"), Mutations(nil).Append(Mutation{Operation: OperationReadLock + 1})), "malformed mutation"},
 		"truncated mutation": {Batch(nil).Append(nil, []byte("b"), Mutations{byte(OperationSet), 1, 'c'}), "malformed mutation"},
 		"repeated cell":      {Batch(nil).Append(nil, []byte("b"), slices.Clone(mutations).Append(Mutation{Operation: OperationSet, Column: []byte("c")})), "repeated"},
 		"descending columns": {Batch(nil).Append(nil, []byte("b"), slices.Clone(mutations).Append(Mutation{Operation: OperationAdd, Column: []byte("b")})), "out-of-order"},

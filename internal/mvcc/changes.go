@@ -67,7 +67,7 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
 		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != ReservedColumnPrefix)
-		if isSelected && family != familyOutcome {
+		if isSelected && (family == FamilyCell || family == FamilyCounter) {
 			scan.column = appendUnescaped(scan.column[:0], escapedColumn[:len(escapedColumn)-1])
 			if family == FamilyCell {
 				scan.addCell(r)

@@ -8,6 +8,7 @@
 //	'd' row 0 'c' column 0 ^timestamp kind   a version of a cell
 //	'd' row 0 'n' column 0 ^timestamp kind   a delta or rollup of a counter
 //	'd' row 0 'o' 0 ^start kind              the outcome of a transaction
+//	'd' row 0 'r' column 0 ^timestamp kind   a committed read lock, as a tombstone
 //	'n' row 0 observer 0 timestamp           a notification
 //
 // Timestamps are big-endian; inverted ones sort newest first. Escaping replaces
@@ -36,7 +37,7 @@ const (
 	KeyspaceNotifications Keyspace = 'n'
 )
 
-// Family separates the cells, counters and transaction outcomes of a row.
+// Family separates the cells, counters, transaction outcomes and read locks of a row.
 type Family byte
 
 // The families.
@@ -44,6 +45,8 @@ const (
 	FamilyCell    Family = 'c'
 	FamilyCounter Family = 'n'
 	familyOutcome Family = 'o'
+	// FamilyReadLock has only tombstones, which garbage collection drops at the safe point.
+	FamilyReadLock Family = 'r'
 )
 
 // kind is the last byte of a data key. A rollup sorts before a delta with the

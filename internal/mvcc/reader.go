@@ -83,10 +83,10 @@ func (r *Reader) Get(family Family, row, column []byte, timestamp uint64) *pb.Ce
 	return &pb.Cell{}
 }
 
-// GetLatestCommit returns the commit timestamp of the newest version of a cell,
-// a deletion included, or zero.
-func (r *Reader) GetLatestCommit(row, column []byte) uint64 {
-	if !r.seekVersion(FamilyCell, row, column, math.MaxUint64) {
+// GetLatestCommit returns the commit timestamp of the newest version or read lock of
+// a cell, a deletion included, or zero.
+func (r *Reader) GetLatestCommit(family Family, row, column []byte) uint64 {
+	if !r.seekVersion(family, row, column, math.MaxUint64) {
 		return 0
 	}
 	return r.getKey().getTimestamp()

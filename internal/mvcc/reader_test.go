@@ -20,7 +20,7 @@ func TestReaderMatchesModel(t *testing.T) {
 			for target, versions := range m.versions {
 				last := versions[len(versions)-1].timestamp
 				if target.family == FamilyCell {
-					require.Equal(t, last, reader.GetLatestCommit([]byte(target.row), []byte(target.column)))
+					require.Equal(t, last, reader.GetLatestCommit(FamilyCell, []byte(target.row), []byte(target.column)))
 				}
 				commitTimestamp, isFound := reader.GetOutcome([]byte(target.row), last-1)
 				require.True(t, isFound)

@@ -23,6 +23,8 @@ type Release struct {
 	// Remaining is nil if all its rows were released.
 	Original, Released, Remaining *Lock
 	Notifications                 []Notification
+	// HasReadLocks reports that a read lock was committed.
+	HasReadLocks bool
 }
 
 // Writer applies the effects of commands to the rows of one shard, without reading
@@ -112,7 +114,7 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 		}
 		release := Release{Original: lock, Released: released, Remaining: remaining}
 		if command.CommitTimestamp != 0 {
-			release.Notifications = w.commitRows(released.Rows, command.CommitTimestamp, observed)
+			w.commitRows(&release, command.CommitTimestamp, observed)
 		}
 		releases = append(releases, release)
 	}
@@ -123,9 +125,8 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 	return releases
 }
 
-func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.ObservedColumn) []Notification {
-	var notifications []Notification
-	for row, mutations := range rows.All() {
+func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.ObservedColumn) {
+	for row, mutations := range release.Released.Rows.All() {
 		w.key = KeyspaceData.appendRow(w.key[:0], row)
 		rowPrefixLength := len(w.key)
 		for mutation := range mutations.All() {
@@ -139,18 +140,20 @@ func (w *Writer) commitRows(rows Batch, timestamp uint64, observed []*pb.Observe
 				w.setVersion(FamilyCell, mutation, timestamp, kindReference)
 			case OperationAdd:
 				w.setVersion(FamilyCounter, mutation, timestamp, kindDelta)
+			case OperationReadLock:
+				w.setVersion(FamilyReadLock, mutation, timestamp, kindTombstone)
+				release.HasReadLocks = true
 			case OperationNotify:
 			}
 			for _, column := range observed {
 				if IsObserved(column, row, mutation) {
 					notification := Notification{Observer: column.Observer, Row: bytes.Clone(row), Timestamp: timestamp}
 					w.notificationKeys[string(EncodeNotificationKey(notification))] = struct{}{}
-					notifications = append(notifications, notification)
+					release.Notifications = append(release.Notifications, notification)
 				}
 			}
 		}
 	}
-	return notifications
 }
 
 func (w *Writer) setVersion(family Family, mutation Mutation, timestamp uint64, versionKind kind) {
@@ -160,5 +163,6 @@ func (w *Writer) setVersion(family Family, mutation Mutation, timestamp uint64, 
 
 // IsObserved reports whether committing the mutation notifies column's observer.
 func IsObserved(column *pb.ObservedColumn, row []byte, mutation Mutation) bool {
-	return mutation.Operation != OperationAdd && bytes.Equal(mutation.Column, column.Column) && bytes.HasPrefix(row, column.TablePrefix)
+	return (mutation.WritesCell() || mutation.Operation == OperationNotify) &&
+		bytes.Equal(mutation.Column, column.Column) && bytes.HasPrefix(row, column.TablePrefix)
 }

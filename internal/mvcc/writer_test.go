@@ -70,7 +70,7 @@ func TestLockRecordsFollowPartialReleasesAndSplit(t *testing.T) {
 
 func TestOnlyWritesToObservedCellsNotify(t *testing.T) {
 	column := &pb.ObservedColumn{TablePrefix: []byte("t:"), Column: []byte("c")}
-	for operation, expected := range map[Operation]bool{OperationSet: true, OperationDelete: true, OperationNotify: true, OperationAdd: false} {
+	for operation, expected := range map[Operation]bool{OperationSet: true, OperationDelete: true, OperationNotify: true, OperationAdd: false, OperationReadLock: false} {
 		require.Equal(t, expected, IsObserved(column, []byte("t:a"), Mutation{Operation: operation, Column: []byte("c")}))
 	}
 	require.False(t, IsObserved(column, []byte("tt:a"), Mutation{Operation: OperationSet, Column: []byte("c")}))

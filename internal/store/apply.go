@@ -54,7 +54,7 @@ func (a *applier) begin() {
 	old := a.replica.state.Load()
 	a.state = &pb.ShardState{
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
-		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp,
+		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
 		Merge: old.Merge, Freeze: old.Freeze,
 	}
 }
@@ -163,6 +163,9 @@ func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) 
 func (a *applier) applyRelease(command *pb.ReleaseCommand) {
 	releases := a.writer.ReleaseLocks(command, a.state.ObservedColumns)
 	a.state.MaxTimestamp = max(a.state.MaxTimestamp, command.StartTimestamp, command.CommitTimestamp)
+	if slices.ContainsFunc(releases, func(release mvcc.Release) bool { return release.HasReadLocks }) {
+		a.state.MaxReadLockTimestamp = max(a.state.MaxReadLockTimestamp, command.CommitTimestamp)
+	}
 	a.updateLeader(func(l *leader) { l.finishRelease(command, releases) })
 }
 

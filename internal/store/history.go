@@ -64,6 +64,16 @@ func (h *commitHistory) record(timestamp uint64, cells ...cellHash) {
 	h.current.maxTimestamp = max(h.current.maxTimestamp, timestamp)
 }
 
+// recordReadLocks keeps the greatest timestamp of each cell. Unlike its writers, the
+// readers of a cell are released in any order.
+func (h *commitHistory) recordReadLocks(timestamp uint64, cells []cellHash) {
+	for _, cell := range cells {
+		if h.findSince(cell.asReadLock(), timestamp) == 0 {
+			h.record(timestamp, cell.asReadLock())
+		}
+	}
+}
+
 func (h *commitHistory) rotateIfOld(now time.Time) {
 	if now.Sub(h.current.startTime) >= historyGenerationDuration {
 		h.rotate(now)

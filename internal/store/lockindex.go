@@ -31,12 +31,14 @@ func hashCell(row, column []byte) cellHash {
 	return cellHash(maphash.Bytes(cellSeed, row) + 0x9e3779b97f4a7c15*maphash.Bytes(cellSeed, column))
 }
 
+// asReadLock returns the entry of the history that stands for the cell's read locks.
+func (c cellHash) asReadLock() cellHash { return ^c }
+
 // heldLock is a lock record in a leader's index. It enters the index when it is
 // proposed, and so serves as the latch of its cells until it is applied.
 type heldLock struct {
 	*mvcc.Lock
-	// cells are the cells that the lock holds exclusively.
-	cells []cellHash
+	lockedCells
 	// settled is closed once the lock is applied or has failed; released, once it
 	// has left the index.
 	settled, released chan struct{}
@@ -55,16 +57,20 @@ type heldLock struct {
 }
 
 func newHeldLock(lock *mvcc.Lock) *heldLock {
-	return &heldLock{Lock: lock, cells: hashLockedCells(lock), settled: make(chan struct{}), released: make(chan struct{})}
+	return &heldLock{Lock: lock, lockedCells: hashLockedCells(lock), settled: make(chan struct{}), released: make(chan struct{})}
 }
 
-// listLockedCells yields the row and column of each of heldLock.cells. A row is
-// valid only until the next.
-func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, []byte] {
-	return func(yield func(row, column []byte) bool) {
+// lockedCells has the cells that a lock holds exclusively, and those that it shares
+// with other readers.
+type lockedCells struct{ writtenCells, readCells []cellHash }
+
+// listLockedCells yields the mutations of lockedCells with their rows. A row is valid
+// only until the next.
+func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, mvcc.Mutation] {
+	return func(yield func([]byte, mvcc.Mutation) bool) {
 		for row, mutations := range lock.Rows.All() {
 			for mutation := range mutations.All() {
-				if mutation.WritesCell() && !yield(row, mutation.Column) {
+				if (mutation.WritesCell() || mutation.Operation == mvcc.OperationReadLock) && !yield(row, mutation) {
 					return
 				}
 			}
@@ -72,13 +78,16 @@ func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func hashLockedCells(lock *mvcc.Lock) []cellHash {
-	var cells []cellHash
-	for row, column := range listLockedCells(lock) {
-		if cells == nil {
-			cells = make([]cellHash, 0, lock.RowCount)
+func hashLockedCells(lock *mvcc.Lock) (cells lockedCells) {
+	for row, mutation := range listLockedCells(lock) {
+		list := &cells.writtenCells
+		if mutation.Operation == mvcc.OperationReadLock {
+			list = &cells.readCells
 		}
-		cells = append(cells, hashCell(row, column))
+		if *list == nil {
+			*list = make([]cellHash, 0, lock.RowCount)
+		}
+		*list = append(*list, hashCell(row, mutation.Column))
 	}
 	return cells
 }
@@ -93,16 +102,24 @@ func (h *heldLock) markApplied() {
 // no entry by cell, since they conflict with nothing.
 type lockIndex struct {
 	byTransaction map[uint64][]*heldLock
-	byCell        cellTable[*heldLock]
+	// byCell has the exclusive locks, and readers the read locks.
+	byCell  cellTable[*heldLock]
+	readers map[cellHash]map[*heldLock]struct{}
 }
 
 func newLockIndex() lockIndex {
-	return lockIndex{byTransaction: map[uint64][]*heldLock{}}
+	return lockIndex{byTransaction: map[uint64][]*heldLock{}, readers: map[cellHash]map[*heldLock]struct{}{}}
 }
 
 func (x *lockIndex) add(held *heldLock) {
 	x.byTransaction[held.StartTimestamp] = append(x.byTransaction[held.StartTimestamp], held)
-	x.byCell.set(held.cells, held)
+	x.byCell.set(held.writtenCells, held)
+	for _, cell := range held.readCells {
+		if x.readers[cell] == nil {
+			x.readers[cell] = map[*heldLock]struct{}{}
+		}
+		x.readers[cell][held] = struct{}{}
+	}
 }
 
 func (x *lockIndex) remove(held *heldLock) {
@@ -110,11 +127,40 @@ func (x *lockIndex) remove(held *heldLock) {
 	if x.byTransaction[held.StartTimestamp] = others; len(others) == 0 {
 		delete(x.byTransaction, held.StartTimestamp)
 	}
-	x.byCell.remove(held.cells)
+	x.byCell.remove(held.writtenCells)
+	for _, cell := range held.readCells {
+		if delete(x.readers[cell], held); len(x.readers[cell]) == 0 {
+			delete(x.readers, cell)
+		}
+	}
 	if !held.isApplied {
 		close(held.settled)
 	}
 	close(held.released)
+}
+
+// findHolder returns a lock that excludes one of cells, or nil.
+func (x *lockIndex) findHolder(cells lockedCells) *heldLock {
+	for _, list := range [...][]cellHash{cells.writtenCells, cells.readCells} {
+		for _, cell := range list {
+			if holder := x.byCell.get(cell); holder != nil {
+				return holder
+			}
+		}
+	}
+	for index := 0; len(x.readers) > 0 && index < len(cells.writtenCells); index++ {
+		for holder := range x.readers[cells.writtenCells[index]] {
+			return holder
+		}
+	}
+	return nil
+}
+
+// isExcluded reports whether holder keeps another transaction from writing or
+// read-locking cell.
+func (x *lockIndex) isExcluded(cell cellHash, isWrite bool, holder *heldLock) bool {
+	_, isReader := x.readers[cell][holder]
+	return x.byCell.get(cell) == holder || (isWrite && isReader)
 }
 
 // find returns the first lock of a transaction that matches, or nil.
@@ -143,7 +189,7 @@ func (x *lockIndex) listAll() iter.Seq[*heldLock] {
 func (l *leader) finishRelease(command *pb.ReleaseCommand, releases []mvcc.Release) {
 	for _, release := range releases {
 		held := l.locks.find(command.StartTimestamp, func(held *heldLock) bool { return held.Lock == release.Original })
-		committedCells := held.cells
+		committedCells := held.lockedCells
 		if release.Remaining != nil {
 			committedCells = hashLockedCells(release.Released)
 			held.remainder = newHeldLock(release.Remaining)
@@ -154,7 +200,8 @@ func (l *leader) finishRelease(command *pb.ReleaseCommand, releases []mvcc.Relea
 			l.locks.add(held.remainder)
 		}
 		if command.CommitTimestamp != 0 {
-			l.history.record(command.CommitTimestamp, committedCells...)
+			l.history.record(command.CommitTimestamp, committedCells.writtenCells...)
+			l.history.recordReadLocks(command.CommitTimestamp, committedCells.readCells)
 		}
 		l.addNotifications(release.Notifications)
 		for _, notification := range release.Notifications {

@@ -170,6 +170,7 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	state.Merge = nil
 	state.Fence, state.SafePoint = max(state.Fence, absorbed.Fence), max(state.SafePoint, absorbed.SafePoint)
 	state.MaxTimestamp = max(state.MaxTimestamp, absorbed.MaxTimestamp)
+	state.MaxReadLockTimestamp = max(state.MaxReadLockTimestamp, absorbed.MaxReadLockTimestamp)
 	for _, column := range absorbed.ObservedColumns {
 		state.ObservedColumns = addObservedColumn(state.ObservedColumns, column)
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -121,18 +122,16 @@ func (l *leader) admitLock(held *heldLock) (admitted *heldLock, retry func(call)
 			held = newHeldLock(held.WithRows(rest))
 		}
 	}
-	isCommitted := func(cell cellHash) bool { return l.history.findSince(cell, held.StartTimestamp+1) != 0 }
-	var holder *heldLock
-	for _, cell := range held.cells {
-		if isCommitted(cell) {
-			return nil, nil, l.newConflict("another transaction committed after it started", held.Lock,
-				func(row, column []byte) bool { return isCommitted(hashCell(row, column)) })
-		}
-		if holder == nil {
-			holder = l.locks.byCell.get(cell)
-		}
+	mayMeetReadLocks := l.hasReadLocksAfter(held.StartTimestamp)
+	isCommitted := func(cell cellHash, isWrite bool) bool {
+		return l.history.findSince(cell, held.StartTimestamp+1) != 0 ||
+			(isWrite && mayMeetReadLocks && l.history.findSince(cell.asReadLock(), held.StartTimestamp+1) != 0)
 	}
-	if holder != nil {
+	if slices.ContainsFunc(held.writtenCells, func(cell cellHash) bool { return isCommitted(cell, true) }) ||
+		slices.ContainsFunc(held.readCells, func(cell cellHash) bool { return isCommitted(cell, false) }) {
+		return nil, nil, l.newConflict("another transaction committed after it started", held.Lock, isCommitted)
+	}
+	if holder := l.locks.findHolder(held.lockedCells); holder != nil {
 		return nil, func(c call) error { return l.awaitHolder(c, held.Lock, holder) }, nil
 	}
 	// The commit timestamp is allocated after this lock is applied, and so after
@@ -141,6 +140,12 @@ func (l *leader) admitLock(held *heldLock) (admitted *heldLock, retry func(call)
 	held.Bound = max(held.StartTimestamp, l.stableTimestamp, l.store.router.GetLastTimestamp())
 	l.locks.add(held)
 	return held, nil, nil
+}
+
+// hasReadLocksAfter reports whether a read lock has committed above timestamp. The
+// state has one before it leaves the index.
+func (l *leader) hasReadLocksAfter(timestamp uint64) bool {
+	return l.replica.state.Load().MaxReadLockTimestamp > timestamp
 }
 
 // awaitHolder waits for a lock that is younger or already decided, and otherwise
@@ -162,19 +167,21 @@ func (l *leader) awaitHolder(c call, lock *mvcc.Lock, holder *heldLock) error {
 	if l.locks.find(holder.StartTimestamp, func(held *heldLock) bool { return held == holder }) == nil {
 		return nil
 	}
-	return l.newConflict("an older transaction holds the lock", lock, func(row, column []byte) bool { return l.locks.byCell.get(hashCell(row, column)) == holder })
+	return l.newConflict("an older transaction holds the lock", lock, func(cell cellHash, isWrite bool) bool { return l.locks.isExcluded(cell, isWrite, holder) })
 }
 
 // checkEngineForConflicts is for a transaction older than the history. Its lock
 // is in the index, so no commit to its cells can be in flight.
 func (l *leader) checkEngineForConflicts(lock *mvcc.Lock) (conflict error) {
 	err := l.readEngine(lock.FirstRow, mvcc.GetSuccessor(lock.LastRow), 0, func(reader *mvcc.Reader) {
-		for row, column := range listLockedCells(lock) {
-			if reader.GetLatestCommit(row, column) > lock.StartTimestamp {
-				conflict = l.newConflict("another transaction committed after it started", lock,
-					func(otherRow, otherColumn []byte) bool {
-						return bytes.Equal(otherRow, row) && bytes.Equal(otherColumn, column)
-					})
+		mayMeetReadLocks := l.hasReadLocksAfter(lock.StartTimestamp)
+		for row, mutation := range listLockedCells(lock) {
+			isCommitted := func(family mvcc.Family) bool {
+				return reader.GetLatestCommit(family, row, mutation.Column) > lock.StartTimestamp
+			}
+			if isCommitted(mvcc.FamilyCell) || (mayMeetReadLocks && mutation.WritesCell() && isCommitted(mvcc.FamilyReadLock)) {
+				conflicting := hashCell(row, mutation.Column)
+				conflict = l.newConflict("another transaction committed after it started", lock, func(cell cellHash, _ bool) bool { return cell == conflicting })
 				return
 			}
 		}
@@ -186,15 +193,15 @@ func (l *leader) checkEngineForConflicts(lock *mvcc.Lock) (conflict error) {
 }
 
 // newConflict returns a failure that names the cells of lock that match.
-func (l *leader) newConflict(reason string, lock *mvcc.Lock, matches func(row, column []byte) bool) error {
+func (l *leader) newConflict(reason string, lock *mvcc.Lock, matches func(cell cellHash, isWrite bool) bool) error {
 	l.store.events.record(eventConflict, 1)
 	failure := &pb.Failure{Code: pb.Failure_CONFLICT, Message: reason}
-	for row, column := range listLockedCells(lock) {
+	for row, mutation := range listLockedCells(lock) {
 		if matches == nil || len(failure.Conflicts) == maxNamedConflicts {
 			break
 		}
-		if matches(row, column) {
-			failure.Conflicts = append(failure.Conflicts, &pb.Cell{Row: bytes.Clone(row), Column: column})
+		if matches(hashCell(row, mutation.Column), mutation.WritesCell()) {
+			failure.Conflicts = append(failure.Conflicts, &pb.Cell{Row: bytes.Clone(row), Column: mutation.Column})
 		}
 	}
 	return failure

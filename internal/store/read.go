@@ -198,7 +198,7 @@ func blocksRead(lock *mvcc.Lock, c call, request *pb.ReadRequest) bool {
 		for mutation := range mutations.All() {
 			isInFamily := mutation.WritesCell()
 			if request.SinceTimestamp != 0 {
-				isInFamily = mutation.Operation != mvcc.OperationNotify
+				isInFamily = isInFamily || mutation.Operation == mvcc.OperationAdd
 			} else if request.IsCounter {
 				isInFamily = mutation.Operation == mvcc.OperationAdd
 			}

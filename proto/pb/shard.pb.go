@@ -248,9 +248,12 @@ type ShardState struct {
 	// Set while this shard is absorbing its right neighbor.
 	Merge *MergeIntent `protobuf:"bytes,8,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set while this shard is frozen, to be absorbed by its left neighbor.
-	Freeze        *MergeIntent `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Freeze *MergeIntent `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	// The greatest commit timestamp of a read lock. A writer that started later
+	// looks for none.
+	MaxReadLockTimestamp uint64 `protobuf:"varint,12,opt,name=max_read_lock_timestamp,json=maxReadLockTimestamp,proto3" json:"max_read_lock_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -344,6 +347,13 @@ func (x *ShardState) GetFreeze() *MergeIntent {
 		return x.Freeze
 	}
 	return nil
+}
+
+func (x *ShardState) GetMaxReadLockTimestamp() uint64 {
+	if x != nil {
+		return x.MaxReadLockTimestamp
+	}
+	return 0
 }
 
 // Checkpoint is a replica at one applied index, apart from its runs.
@@ -1390,7 +1400,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +
-	"\x06column\x18\x03 \x01(\fR\x06column\"\x80\x03\n" +
+	"\x06column\x18\x03 \x01(\fR\x06column\"\xb7\x03\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -1402,7 +1412,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"safe_point\x18\x06 \x01(\x04R\tsafePoint\x12#\n" +
 	"\rmax_timestamp\x18\a \x01(\x04R\fmaxTimestamp\x12+\n" +
 	"\x05merge\x18\b \x01(\v2\x15.cutwater.MergeIntentR\x05merge\x12-\n" +
-	"\x06freeze\x18\t \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\"\x91\x01\n" +
+	"\x06freeze\x18\t \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\x125\n" +
+	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\"\x91\x01\n" +
 	"\n" +
 	"Checkpoint\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12*\n" +

@@ -91,6 +91,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.MaxTimestamp = m.MaxTimestamp
 	r.Merge = m.Merge.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
+	r.MaxReadLockTimestamp = m.MaxReadLockTimestamp
 	if rhs := m.ObservedColumns; rhs != nil {
 		tmpContainer := make([]*ObservedColumn, len(rhs))
 		for k, v := range rhs {
@@ -643,6 +644,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if !this.Freeze.EqualVT(that.Freeze) {
+		return false
+	}
+	if this.MaxReadLockTimestamp != that.MaxReadLockTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1448,6 +1452,11 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxReadLockTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReadLockTimestamp))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Freeze != nil {
 		size, err := m.Freeze.MarshalToSizedBufferVT(dAtA[:i])
@@ -2565,6 +2574,9 @@ func (m *ShardState) SizeVT() (n int) {
 		l = m.Freeze.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MaxReadLockTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReadLockTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3597,6 +3609,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReadLockTimestamp", wireType)
+			}
+			m.MaxReadLockTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReadLockTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6407,6 +6438,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReadLockTimestamp", wireType)
+			}
+			m.MaxReadLockTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReadLockTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
