@@ -22,6 +22,11 @@ import (
 // Subscription names an observer and the column whose changes notify it.
 type Subscription struct {
 	Observer, Table, Column string
+	// BackfillTimestamp, if not zero, is the timestamp of the notifications of the cells
+	// that existed at registration. IsBackfilling is set until the shards have written
+	// them all. Only Subscribe and ListSubscriptions use these two.
+	BackfillTimestamp Timestamp
+	IsBackfilling     bool
 }
 
 func (s Subscription) getSpan() (start, end []byte, err error) {
@@ -35,14 +40,24 @@ func (s Subscription) getSpan() (start, end []byte, err error) {
 }
 
 // Subscribe makes every later commit to the column write a notification, by any
-// client. It is safe to repeat.
+// client. It is safe to repeat: a shard starts a backfill only if it has had none.
 func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error {
 	start, end, err := subscription.getSpan()
 	if err != nil {
 		return err
 	}
-	column := &pb.ObservedColumn{Observer: subscription.Observer, TablePrefix: start, Column: []byte(subscription.Column)}
+	column := &pb.ObservedColumn{Observer: subscription.Observer, TablePrefix: start, Column: []byte(subscription.Column), BackfillTimestamp: uint64(subscription.BackfillTimestamp)}
+	if subscription.IsBackfilling && subscription.BackfillTimestamp != 0 {
+		column.BackfillRow = start
+	}
 	return convertError(c.router.CallSpan(ctx, start, end, &pb.Request{Body: &pb.Request_Observe{Observe: column}}, nil))
+}
+
+// Unsubscribe removes an observer and its notifications. It is safe to repeat.
+func (c *Client) Unsubscribe(ctx context.Context, observer string) error {
+	// A split leaves the subscription in shards outside the table, and a merge would bring it back.
+	request := &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: &pb.RemoveObserverCommand{Observer: observer}}}
+	return convertError(c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, nil))
 }
 
 // StoreID identifies a store for the life of its disk.
@@ -221,6 +236,9 @@ type Progress struct {
 	BlockedRows []BlockedRow
 	// BlockedCount counts all blocked rows, and QuarantinedCount the quarantined ones.
 	BlockedCount, QuarantinedCount int
+	// IsBackfilling reports that cells from before the registration are unprocessed.
+	// Processed is then zero.
+	IsBackfilling bool
 }
 
 // GetProgress asks every shard of the observed table.
@@ -234,6 +252,7 @@ func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Pr
 		progress.Processed = min(progress.Processed, Timestamp(shard.ProcessedTimestamp))
 		progress.ProcessedExceptQuarantined = min(progress.ProcessedExceptQuarantined, Timestamp(shard.ProcessedExceptQuarantined))
 		progress.Stable = min(progress.Stable, Timestamp(shard.StableTimestamp))
+		progress.IsBackfilling = progress.IsBackfilling || shard.IsBackfilling
 		progress.Backlog += int(shard.Backlog)
 		progress.BlockedCount += int(shard.BlockedCount)
 		progress.QuarantinedCount += int(shard.QuarantinedCount)

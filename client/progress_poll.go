@@ -30,7 +30,7 @@ type sharedPolls struct {
 // reached. Concurrent callers share one poll, which may have begun before the call.
 // They must not modify the result's BlockedRows.
 func (c *Client) PollProgress(ctx context.Context, subscription Subscription) (Progress, error) {
-	return joinPoll(ctx, &c.polls, fmt.Sprintf("%q", subscription), func(ctx context.Context) (Progress, error) { return c.GetProgress(ctx, subscription) })
+	return joinPoll(ctx, &c.polls, fmt.Sprintf("%#v", subscription), func(ctx context.Context) (Progress, error) { return c.GetProgress(ctx, subscription) })
 }
 
 // PollStableTimestamp is to GetStableTimestamp what PollProgress is to GetProgress.

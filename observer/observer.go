@@ -24,6 +24,13 @@ type Observer struct {
 	// Weak observers write no ack. They run at least once after each change, and
 	// possibly more often or concurrently.
 	Weak bool
+	// Backfill makes the observer run also for each cell that exists when it is first
+	// registered. The shards notify those rows at the pace of the workers, and keep
+	// their position through any failure. Until all are processed the watermark is zero.
+	Backfill bool
+	// Upstream has the observers whose transactions write or notify the observed column.
+	// Wait follows a change through them.
+	Upstream []Observer
 	// MaxBatchRows limits the rows of one call of Observe. The default is 512.
 	MaxBatchRows int
 	// Observe is given rows in ascending order. Its writes commit together, unless
@@ -45,11 +52,36 @@ func (o Observer) getAckKey(row string) client.Key {
 
 // Register makes every later commit to the observers' columns notify them,
 // whichever client commits. It is safe to repeat. Cells written before it
-// returned are observed only if they change again or are passed to Notify.
+// returned are observed only with Backfill, or if they change again.
+//
+// From then on a worker must run each observer: once its backlog is at the limit,
+// writes to its column fail with client.ErrOverloaded.
 func Register(ctx context.Context, c *client.Client, observers ...Observer) error {
 	for _, observer := range observers {
-		if err := c.Subscribe(ctx, observer.getSubscription()); err != nil {
+		if err := observer.subscribe(ctx, c); err != nil {
 			return fmt.Errorf("register observer %q: %w", observer.Name, err)
+		}
+	}
+	return nil
+}
+
+func (o Observer) subscribe(ctx context.Context, c *client.Client) (err error) {
+	subscription := o.getSubscription()
+	if subscription.IsBackfilling = o.Backfill; o.Backfill {
+		// It is above every ack that an earlier observer of this name has left.
+		if subscription.BackfillTimestamp, err = c.AllocateTimestamp(ctx); err != nil {
+			return err
+		}
+	}
+	return c.Subscribe(ctx, subscription)
+}
+
+// Unregister removes observers and their pending notifications, and keeps what they have
+// written. It is safe to repeat. Stop their workers first, since Run registers them.
+func Unregister(ctx context.Context, c *client.Client, observers ...Observer) error {
+	for _, observer := range observers {
+		if err := c.Unsubscribe(ctx, observer.Name); err != nil {
+			return fmt.Errorf("unregister observer %q: %w", observer.Name, err)
 		}
 	}
 	return nil

@@ -178,14 +178,14 @@ func TestChainedObserversFollowRepeatedChanges(t *testing.T) {
 	f := startFixture(t)
 	require.NoError(t, f.client.Split(f.ctx, "source", "15"))
 	upstream, downstream := newCopier("upstream", "source"), newCopier("downstream", "upstream")
-	upstream.MaxBatchRows = 7
+	upstream.MaxBatchRows, downstream.Upstream = 7, []observer.Observer{upstream}
 	f.startWorker(upstream, downstream)
 	f.startWorker(upstream, downstream)
 	var committed client.Timestamp
 	for round := range roundCount {
 		committed = f.setRows(rowCount, strings.Repeat("x", round+1))
 	}
-	f.waitForObserver(downstream, f.waitForObserver(upstream, committed).Visible)
+	f.waitForObserver(downstream, committed)
 	require.EqualValues(t, rowCount*roundCount, f.getTotal(upstream))
 	require.EqualValues(t, rowCount*roundCount, f.getTotal(downstream))
 }

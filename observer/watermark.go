@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -25,9 +26,12 @@ type Watermark struct {
 	BlockedRows []client.BlockedRow
 	// BlockedCount counts all blocked rows, and QuarantinedCount the quarantined ones.
 	BlockedCount, QuarantinedCount int
+	// IsBackfilling is set, and Processed is zero, until a backfill is complete.
+	IsBackfilling bool
 }
 
-// GetWatermark returns the observer's current watermark.
+// GetWatermark returns the current watermark of the changes to the observer's own
+// column. Only Wait follows Upstream.
 func GetWatermark(ctx context.Context, c *client.Client, observer Observer) (Watermark, error) {
 	progress, err := GetProgress(ctx, c, observer)
 	if err != nil {
@@ -47,7 +51,7 @@ func newWatermark(ctx context.Context, c *client.Client, progress client.Progres
 	// of each run that the reports account for.
 	visible, err := c.AllocateTimestamp(ctx)
 	return Watermark{
-		Processed: progress.Processed, Visible: visible, Backlog: progress.Backlog,
+		Processed: progress.Processed, Visible: visible, Backlog: progress.Backlog, IsBackfilling: progress.IsBackfilling,
 		BlockedRows: progress.BlockedRows, BlockedCount: progress.BlockedCount, QuarantinedCount: progress.QuarantinedCount,
 	}, err
 }
@@ -65,34 +69,12 @@ func (e *BlockedError) Error() string {
 	return fmt.Sprintf("%d rows are blocked: %s", len(e.Rows), strings.Join(descriptions, "; "))
 }
 
-// Wait returns once every change committed at or below through is processed, and
-// Client.View shows the results. It fails with a *BlockedError at once if such a
-// change is in a quarantined row, and when ctx ends if rows wait for a shard.
+// Wait returns once every change committed at or below through is processed, by the
+// observer and all that are upstream of it, and Client.View shows the results. That
+// includes their backfills. It fails with a *BlockedError at once if such a change is
+// in a quarantined row, and when ctx ends if rows wait for a shard.
 func Wait(ctx context.Context, c *client.Client, observer Observer, through client.Timestamp) (Watermark, error) {
-	var progress client.Progress
-	var blockedRows []client.BlockedRow
-	err := pollUntil(ctx, func() (bool, error) {
-		var err error
-		if progress, err = c.PollProgress(ctx, observer.getSubscription()); err != nil {
-			return false, err
-		}
-		blockedRows = slices.DeleteFunc(slices.Clone(progress.BlockedRows), func(row client.BlockedRow) bool { return row.Timestamp > through })
-		// Below a stable timestamp of through, a version that lifts the quarantine
-		// may be committed but still locked.
-		if progress.Stable >= through && slices.ContainsFunc(blockedRows, func(row client.BlockedRow) bool { return row.Quarantined }) {
-			return false, &BlockedError{Rows: blockedRows}
-		}
-		return progress.Processed >= through, nil
-	})
-	if err != nil {
-		if ctx.Err() != nil && len(blockedRows) > 0 {
-			err = errors.Join(err, &BlockedError{Rows: blockedRows})
-		} else if ctx.Err() != nil && progress.Backlog > 0 {
-			err = fmt.Errorf("the watermark is %s, and %d rows wait for a worker: %w", progress.Processed, progress.Backlog, err)
-		}
-		return Watermark{}, err
-	}
-	watermark, err := newWatermark(ctx, c, progress)
+	watermark, err := waitForChain(ctx, c, observer, through)
 	if err != nil {
 		return Watermark{}, err
 	}
@@ -100,6 +82,52 @@ func Wait(ctx context.Context, c *client.Client, observer Observer, through clie
 		stable, err := c.PollStableTimestamp(ctx)
 		return stable >= watermark.Visible, err
 	})
+}
+
+// waitForChain waits for the upstream observers, and then for their writes, which have
+// committed at or below their Visible timestamps.
+func waitForChain(ctx context.Context, c *client.Client, observer Observer, through client.Timestamp) (Watermark, error) {
+	ownThrough, upstreamProcessed := through, client.Timestamp(math.MaxUint64)
+	for _, upstream := range observer.Upstream {
+		watermark, err := waitForChain(ctx, c, upstream, through)
+		if err != nil {
+			return Watermark{}, fmt.Errorf("upstream observer %q: %w", upstream.Name, err)
+		}
+		ownThrough, upstreamProcessed = max(ownThrough, watermark.Visible), min(upstreamProcessed, watermark.Processed)
+	}
+	watermark, err := waitForColumn(ctx, c, observer, ownThrough)
+	watermark.Processed = min(watermark.Processed, upstreamProcessed)
+	return watermark, err
+}
+
+func waitForColumn(ctx context.Context, c *client.Client, observer Observer, through client.Timestamp) (Watermark, error) {
+	var progress client.Progress
+	var blockedRows []client.BlockedRow
+	err := pollUntil(ctx, func() (bool, error) {
+		var err error
+		if progress, err = c.PollProgress(ctx, observer.getSubscription()); err != nil {
+			return false, err
+		}
+		// A row that a backfill has notified may have changed at any earlier time.
+		blockedRows = slices.DeleteFunc(slices.Clone(progress.BlockedRows), func(row client.BlockedRow) bool { return row.Timestamp > through && !progress.IsBackfilling })
+		// Below a stable timestamp of through, a version that lifts the quarantine
+		// may be committed but still locked.
+		if progress.Stable >= through && slices.ContainsFunc(blockedRows, func(row client.BlockedRow) bool { return row.Quarantined }) {
+			return false, &BlockedError{Rows: blockedRows}
+		}
+		return progress.Processed >= through && !progress.IsBackfilling, nil
+	})
+	if err != nil {
+		if ctx.Err() != nil && len(blockedRows) > 0 {
+			err = errors.Join(err, &BlockedError{Rows: blockedRows})
+		} else if ctx.Err() != nil && progress.IsBackfilling {
+			err = fmt.Errorf("the backfill is incomplete, and %d rows wait for a worker: %w", progress.Backlog, err)
+		} else if ctx.Err() != nil && progress.Backlog > 0 {
+			err = fmt.Errorf("the watermark is %s, and %d rows wait for a worker: %w", progress.Processed, progress.Backlog, err)
+		}
+		return Watermark{}, err
+	}
+	return newWatermark(ctx, c, progress)
 }
 
 // pollUntil waits out unavailable shards, and names the last one if ctx ends.

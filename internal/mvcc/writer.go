@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -87,6 +88,18 @@ func (w *Writer) ListNotifications() []Notification {
 	return notifications
 }
 
+// AddNotification stores a notification, and reports whether it is new.
+func (w *Writer) AddNotification(notification Notification) (isNew bool) {
+	previousCount := len(w.notificationKeys)
+	w.notificationKeys[string(EncodeNotificationKey(notification))] = struct{}{}
+	return len(w.notificationKeys) > previousCount
+}
+
+// RemoveNotifications removes all notifications of an observer.
+func (w *Writer) RemoveNotifications(observer string) {
+	maps.DeleteFunc(w.notificationKeys, func(key string, _ struct{}) bool { return decodeNotificationKey([]byte(key)).Observer == observer })
+}
+
 // Maintain adds the rollups of a command, and removes its notifications.
 func (w *Writer) Maintain(command *pb.MaintenanceCommand) {
 	for _, rollup := range command.Rollups {
@@ -148,7 +161,7 @@ func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.O
 			for _, column := range observed {
 				if IsObserved(column, row, mutation) {
 					notification := Notification{Observer: column.Observer, Row: bytes.Clone(row), Timestamp: timestamp}
-					w.notificationKeys[string(EncodeNotificationKey(notification))] = struct{}{}
+					w.AddNotification(notification)
 					release.Notifications = append(release.Notifications, notification)
 				}
 			}

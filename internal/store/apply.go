@@ -122,7 +122,11 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 	case *pb.Command_Maintenance:
 		entry.Result = a.applyMaintenance(effect.Maintenance)
 	case *pb.Command_Observe:
-		a.state.ObservedColumns = addObservedColumn(a.state.ObservedColumns, effect.Observe.CloneVT())
+		a.setObservedColumns(addObservedColumn(a.state.ObservedColumns, effect.Observe.CloneVT()))
+	case *pb.Command_RemoveObserver:
+		a.applyRemoveObserver(effect.RemoveObserver.CloneVT().Observer)
+	case *pb.Command_Backfill:
+		a.applyBackfill(effect.Backfill)
 	case *pb.Command_SafePoint:
 		a.state.Fence, a.state.SafePoint = max(a.state.Fence, effect.SafePoint.Fence), max(a.state.SafePoint, effect.SafePoint.SafePoint)
 	case *pb.Command_Split:
@@ -179,22 +183,6 @@ func (a *applier) applyMaintenance(command *pb.MaintenanceCommand) error {
 		a.requestCheckpoint()
 	}
 	return nil
-}
-
-func findObservedColumn(columns []*pb.ObservedColumn, observer string) *pb.ObservedColumn {
-	for _, column := range columns {
-		if column.Observer == observer {
-			return column
-		}
-	}
-	return nil
-}
-
-func addObservedColumn(columns []*pb.ObservedColumn, column *pb.ObservedColumn) []*pb.ObservedColumn {
-	if slices.ContainsFunc(columns, column.EqualVT) {
-		return columns
-	}
-	return append(slices.Clone(columns), column)
 }
 
 // changeEpoch publishes a state with a new epoch. Commands that were evaluated

@@ -89,11 +89,13 @@ func (s *store) takeBatch(request *pb.ClaimRequest) *pb.ClaimResponse {
 	slices.SortFunc(sources, func(first, second source) int { return first.oldest.Compare(second.oldest) })
 	for _, l := range sources {
 		l.mutex.Lock()
-		q := l.notifications[request.Observer]
-		if !response.IsRetry {
-			q.ready = q.take(q.ready, lease, maxCount-len(response.Rows), response)
+		// The observer may have been removed since the first pass.
+		if q := l.notifications[request.Observer]; q != nil {
+			if !response.IsRetry {
+				q.ready = q.take(q.ready, lease, maxCount-len(response.Rows), response)
+			}
+			response.RemainingRowCount += uint32(len(q.ready))
 		}
-		response.RemainingRowCount += uint32(len(q.ready))
 		l.mutex.Unlock()
 	}
 	if len(response.Rows) == 0 {

@@ -41,9 +41,9 @@ type leader struct {
 	// activeRoundsLeft counts down the maintenance rounds since the last request.
 	activeRoundsLeft atomic.Int32
 	// Each of these is set while its background job is running.
-	isAdvancingStable, isRollingUp, isScanning atomic.Bool
-	latches                                    latchTable
-	gaps                                       mvcc.Gaps
+	isAdvancingStable, isRollingUp, isScanning, isBackfilling atomic.Bool
+	latches                                                   latchTable
+	gaps                                                      mvcc.Gaps
 
 	mutex           sync.Mutex
 	stableTimestamp uint64
@@ -53,22 +53,25 @@ type leader struct {
 	locks         lockIndex
 	history       commitHistory
 	notifications map[string]*notificationQueue
-	rollups       map[counterAddress]struct{}
-	load          loadMeter
+	// observedColumns follows the state together with notifications.
+	observedColumns []*pb.ObservedColumn
+	rollups         map[counterAddress]struct{}
+	load            loadMeter
 }
 
 func newLeader(r *replica, term uint64) *leader {
 	state := r.state.Load()
 	l := &leader{
 		store: r.store, replica: r, term: term, shard: state.Shard, isFrozen: state.Freeze != nil,
-		hasStable:     make(chan struct{}),
-		reshapeSlot:   make(chan struct{}, 1),
-		stableSums:    map[counterAddress]*pb.Cell{},
-		locks:         newLockIndex(),
-		history:       newCommitHistory(state.MaxTimestamp),
-		notifications: map[string]*notificationQueue{},
-		rollups:       map[counterAddress]struct{}{},
-		load:          newLoadMeter(),
+		hasStable:       make(chan struct{}),
+		reshapeSlot:     make(chan struct{}, 1),
+		stableSums:      map[counterAddress]*pb.Cell{},
+		locks:           newLockIndex(),
+		history:         newCommitHistory(state.MaxTimestamp),
+		notifications:   map[string]*notificationQueue{},
+		observedColumns: state.ObservedColumns,
+		rollups:         map[counterAddress]struct{}{},
+		load:            newLoadMeter(),
 	}
 	for _, locks := range r.writer.Locks {
 		for _, lock := range locks {

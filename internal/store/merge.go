@@ -165,15 +165,13 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	}
 	a.writer.Absorb(&stored)
 	absorbed, state := stored.State, a.state
+	state.ObservedColumns = mergeObservedColumns(state, absorbed)
 	shard := a.advanceEpoch()
 	shard.End, shard.Epoch = absorbed.Shard.End, max(shard.Epoch, absorbed.Shard.Epoch+1)
 	state.Merge = nil
 	state.Fence, state.SafePoint = max(state.Fence, absorbed.Fence), max(state.SafePoint, absorbed.SafePoint)
 	state.MaxTimestamp = max(state.MaxTimestamp, absorbed.MaxTimestamp)
 	state.MaxReadLockTimestamp = max(state.MaxReadLockTimestamp, absorbed.MaxReadLockTimestamp)
-	for _, column := range absorbed.ObservedColumns {
-		state.ObservedColumns = addObservedColumn(state.ObservedColumns, column)
-	}
 	return a.changeEpoch(func(wasLeader bool) error {
 		rightRuns := s.catalog.getRuns(right.id.Group)
 		err := a.storeNewRange(func(runs lsm.Runs, edit *catalogEdit) (lsm.Runs, error) {

@@ -34,6 +34,10 @@ type notifiedRow struct {
 	blockage *blockage
 }
 
+func (r *notifiedRow) isQuarantined() bool {
+	return r.blockage != nil && r.blockage.failureCount >= quarantineFailureCount
+}
+
 // blockage is why a row's last run failed.
 type blockage struct {
 	cause string
@@ -91,6 +95,13 @@ func (q *notificationQueue) enqueue(row *notifiedRow, now time.Time) {
 	row.queuedAt = now
 	q.ready = append(q.ready, row)
 	queue.Signal(q.signal)
+}
+
+func (q *notificationQueue) countRows() int {
+	if q == nil {
+		return 0
+	}
+	return len(q.rows)
 }
 
 func (q *notificationQueue) isFull(maxBacklog int) bool {
@@ -184,14 +195,14 @@ func (q *notificationQueue) fillProgress(start, end string, response *pb.Progres
 		}
 		processed := slices.Min(row.timestamps) - 1
 		response.ProcessedTimestamp = min(response.ProcessedTimestamp, processed)
-		if row.blockage == nil || row.blockage.failureCount < quarantineFailureCount {
+		isQuarantined := row.isQuarantined()
+		if !isQuarantined {
 			response.ProcessedExceptQuarantined = min(response.ProcessedExceptQuarantined, processed)
 		}
 		if row.blockage == nil {
 			response.Backlog++
 			continue
 		}
-		isQuarantined := row.blockage.failureCount >= quarantineFailureCount
 		if response.BlockedCount++; isQuarantined {
 			response.QuarantinedCount++
 		}
@@ -240,16 +251,4 @@ func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
 		}
 	}
 	return nil
-}
-
-// observe adds an observed column to the shard's replicated state.
-func (l *leader) observe(column *pb.ObservedColumn) error {
-	switch existing := findObservedColumn(l.replica.state.Load().ObservedColumns, column.Observer); {
-	case existing == nil:
-		return l.propose(&pb.Command{Effect: &pb.Command_Observe{Observe: column}}, nil)
-	case existing.EqualVT(column):
-		return nil
-	default:
-		return pb.NewFailure(pb.Failure_INVALID, "observer %q is already registered for column %q of %q", column.Observer, existing.Column, existing.TablePrefix)
-	}
 }

@@ -109,6 +109,10 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 		response.Progress, err = l.getProgress(c, body.Progress)
 	case *pb.Request_Observe:
 		err = l.observe(body.Observe)
+	case *pb.Request_RemoveObserver:
+		err = l.propose(&pb.Command{Effect: &pb.Command_RemoveObserver{RemoveObserver: body.RemoveObserver}}, nil)
+	case *pb.Request_Inspect:
+		response.Inspect, err = l.inspect(c, body.Inspect)
 	case *pb.Request_SafePoint:
 		err = l.advanceSafePoint(c, body.SafePoint)
 	case *pb.Request_Split:

@@ -89,13 +89,15 @@ func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
 // getProgress returns values that stay true for ever, even if this leader has
 // been deposed.
 func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
-	if request.Observer != "" && findObservedColumn(l.replica.state.Load().ObservedColumns, request.Observer) == nil {
+	l.mutex.Lock()
+	column := findObservedColumn(l.observedColumns, request.Observer)
+	if request.Observer != "" && column == nil {
+		l.mutex.Unlock()
 		if err := l.confirm(); err != nil {
 			return nil, err
 		}
 		return nil, pb.NewFailure(pb.Failure_INVALID, "observer %q is not registered", request.Observer)
 	}
-	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	response := &pb.ProgressResponse{StableTimestamp: l.stableTimestamp, ProcessedTimestamp: l.stableTimestamp, ProcessedExceptQuarantined: l.stableTimestamp}
 	for held := range l.locks.listAll() {
@@ -103,6 +105,14 @@ func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressR
 	}
 	if queue := l.notifications[request.Observer]; queue != nil {
 		queue.fillProgress(string(c.Start), string(c.End), response)
+	}
+	// A backfill's notifications stand for changes of any age.
+	isListing, backfillTimestamp := len(column.GetBackfillRow()) > 0, column.GetBackfillTimestamp()
+	if isListing || response.ProcessedTimestamp < backfillTimestamp {
+		response.ProcessedTimestamp, response.IsBackfilling = 0, true
+	}
+	if isListing || response.ProcessedExceptQuarantined < backfillTimestamp {
+		response.ProcessedExceptQuarantined = 0
 	}
 	return response, nil
 }

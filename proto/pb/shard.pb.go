@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -175,8 +175,13 @@ type ObservedColumn struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Observer string                 `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
 	// The common prefix of the table's row keys.
-	TablePrefix   []byte `protobuf:"bytes,2,opt,name=table_prefix,json=tablePrefix,proto3" json:"table_prefix,omitempty"`
-	Column        []byte `protobuf:"bytes,3,opt,name=column,proto3" json:"column,omitempty"`
+	TablePrefix []byte `protobuf:"bytes,2,opt,name=table_prefix,json=tablePrefix,proto3" json:"table_prefix,omitempty"`
+	Column      []byte `protobuf:"bytes,3,opt,name=column,proto3" json:"column,omitempty"`
+	// If not zero, each row that had the cell at registration gets a notification
+	// with this timestamp.
+	BackfillTimestamp uint64 `protobuf:"varint,4,opt,name=backfill_timestamp,json=backfillTimestamp,proto3" json:"backfill_timestamp,omitempty"`
+	// The row key from which the shard has yet to write those, or empty.
+	BackfillRow   []byte `protobuf:"bytes,5,opt,name=backfill_row,json=backfillRow,proto3" json:"backfill_row,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +233,20 @@ func (x *ObservedColumn) GetTablePrefix() []byte {
 func (x *ObservedColumn) GetColumn() []byte {
 	if x != nil {
 		return x.Column
+	}
+	return nil
+}
+
+func (x *ObservedColumn) GetBackfillTimestamp() uint64 {
+	if x != nil {
+		return x.BackfillTimestamp
+	}
+	return 0
+}
+
+func (x *ObservedColumn) GetBackfillRow() []byte {
+	if x != nil {
+		return x.BackfillRow
 	}
 	return nil
 }
@@ -759,6 +778,8 @@ type Command struct {
 	//	*Command_Split
 	//	*Command_Merge
 	//	*Command_Checksum
+	//	*Command_RemoveObserver
+	//	*Command_Backfill
 	Effect        isCommand_Effect `protobuf_oneof:"effect"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -871,6 +892,24 @@ func (x *Command) GetChecksum() *ChecksumCommand {
 	return nil
 }
 
+func (x *Command) GetRemoveObserver() *RemoveObserverCommand {
+	if x != nil {
+		if x, ok := x.Effect.(*Command_RemoveObserver); ok {
+			return x.RemoveObserver
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBackfill() *BackfillCommand {
+	if x != nil {
+		if x, ok := x.Effect.(*Command_Backfill); ok {
+			return x.Backfill
+		}
+	}
+	return nil
+}
+
 type isCommand_Effect interface {
 	isCommand_Effect()
 }
@@ -903,6 +942,14 @@ type Command_Checksum struct {
 	Checksum *ChecksumCommand `protobuf:"bytes,9,opt,name=checksum,proto3,oneof"`
 }
 
+type Command_RemoveObserver struct {
+	RemoveObserver *RemoveObserverCommand `protobuf:"bytes,12,opt,name=remove_observer,json=removeObserver,proto3,oneof"`
+}
+
+type Command_Backfill struct {
+	Backfill *BackfillCommand `protobuf:"bytes,13,opt,name=backfill,proto3,oneof"`
+}
+
 func (*Command_Locking) isCommand_Effect() {}
 
 func (*Command_Maintenance) isCommand_Effect() {}
@@ -916,6 +963,10 @@ func (*Command_Split) isCommand_Effect() {}
 func (*Command_Merge) isCommand_Effect() {}
 
 func (*Command_Checksum) isCommand_Effect() {}
+
+func (*Command_RemoveObserver) isCommand_Effect() {}
+
+func (*Command_Backfill) isCommand_Effect() {}
 
 // LockCommand has the locks and releases of concurrent requests, of any number of
 // transactions. Each takes effect on its own, the locks first.
@@ -1121,6 +1172,114 @@ func (x *MaintenanceCommand) GetStartsCheckpoint() bool {
 	return false
 }
 
+// RemoveObserverCommand drops an observer's columns and notifications.
+type RemoveObserverCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Observer      string                 `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveObserverCommand) Reset() {
+	*x = RemoveObserverCommand{}
+	mi := &file_cutwater_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveObserverCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveObserverCommand) ProtoMessage() {}
+
+func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveObserverCommand.ProtoReflect.Descriptor instead.
+func (*RemoveObserverCommand) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RemoveObserverCommand) GetObserver() string {
+	if x != nil {
+		return x.Observer
+	}
+	return ""
+}
+
+// BackfillCommand notifies an observer of existing rows.
+type BackfillCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command has no effect unless the shard has exactly this column.
+	Column *ObservedColumn `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
+	Rows   [][]byte        `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The next backfill_row of the column.
+	NextRow       []byte `protobuf:"bytes,3,opt,name=next_row,json=nextRow,proto3" json:"next_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackfillCommand) Reset() {
+	*x = BackfillCommand{}
+	mi := &file_cutwater_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackfillCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackfillCommand) ProtoMessage() {}
+
+func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackfillCommand.ProtoReflect.Descriptor instead.
+func (*BackfillCommand) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *BackfillCommand) GetColumn() *ObservedColumn {
+	if x != nil {
+		return x.Column
+	}
+	return nil
+}
+
+func (x *BackfillCommand) GetRows() [][]byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *BackfillCommand) GetNextRow() []byte {
+	if x != nil {
+		return x.NextRow
+	}
+	return nil
+}
+
 type KeyValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1131,7 +1290,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1302,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1315,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1183,7 +1342,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1354,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1367,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -1237,7 +1396,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1408,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1421,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -1296,7 +1455,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1467,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1480,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1348,7 +1507,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1519,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1532,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -1396,11 +1555,13 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x14.cutwater.MembershipR\n" +
 	"membership\x12&\n" +
-	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"g\n" +
+	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\xb9\x01\n" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +
-	"\x06column\x18\x03 \x01(\fR\x06column\"\xb7\x03\n" +
+	"\x06column\x18\x03 \x01(\fR\x06column\x12-\n" +
+	"\x12backfill_timestamp\x18\x04 \x01(\x04R\x11backfillTimestamp\x12!\n" +
+	"\fbackfill_row\x18\x05 \x01(\fR\vbackfillRow\"\xb7\x03\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -1446,7 +1607,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x04R\x05bound\x12\x12\n" +
-	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xaa\x03\n" +
+	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xaf\x04\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +
@@ -1456,7 +1617,9 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"safe_point\x18\x06 \x01(\v2\x1a.cutwater.SafePointCommandH\x00R\tsafePoint\x12.\n" +
 	"\x05split\x18\a \x01(\v2\x16.cutwater.SplitCommandH\x00R\x05split\x12.\n" +
 	"\x05merge\x18\b \x01(\v2\x16.cutwater.MergeCommandH\x00R\x05merge\x127\n" +
-	"\bchecksum\x18\t \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\bchecksumB\b\n" +
+	"\bchecksum\x18\t \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\bchecksum\x12J\n" +
+	"\x0fremove_observer\x18\f \x01(\v2\x1f.cutwater.RemoveObserverCommandH\x00R\x0eremoveObserver\x127\n" +
+	"\bbackfill\x18\r \x01(\v2\x19.cutwater.BackfillCommandH\x00R\bbackfillB\b\n" +
 	"\x06effect\"o\n" +
 	"\vLockCommand\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
@@ -1472,7 +1635,13 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\arollups\x18\x01 \x03(\v2\x12.cutwater.KeyValueR\arollups\x12:\n" +
 	"\x19cleared_notification_keys\x18\x02 \x03(\fR\x17clearedNotificationKeys\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x04R\rreadTimestamp\x12+\n" +
-	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\"2\n" +
+	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\"3\n" +
+	"\x15RemoveObserverCommand\x12\x1a\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\"r\n" +
+	"\x0fBackfillCommand\x120\n" +
+	"\x06column\x18\x01 \x01(\v2\x18.cutwater.ObservedColumnR\x06column\x12\x12\n" +
+	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x19\n" +
+	"\bnext_row\x18\x03 \x01(\fR\anextRow\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"G\n" +
@@ -1513,31 +1682,33 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_cutwater_shard_proto_goTypes = []any{
-	(MergeCommand_Step)(0),     // 0: cutwater.MergeCommand.Step
-	(*ShardDescriptor)(nil),    // 1: cutwater.ShardDescriptor
-	(*ObservedColumn)(nil),     // 2: cutwater.ObservedColumn
-	(*ShardState)(nil),         // 3: cutwater.ShardState
-	(*Checkpoint)(nil),         // 4: cutwater.Checkpoint
-	(*RunList)(nil),            // 5: cutwater.RunList
-	(*Run)(nil),                // 6: cutwater.Run
-	(*Tombstone)(nil),          // 7: cutwater.Tombstone
-	(*MergeIntent)(nil),        // 8: cutwater.MergeIntent
-	(*LockRecord)(nil),         // 9: cutwater.LockRecord
-	(*Command)(nil),            // 10: cutwater.Command
-	(*LockCommand)(nil),        // 11: cutwater.LockCommand
-	(*ReleaseCommand)(nil),     // 12: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil), // 13: cutwater.MaintenanceCommand
-	(*KeyValue)(nil),           // 14: cutwater.KeyValue
-	(*SafePointCommand)(nil),   // 15: cutwater.SafePointCommand
-	(*SplitCommand)(nil),       // 16: cutwater.SplitCommand
-	(*MergeCommand)(nil),       // 17: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),    // 18: cutwater.ChecksumCommand
-	(*Membership)(nil),         // 19: cutwater.Membership
+	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
+	(*ShardDescriptor)(nil),       // 1: cutwater.ShardDescriptor
+	(*ObservedColumn)(nil),        // 2: cutwater.ObservedColumn
+	(*ShardState)(nil),            // 3: cutwater.ShardState
+	(*Checkpoint)(nil),            // 4: cutwater.Checkpoint
+	(*RunList)(nil),               // 5: cutwater.RunList
+	(*Run)(nil),                   // 6: cutwater.Run
+	(*Tombstone)(nil),             // 7: cutwater.Tombstone
+	(*MergeIntent)(nil),           // 8: cutwater.MergeIntent
+	(*LockRecord)(nil),            // 9: cutwater.LockRecord
+	(*Command)(nil),               // 10: cutwater.Command
+	(*LockCommand)(nil),           // 11: cutwater.LockCommand
+	(*ReleaseCommand)(nil),        // 12: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 13: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 14: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 15: cutwater.BackfillCommand
+	(*KeyValue)(nil),              // 16: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 17: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 18: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 19: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 20: cutwater.ChecksumCommand
+	(*Membership)(nil),            // 21: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	19, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	21, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
 	1,  // 1: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
 	2,  // 2: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
 	8,  // 3: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
@@ -1545,26 +1716,29 @@ var file_cutwater_shard_proto_depIdxs = []int32{
 	3,  // 5: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
 	9,  // 6: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
 	6,  // 7: cutwater.RunList.runs:type_name -> cutwater.Run
-	19, // 8: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	21, // 8: cutwater.Tombstone.removal:type_name -> cutwater.Membership
 	1,  // 9: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
 	1,  // 10: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
 	11, // 11: cutwater.Command.locking:type_name -> cutwater.LockCommand
 	13, // 12: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
 	2,  // 13: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	15, // 14: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	16, // 15: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	17, // 16: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	18, // 17: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	9,  // 18: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	12, // 19: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	14, // 20: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	0,  // 21: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	8,  // 22: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 14: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	18, // 15: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	19, // 16: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	20, // 17: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	14, // 18: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	15, // 19: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	9,  // 20: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	12, // 21: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	16, // 22: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	2,  // 23: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	0,  // 24: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	8,  // 25: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -1581,6 +1755,8 @@ func file_cutwater_shard_proto_init() {
 		(*Command_Split)(nil),
 		(*Command_Merge)(nil),
 		(*Command_Checksum)(nil),
+		(*Command_RemoveObserver)(nil),
+		(*Command_Backfill)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1588,7 +1764,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

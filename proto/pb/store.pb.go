@@ -195,6 +195,55 @@ func (DecideResponse_Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_cutwater_store_proto_rawDescGZIP(), []int{11, 0}
 }
 
+type InspectRequest_Subject int32
+
+const (
+	InspectRequest_OBSERVERS     InspectRequest_Subject = 0
+	InspectRequest_LOCKS         InspectRequest_Subject = 1
+	InspectRequest_NOTIFICATIONS InspectRequest_Subject = 2
+)
+
+// Enum value maps for InspectRequest_Subject.
+var (
+	InspectRequest_Subject_name = map[int32]string{
+		0: "OBSERVERS",
+		1: "LOCKS",
+		2: "NOTIFICATIONS",
+	}
+	InspectRequest_Subject_value = map[string]int32{
+		"OBSERVERS":     0,
+		"LOCKS":         1,
+		"NOTIFICATIONS": 2,
+	}
+)
+
+func (x InspectRequest_Subject) Enum() *InspectRequest_Subject {
+	p := new(InspectRequest_Subject)
+	*p = x
+	return p
+}
+
+func (x InspectRequest_Subject) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (InspectRequest_Subject) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutwater_store_proto_enumTypes[3].Descriptor()
+}
+
+func (InspectRequest_Subject) Type() protoreflect.EnumType {
+	return &file_cutwater_store_proto_enumTypes[3]
+}
+
+func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use InspectRequest_Subject.Descriptor instead.
+func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21, 0}
+}
+
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -305,6 +354,8 @@ type Request struct {
 	//	*Request_Move
 	//	*Request_TransferLeader
 	//	*Request_StartChecksum
+	//	*Request_RemoveObserver
+	//	*Request_Inspect
 	//	*Request_Claim
 	//	*Request_RenewClaim
 	//	*Request_AwaitFreeze
@@ -499,6 +550,24 @@ func (x *Request) GetStartChecksum() *ChecksumCommand {
 	return nil
 }
 
+func (x *Request) GetRemoveObserver() *RemoveObserverCommand {
+	if x != nil {
+		if x, ok := x.Body.(*Request_RemoveObserver); ok {
+			return x.RemoveObserver
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetInspect() *InspectRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Inspect); ok {
+			return x.Inspect
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetClaim() *ClaimRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Claim); ok {
@@ -605,6 +674,14 @@ type Request_StartChecksum struct {
 	StartChecksum *ChecksumCommand `protobuf:"bytes,17,opt,name=start_checksum,json=startChecksum,proto3,oneof"`
 }
 
+type Request_RemoveObserver struct {
+	RemoveObserver *RemoveObserverCommand `protobuf:"bytes,60,opt,name=remove_observer,json=removeObserver,proto3,oneof"`
+}
+
+type Request_Inspect struct {
+	Inspect *InspectRequest `protobuf:"bytes,61,opt,name=inspect,proto3,oneof"`
+}
+
 type Request_Claim struct {
 	// Served by the addressed store; start and end are unset.
 	Claim *ClaimRequest `protobuf:"bytes,18,opt,name=claim,proto3,oneof"`
@@ -654,6 +731,10 @@ func (*Request_TransferLeader) isRequest_Body() {}
 
 func (*Request_StartChecksum) isRequest_Body() {}
 
+func (*Request_RemoveObserver) isRequest_Body() {}
+
+func (*Request_Inspect) isRequest_Body() {}
+
 func (*Request_Claim) isRequest_Body() {}
 
 func (*Request_RenewClaim) isRequest_Body() {}
@@ -677,7 +758,8 @@ type Response struct {
 	Checksum []byte           `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The log index at which the checksum was computed. A repeated start_checksum
 	// can make it differ between replicas.
-	ChecksumIndex uint64 `protobuf:"varint,9,opt,name=checksum_index,json=checksumIndex,proto3" json:"checksum_index,omitempty"`
+	ChecksumIndex uint64           `protobuf:"varint,9,opt,name=checksum_index,json=checksumIndex,proto3" json:"checksum_index,omitempty"`
+	Inspect       *InspectResponse `protobuf:"bytes,60,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,6 +855,13 @@ func (x *Response) GetChecksumIndex() uint64 {
 		return x.ChecksumIndex
 	}
 	return 0
+}
+
+func (x *Response) GetInspect() *InspectResponse {
+	if x != nil {
+		return x.Inspect
+	}
+	return nil
 }
 
 type Failure struct {
@@ -1816,8 +1905,10 @@ type ProgressResponse struct {
 	// All the rows that have failed, and those of them that are quarantined.
 	BlockedCount     uint64 `protobuf:"varint,14,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
 	QuarantinedCount uint64 `protobuf:"varint,15,opt,name=quarantined_count,json=quarantinedCount,proto3" json:"quarantined_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Rows that existed at registration are unprocessed. processed_timestamp is zero.
+	IsBackfilling bool `protobuf:"varint,13,opt,name=is_backfilling,json=isBackfilling,proto3" json:"is_backfilling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProgressResponse) Reset() {
@@ -1906,6 +1997,242 @@ func (x *ProgressResponse) GetQuarantinedCount() uint64 {
 	return 0
 }
 
+func (x *ProgressResponse) GetIsBackfilling() bool {
+	if x != nil {
+		return x.IsBackfilling
+	}
+	return false
+}
+
+// InspectRequest lists a part of the leader's memory.
+type InspectRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject InspectRequest_Subject `protobuf:"varint,1,opt,name=subject,proto3,enum=cutwater.InspectRequest_Subject" json:"subject,omitempty"`
+	// The only column to return, if any.
+	Column []byte `protobuf:"bytes,2,opt,name=column,proto3" json:"column,omitempty"`
+	// The number of entries after which the response stops at the next row.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectRequest) Reset() {
+	*x = InspectRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectRequest) ProtoMessage() {}
+
+func (x *InspectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
+func (*InspectRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *InspectRequest) GetSubject() InspectRequest_Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return InspectRequest_OBSERVERS
+}
+
+func (x *InspectRequest) GetColumn() []byte {
+	if x != nil {
+		return x.Column
+	}
+	return nil
+}
+
+func (x *InspectRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type InspectResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ObservedColumns []*ObservedColumn      `protobuf:"bytes,1,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
+	// Sorted by row, column and timestamp.
+	Entries []*InspectedEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// If the response stopped early: the row key at which to continue.
+	ResumeRow     []byte `protobuf:"bytes,3,opt,name=resume_row,json=resumeRow,proto3" json:"resume_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectResponse) Reset() {
+	*x = InspectResponse{}
+	mi := &file_cutwater_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectResponse) ProtoMessage() {}
+
+func (x *InspectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
+func (*InspectResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
+	if x != nil {
+		return x.ObservedColumns
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetEntries() []*InspectedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetResumeRow() []byte {
+	if x != nil {
+		return x.ResumeRow
+	}
+	return nil
+}
+
+// InspectedEntry is a locked mutation or a notification.
+type InspectedEntry struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Row    []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	Column []byte                 `protobuf:"bytes,2,opt,name=column,proto3" json:"column,omitempty"`
+	// The start timestamp of a lock, or the timestamp of a notification.
+	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// For a lock: its mvcc.Operation and primary row.
+	Operation  uint32 `protobuf:"varint,4,opt,name=operation,proto3" json:"operation,omitempty"`
+	PrimaryRow []byte `protobuf:"bytes,5,opt,name=primary_row,json=primaryRow,proto3" json:"primary_row,omitempty"`
+	// For a notification: as in client.Notification.
+	Observer      string `protobuf:"bytes,6,opt,name=observer,proto3" json:"observer,omitempty"`
+	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	Cause         string `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectedEntry) Reset() {
+	*x = InspectedEntry{}
+	mi := &file_cutwater_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectedEntry) ProtoMessage() {}
+
+func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
+func (*InspectedEntry) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *InspectedEntry) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *InspectedEntry) GetColumn() []byte {
+	if x != nil {
+		return x.Column
+	}
+	return nil
+}
+
+func (x *InspectedEntry) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *InspectedEntry) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *InspectedEntry) GetPrimaryRow() []byte {
+	if x != nil {
+		return x.PrimaryRow
+	}
+	return nil
+}
+
+func (x *InspectedEntry) GetObserver() string {
+	if x != nil {
+		return x.Observer
+	}
+	return ""
+}
+
+func (x *InspectedEntry) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *InspectedEntry) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type BlockedRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Row           []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
@@ -1919,7 +2246,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2258,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2271,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -1985,7 +2312,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2324,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2337,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -2030,7 +2357,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2369,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2382,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -2080,7 +2407,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2419,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2432,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -2145,7 +2472,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2484,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2497,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -2188,7 +2515,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\"A\n" +
 	"\rResponseBatch\x120\n" +
-	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\x93\t\n" +
+	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\x95\n" +
+	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2208,14 +2536,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06freeze\x18\x0e \x01(\v2\x16.cutwater.MergeCommandH\x00R\x06freeze\x12+\n" +
 	"\x04move\x18\x0f \x01(\v2\x15.cutwater.MoveRequestH\x00R\x04move\x12J\n" +
 	"\x0ftransfer_leader\x18\x10 \x01(\v2\x1f.cutwater.TransferLeaderRequestH\x00R\x0etransferLeader\x12B\n" +
-	"\x0estart_checksum\x18\x11 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rstartChecksum\x12.\n" +
+	"\x0estart_checksum\x18\x11 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rstartChecksum\x12J\n" +
+	"\x0fremove_observer\x18< \x01(\v2\x1f.cutwater.RemoveObserverCommandH\x00R\x0eremoveObserver\x124\n" +
+	"\ainspect\x18= \x01(\v2\x18.cutwater.InspectRequestH\x00R\ainspect\x12.\n" +
 	"\x05claim\x18\x12 \x01(\v2\x16.cutwater.ClaimRequestH\x00R\x05claim\x12>\n" +
 	"\vrenew_claim\x18\x13 \x01(\v2\x1b.cutwater.RenewClaimRequestH\x00R\n" +
 	"renewClaim\x12:\n" +
 	"\fawait_freeze\x18\x14 \x01(\v2\x15.cutwater.MergeIntentH\x00R\vawaitFreeze\x12B\n" +
 	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksum\x12K\n" +
 	"\x10hand_over_claims\x18\x1e \x01(\v2\x1f.cutwater.HandOverClaimsRequestH\x00R\x0ehandOverClaimsB\x06\n" +
-	"\x04body\"\x80\x03\n" +
+	"\x04body\"\xb5\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -2225,7 +2555,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x05claim\x18\x06 \x01(\v2\x17.cutwater.ClaimResponseR\x05claim\x12/\n" +
 	"\x05shard\x18\a \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\fR\bchecksum\x12%\n" +
-	"\x0echecksum_index\x18\t \x01(\x04R\rchecksumIndex\"\xa0\x02\n" +
+	"\x0echecksum_index\x18\t \x01(\x04R\rchecksumIndex\x123\n" +
+	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\"\xa0\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +
@@ -2321,7 +2652,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x15HandOverClaimsRequest\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"-\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
-	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xff\x02\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xa6\x03\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +
@@ -2330,7 +2661,31 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x10locked_row_count\x18\x05 \x01(\x04R\x0elockedRowCount\x12@\n" +
 	"\x1cprocessed_except_quarantined\x18\f \x01(\x04R\x1aprocessedExceptQuarantined\x12#\n" +
 	"\rblocked_count\x18\x0e \x01(\x04R\fblockedCount\x12+\n" +
-	"\x11quarantined_count\x18\x0f \x01(\x04R\x10quarantinedCount\"y\n" +
+	"\x11quarantined_count\x18\x0f \x01(\x04R\x10quarantinedCount\x12%\n" +
+	"\x0eis_backfilling\x18\r \x01(\bR\risBackfilling\"\xb2\x01\n" +
+	"\x0eInspectRequest\x12:\n" +
+	"\asubject\x18\x01 \x01(\x0e2 .cutwater.InspectRequest.SubjectR\asubject\x12\x16\n" +
+	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"6\n" +
+	"\aSubject\x12\r\n" +
+	"\tOBSERVERS\x10\x00\x12\t\n" +
+	"\x05LOCKS\x10\x01\x12\x11\n" +
+	"\rNOTIFICATIONS\x10\x02\"\xa9\x01\n" +
+	"\x0fInspectResponse\x12C\n" +
+	"\x10observed_columns\x18\x01 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x122\n" +
+	"\aentries\x18\x02 \x03(\v2\x18.cutwater.InspectedEntryR\aentries\x12\x1d\n" +
+	"\n" +
+	"resume_row\x18\x03 \x01(\fR\tresumeRow\"\xdf\x01\n" +
+	"\x0eInspectedEntry\x12\x10\n" +
+	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
+	"\x06column\x18\x02 \x01(\fR\x06column\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x1c\n" +
+	"\toperation\x18\x04 \x01(\rR\toperation\x12\x1f\n" +
+	"\vprimary_row\x18\x05 \x01(\fR\n" +
+	"primaryRow\x12\x1a\n" +
+	"\bobserver\x18\x06 \x01(\tR\bobserver\x12\x14\n" +
+	"\x05state\x18\a \x01(\tR\x05state\x12\x14\n" +
+	"\x05cause\x18\b \x01(\tR\x05cause\"y\n" +
 	"\n" +
 	"BlockedRow\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x14\n" +
@@ -2367,98 +2722,109 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 	return file_cutwater_store_proto_rawDescData
 }
 
-var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),             // 0: cutwater.Failure.Code
 	(DecideRequest_Action)(0),     // 1: cutwater.DecideRequest.Action
 	(DecideResponse_Outcome)(0),   // 2: cutwater.DecideResponse.Outcome
-	(*RequestBatch)(nil),          // 3: cutwater.RequestBatch
-	(*ResponseBatch)(nil),         // 4: cutwater.ResponseBatch
-	(*Request)(nil),               // 5: cutwater.Request
-	(*Response)(nil),              // 6: cutwater.Response
-	(*Failure)(nil),               // 7: cutwater.Failure
-	(*ShardLocation)(nil),         // 8: cutwater.ShardLocation
-	(*Cell)(nil),                  // 9: cutwater.Cell
-	(*ReadRequest)(nil),           // 10: cutwater.ReadRequest
-	(*ReadResponse)(nil),          // 11: cutwater.ReadResponse
-	(*PrewriteRequest)(nil),       // 12: cutwater.PrewriteRequest
-	(*DecideRequest)(nil),         // 13: cutwater.DecideRequest
-	(*DecideResponse)(nil),        // 14: cutwater.DecideResponse
-	(*ResolveRequest)(nil),        // 15: cutwater.ResolveRequest
-	(*ClaimRequest)(nil),          // 16: cutwater.ClaimRequest
-	(*ClaimResponse)(nil),         // 17: cutwater.ClaimResponse
-	(*NotifiedRow)(nil),           // 18: cutwater.NotifiedRow
-	(*RenewClaimRequest)(nil),     // 19: cutwater.RenewClaimRequest
-	(*FinishClaimRequest)(nil),    // 20: cutwater.FinishClaimRequest
-	(*HandOverClaimsRequest)(nil), // 21: cutwater.HandOverClaimsRequest
-	(*ProgressRequest)(nil),       // 22: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),      // 23: cutwater.ProgressResponse
-	(*BlockedRow)(nil),            // 24: cutwater.BlockedRow
-	(*SplitRequest)(nil),          // 25: cutwater.SplitRequest
-	(*MergeRequest)(nil),          // 26: cutwater.MergeRequest
-	(*MoveRequest)(nil),           // 27: cutwater.MoveRequest
-	(*TransferLeaderRequest)(nil), // 28: cutwater.TransferLeaderRequest
-	(*ObservedColumn)(nil),        // 29: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),      // 30: cutwater.SafePointCommand
-	(*MergeCommand)(nil),          // 31: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 32: cutwater.ChecksumCommand
-	(*MergeIntent)(nil),           // 33: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),       // 34: cutwater.ShardDescriptor
-	(*TimestampRequest)(nil),      // 35: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),     // 36: cutwater.TimestampResponse
+	(InspectRequest_Subject)(0),   // 3: cutwater.InspectRequest.Subject
+	(*RequestBatch)(nil),          // 4: cutwater.RequestBatch
+	(*ResponseBatch)(nil),         // 5: cutwater.ResponseBatch
+	(*Request)(nil),               // 6: cutwater.Request
+	(*Response)(nil),              // 7: cutwater.Response
+	(*Failure)(nil),               // 8: cutwater.Failure
+	(*ShardLocation)(nil),         // 9: cutwater.ShardLocation
+	(*Cell)(nil),                  // 10: cutwater.Cell
+	(*ReadRequest)(nil),           // 11: cutwater.ReadRequest
+	(*ReadResponse)(nil),          // 12: cutwater.ReadResponse
+	(*PrewriteRequest)(nil),       // 13: cutwater.PrewriteRequest
+	(*DecideRequest)(nil),         // 14: cutwater.DecideRequest
+	(*DecideResponse)(nil),        // 15: cutwater.DecideResponse
+	(*ResolveRequest)(nil),        // 16: cutwater.ResolveRequest
+	(*ClaimRequest)(nil),          // 17: cutwater.ClaimRequest
+	(*ClaimResponse)(nil),         // 18: cutwater.ClaimResponse
+	(*NotifiedRow)(nil),           // 19: cutwater.NotifiedRow
+	(*RenewClaimRequest)(nil),     // 20: cutwater.RenewClaimRequest
+	(*FinishClaimRequest)(nil),    // 21: cutwater.FinishClaimRequest
+	(*HandOverClaimsRequest)(nil), // 22: cutwater.HandOverClaimsRequest
+	(*ProgressRequest)(nil),       // 23: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),      // 24: cutwater.ProgressResponse
+	(*InspectRequest)(nil),        // 25: cutwater.InspectRequest
+	(*InspectResponse)(nil),       // 26: cutwater.InspectResponse
+	(*InspectedEntry)(nil),        // 27: cutwater.InspectedEntry
+	(*BlockedRow)(nil),            // 28: cutwater.BlockedRow
+	(*SplitRequest)(nil),          // 29: cutwater.SplitRequest
+	(*MergeRequest)(nil),          // 30: cutwater.MergeRequest
+	(*MoveRequest)(nil),           // 31: cutwater.MoveRequest
+	(*TransferLeaderRequest)(nil), // 32: cutwater.TransferLeaderRequest
+	(*ObservedColumn)(nil),        // 33: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),      // 34: cutwater.SafePointCommand
+	(*MergeCommand)(nil),          // 35: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 36: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil), // 37: cutwater.RemoveObserverCommand
+	(*MergeIntent)(nil),           // 38: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),       // 39: cutwater.ShardDescriptor
+	(*TimestampRequest)(nil),      // 40: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),     // 41: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
-	5,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
-	6,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
-	10, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
-	12, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
-	13, // 4: cutwater.Request.decide:type_name -> cutwater.DecideRequest
-	15, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	20, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	22, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	29, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	30, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	25, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	26, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	31, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	27, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	28, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	32, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	16, // 16: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	19, // 17: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	33, // 18: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	32, // 19: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	21, // 20: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	7,  // 21: cutwater.Response.failure:type_name -> cutwater.Failure
-	11, // 22: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	14, // 23: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	23, // 24: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	17, // 25: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	34, // 26: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	0,  // 27: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	8,  // 28: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	9,  // 29: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	34, // 30: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	9,  // 31: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	9,  // 32: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	9,  // 33: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 34: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	2,  // 35: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	18, // 36: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	18, // 37: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	20, // 38: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	24, // 39: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	34, // 40: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	3,  // 41: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	35, // 42: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	4,  // 43: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	36, // 44: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	43, // [43:45] is the sub-list for method output_type
-	41, // [41:43] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
+	7,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
+	11, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
+	13, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
+	14, // 4: cutwater.Request.decide:type_name -> cutwater.DecideRequest
+	16, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
+	21, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	23, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	33, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	34, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	29, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	30, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	35, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	31, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	32, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	36, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	37, // 16: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	25, // 17: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	17, // 18: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	20, // 19: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	38, // 20: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	36, // 21: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	22, // 22: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	8,  // 23: cutwater.Response.failure:type_name -> cutwater.Failure
+	12, // 24: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	15, // 25: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	24, // 26: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	18, // 27: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	39, // 28: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	26, // 29: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	0,  // 30: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	9,  // 31: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	10, // 32: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	39, // 33: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	10, // 34: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	10, // 35: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	10, // 36: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 37: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	2,  // 38: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	19, // 39: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	19, // 40: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	21, // 41: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	28, // 42: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	3,  // 43: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	33, // 44: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	27, // 45: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	39, // 46: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	4,  // 47: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	40, // 48: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 49: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	41, // 50: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	49, // [49:51] is the sub-list for method output_type
+	47, // [47:49] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -2483,6 +2849,8 @@ func file_cutwater_store_proto_init() {
 		(*Request_Move)(nil),
 		(*Request_TransferLeader)(nil),
 		(*Request_StartChecksum)(nil),
+		(*Request_RemoveObserver)(nil),
+		(*Request_Inspect)(nil),
 		(*Request_Claim)(nil),
 		(*Request_RenewClaim)(nil),
 		(*Request_AwaitFreeze)(nil),
@@ -2494,8 +2862,8 @@ func file_cutwater_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   26,
+			NumEnums:      4,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

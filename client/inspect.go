@@ -1,0 +1,105 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Lock is one mutation of a transaction that is committing.
+type Lock struct {
+	Key
+	// Operation is set, delete, copy, add, notify or read.
+	Operation      string
+	StartTimestamp Timestamp
+	// Primary is the row that decides the transaction. It has no Column.
+	Primary Key
+}
+
+var operationNames = map[mvcc.Operation]string{
+	mvcc.OperationSet: "set", mvcc.OperationDelete: "delete", mvcc.OperationCopy: "copy",
+	mvcc.OperationAdd: "add", mvcc.OperationNotify: "notify", mvcc.OperationReadLock: "read",
+}
+
+// Notification is a change that an observer has yet to process.
+type Notification struct {
+	Key
+	Observer  string
+	Timestamp Timestamp
+	// State is ready, claimed, blocked or quarantined. The last two have a Cause.
+	State, Cause string
+}
+
+// ScanLocks yields the locks of a range, by row, column and start timestamp. It is no
+// snapshot: each part of the range is current when it is read.
+func (c *Client) ScanLocks(ctx context.Context, rows Range) iter.Seq2[Lock, error] {
+	return inspectRows(ctx, c.router, pb.InspectRequest_LOCKS, rows, func(key Key, entry *pb.InspectedEntry) Lock {
+		return Lock{key, operationNames[mvcc.Operation(entry.Operation)], Timestamp(entry.Timestamp), decodeKey(entry.PrimaryRow, nil)}
+	})
+}
+
+// ScanNotifications is ScanLocks for the notifications of all observers.
+func (c *Client) ScanNotifications(ctx context.Context, rows Range) iter.Seq2[Notification, error] {
+	return inspectRows(ctx, c.router, pb.InspectRequest_NOTIFICATIONS, rows, func(key Key, entry *pb.InspectedEntry) Notification {
+		return Notification{key, entry.Observer, Timestamp(entry.Timestamp), entry.State, entry.Cause}
+	})
+}
+
+func inspectRows[T any](ctx context.Context, router *routing.Router, subject pb.InspectRequest_Subject, rows Range, convert func(Key, *pb.InspectedEntry) T) iter.Seq2[T, error] {
+	body := &pb.Request_Inspect{Inspect: &pb.InspectRequest{Subject: subject, Column: []byte(rows.Column), Limit: uint32(min(cmp.Or(rows.Limit, maxScanPageSize), maxScanPageSize))}}
+	return func(yield func(T, error) bool) {
+		start, end, err := rows.getSpan()
+		for resultCount := 0; err == nil && bytes.Compare(start, end) < 0; {
+			var next []byte
+			var response *pb.Response
+			response, err = router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
+				next = routing.MinRow(shardEnd, end)
+				return &pb.Request{Start: start, End: next, Body: body}
+			})
+			for _, entry := range response.GetInspect().GetEntries() {
+				if resultCount++; !yield(convert(decodeKey(entry.Row, entry.Column), entry), nil) || resultCount == rows.Limit {
+					return
+				}
+			}
+			if start = response.GetInspect().GetResumeRow(); len(start) == 0 {
+				start = next
+			}
+		}
+		if err != nil {
+			yield(*new(T), convertError(err))
+		}
+	}
+}
+
+// ListSubscriptions returns the subscriptions that any shard has, by observer. Passing
+// them to Subscribe recreates them, and starts each unfinished backfill again.
+func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) {
+	var mutex sync.Mutex
+	subscriptions := map[Subscription]Subscription{}
+	request := &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}}
+	err := c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(_, _ []byte, response *pb.Response) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, column := range response.Inspect.GetObservedColumns() {
+			identity := Subscription{Observer: column.Observer, Table: decodeKey(column.TablePrefix, nil).Table, Column: string(column.Column)}
+			combined := cmp.Or(subscriptions[identity], identity)
+			combined.BackfillTimestamp = max(combined.BackfillTimestamp, Timestamp(column.BackfillTimestamp))
+			combined.IsBackfilling = combined.IsBackfilling || len(column.BackfillRow) > 0
+			subscriptions[identity] = combined
+		}
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return slices.SortedFunc(maps.Values(subscriptions), func(first, second Subscription) int {
+		return cmp.Or(cmp.Compare(first.Observer, second.Observer), cmp.Compare(first.Table, second.Table), cmp.Compare(first.Column, second.Column))
+	}), nil
+}
