@@ -72,7 +72,7 @@ linters:
     #   linkindex
     #   observer
     #   client
-    #   internal/coordinator, internal/store
+    #   internal/coordinator, internal/store, internal/security
     #   internal/routing, internal/node
     #   internal/mvcc, internal/multiraft
     #   internal/rpc, internal/queue, internal/shardmap, internal/lsm
@@ -123,6 +123,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/security
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -141,6 +142,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/security
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -149,7 +151,7 @@ linters:
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
         coordinator-store:
-          files: ["${config-path}/internal/coordinator/**", "${config-path}/internal/store/**", "!$test"]
+          files: ["${config-path}/internal/coordinator/**", "${config-path}/internal/store/**", "${config-path}/internal/security/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/internal/coordinator
@@ -158,6 +160,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/security
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap

@@ -23,6 +23,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/security"
 )
 
 const (
@@ -46,6 +48,9 @@ const (
 type Config struct {
 	// Coordinators has the address of each coordinator.
 	Coordinators []string
+	// TLSDirectory is the directory "node" that "cutwater cert" creates. It is
+	// required if the nodes have --tls-dir, and must be empty otherwise.
+	TLSDirectory string
 	// DialOptions apply to every connection.
 	DialOptions []grpc.DialOption
 }
@@ -61,7 +66,11 @@ type Client struct {
 
 // Open returns a client, which connects on first use.
 func Open(config Config) (*Client, error) {
-	router, err := routing.New(config.Coordinators, config.DialOptions)
+	options, err := security.LoadDialOptions(config.TLSDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("TLSDirectory: %w", err)
+	}
+	router, err := routing.New(config.Coordinators, append(options, config.DialOptions...))
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,9 @@ var (
 	ErrOverloaded = errors.New("cluster is overloaded")
 	// ErrUnavailable reports that a shard has had no leader for several seconds.
 	ErrUnavailable = routing.ErrUnavailable
+	// ErrIncompatibleCluster reports that the protocol version or the TLS settings of
+	// every coordinator do not match those of the client.
+	ErrIncompatibleCluster = routing.ErrIncompatibleCluster
 	// ErrTooLarge reports a transaction past MaxTransactionBytes or MaxRowWriteBytes,
 	// or a BatchGet past MaxBatchReadBytes.
 	ErrTooLarge = errors.New("request is too large")

@@ -10,7 +10,8 @@ Usage:
       ROLE is coordinator, store, worker or gateway. HOST is this machine's name, at
       which the others reach port 7401 (coordinator), 7404 and up (stores) and 7400
       (gateway). Profiles are on 127.0.0.1, 1000 ports higher. COORDINATOR_FLAGS,
-      STORE_FLAGS, WORKER_FLAGS and GATEWAY_FLAGS hold further flags.
+      STORE_FLAGS, WORKER_FLAGS and GATEWAY_FLAGS hold further flags. TLS_DIRECTORY is
+      an output directory of "cutwater cert"; without it the nodes get --insecure.
   machine.sh signal DIRECTORY SIGNAL ROLE [COUNT]
       Signals up to COUNT nodes of ROLE, active workers first, and prints their names.
   machine.sh stop DIRECTORY
@@ -46,6 +47,13 @@ start_nodes() {
       flags=(--name "$name" --coordinators "$coordinators")
       [[ $role == worker ]] || flags+=(--listen "0.0.0.0:$port" --debug --monitor-listen "127.0.0.1:$((port + 1000))")
       [[ $role == worker || $role == gateway ]] || flags+=(--advertise "$host:$port" --data-dir "$directory/$name")
+      if [[ -z ${TLS_DIRECTORY:-} ]]; then
+        flags+=(--insecure)
+      elif [[ $role == gateway ]]; then
+        flags+=(--tls-dir "$TLS_DIRECTORY/gateway")
+      else
+        flags+=(--tls-dir "$TLS_DIRECTORY/node")
+      fi
       [[ $role != store ]] || flags+=(--failure-domain "$host")
       supervise_node "$directory/$name" "$executable" "$role" "${flags[@]}" "${extra_flags[@]}" </dev/null &>/dev/null &
     done

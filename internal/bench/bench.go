@@ -91,6 +91,9 @@ type Options struct {
 	ShardCount int `json:"shards,omitempty"`
 	// Endpoint is a gateway of a running cluster. If it is empty, Run starts a cluster.
 	Endpoint string `json:"endpoint,omitempty"`
+	// Credentials are for Endpoint, and TLSDirectory is for the nodes behind it.
+	Credentials  api.Credentials `json:"-"`
+	TLSDirectory string          `json:"-"`
 	// StartIndex is the number of changes of the stream that the index already has,
 	// from an earlier run. If it is zero the index must be empty, and is preloaded.
 	StartIndex int64 `json:"start,omitempty"`
@@ -209,12 +212,13 @@ func (s *session) runOnNewCluster(ctx context.Context, scenario Scenario) (err e
 		return err
 	}
 	s.Logf("Started a cluster at %s in %s", s.cluster.Endpoint(), s.Cluster.DataDirectory)
+	s.Credentials, s.TLSDirectory = s.cluster.GetCredentials(), s.cluster.GetNodeTLSDirectory()
 	err = s.runOnEndpoint(ctx, scenario, s.cluster.Endpoint())
 	return errors.Join(err, s.cluster.Stop())
 }
 
 func (s *session) runOnEndpoint(ctx context.Context, scenario Scenario, endpoint string) (err error) {
-	if s.gateway, err = api.NewClient(endpoint); err != nil {
+	if s.gateway, err = api.NewClientWithCredentials(endpoint, s.Credentials); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	defer s.gateway.Close()

@@ -142,7 +142,7 @@ func (s *session) openClients(ctx context.Context, count int) (clients []*client
 	if err != nil {
 		return nil, nil, err
 	}
-	config := client.Config{Coordinators: listCoordinatorAddresses(status)}
+	config := client.Config{Coordinators: listCoordinatorAddresses(status), TLSDirectory: s.TLSDirectory}
 	opened := make([]*client.Client, 0, count)
 	closeClients = func() {
 		for _, current := range opened {

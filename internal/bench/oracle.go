@@ -13,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -167,9 +168,13 @@ func (s *session) openBatchStreams(ctx context.Context) (func(context.Context, i
 	if err != nil {
 		return nil, err
 	}
+	options, err := security.LoadDialOptions(s.TLSDirectory)
+	if err != nil {
+		return nil, err
+	}
 	streams := make([]grpc.BidiStreamingClient[pb.TimestampRequest, pb.TimestampResponse], batchStreamCount)
 	for index := range streams {
-		connection, err := rpc.Dial(address, nil)
+		connection, err := rpc.Dial(address, options)
 		if err != nil {
 			return nil, err
 		}

@@ -16,12 +16,13 @@ import (
 // benchClusterFlags configure the cluster that bench starts, so --endpoint excludes them.
 var benchClusterFlags = []string{
 	"data-dir", "stores", "workers", "replicas", "gc-retention", "dead-store-timeout",
-	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "debug",
+	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "debug", "tls",
 }
 
 func newBenchCommand() *cobra.Command {
 	options := bench.NewDefaultOptions()
 	var outputFile string
+	var credentials credentialFlags
 	var isSaturating, isSustained, isJSON bool
 	command := &cobra.Command{
 		Use:   "bench [SCENARIO]",
@@ -48,7 +49,11 @@ is the headline figure. A run that fails a check exits with 1.
 				options.PreloadPages, options.Duration = bench.SustainedPreloadPages, bench.SustainedDuration
 			}
 			if options.Endpoint != "" {
-				options.Endpoint = addDefaultScheme(options.Endpoint)
+				var err error
+				if options.Credentials, err = credentials.loadCredentials(); err != nil {
+					return usageError{err}
+				}
+				options.Endpoint = addDefaultScheme(options.Endpoint, options.Credentials)
 			}
 			return runBenchmark(command, options, outputFile, isJSON)
 		},
@@ -68,6 +73,8 @@ is the headline figure. A run that fails a check exits with 1.
 	flags.StringVar(&outputFile, "output", "bench-result.json", "`file` for the result as JSON; empty writes none")
 	flags.BoolVar(&isJSON, "json", false, "print the result as JSON instead of a table")
 	flags.StringVar(&options.Endpoint, "endpoint", "", "`URL` of a gateway of a running cluster to use, whose index is empty unless --start is set")
+	credentials.addFlags(command)
+	addTLSDirectoryFlag(command, &options.TLSDirectory, "with a node's certificate, for the connections to the nodes behind --endpoint")
 	flags.Int64Var(&options.StartIndex, "start", 0, "continue an index that has this many changes of the stream, from end_index of the last run")
 	flags.BoolVar(&options.SkipsChecks, "skip-checks", false, "omit verify and the page checksum; the run does not count")
 	addIntegerFlag(command, &options.Partition.Count, 1, "partitions", "number of load processes that share the rates; needs --endpoint and --run-name")
@@ -84,6 +91,7 @@ is the headline figure. A run that fails a check exits with 1.
 	addStoreTuningFlags(command, &config.StoreMemoryBytes, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
 	flags.BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
+	flags.BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)
 
 	command.MarkFlagsMutuallyExclusive("rate", "saturate")
 	command.MarkFlagsMutuallyExclusive("sustained", "preload")

@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -43,6 +45,7 @@ var errRequestTimeout = errors.New("the gateway did not respond")
 // connectionOptions holds the flags of every command that calls a gateway.
 type connectionOptions struct {
 	endpoint       string
+	credentials    api.Credentials
 	isJSON         bool
 	connectTimeout time.Duration
 	retryTimeout   time.Duration
@@ -68,13 +71,18 @@ type clientAction func(ctx context.Context, connection *connection, arguments []
 func newClientCommand(command *cobra.Command, action clientAction) (*cobra.Command, *connectionOptions) {
 	options := &connectionOptions{connectTimeout: defaultConnectTimeout, retryTimeout: defaultRetryTimeout}
 	command.Flags().StringVar(&options.endpoint, "endpoint", "", "`URL` of the gateway (default $"+endpointVariable+", or "+defaultEndpoint+")")
+	var credentials credentialFlags
+	credentials.addFlags(command)
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print the result as JSON")
 	addDurationFlag(command, &options.connectTimeout, "connect-timeout", "how long to try for a first response from the gateway")
 	addDurationFlag(command, &options.retryTimeout, "retry-timeout", "how long to retry a failing request after that")
 	if command.ValidArgsFunction == nil {
 		command.ValidArgsFunction = cobra.NoFileCompletions
 	}
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.credentials, err = credentials.loadCredentials(); err != nil {
+			return usageError{err}
+		}
 		connection, err := openConnection(command.Context(), *options, command.OutOrStdout(), newConsole(command.ErrOrStderr()))
 		if err != nil {
 			return err
@@ -87,8 +95,8 @@ func newClientCommand(command *cobra.Command, action clientAction) (*cobra.Comma
 
 // openConnection returns once the gateway has responded, ready or not.
 func openConnection(ctx context.Context, options connectionOptions, stdout io.Writer, stderr *console) (*connection, error) {
-	options.endpoint = addDefaultScheme(cmp.Or(options.endpoint, os.Getenv(endpointVariable), defaultEndpoint))
-	gateway, err := api.NewClient(options.endpoint)
+	options.endpoint = addDefaultScheme(cmp.Or(options.endpoint, os.Getenv(endpointVariable), defaultGatewayAddress), options.credentials)
+	gateway, err := api.NewClientWithCredentials(options.endpoint, options.credentials)
 	if err != nil {
 		return nil, usageError{err}
 	}
@@ -114,6 +122,11 @@ func (c *connection) probeGateway(ctx context.Context) error {
 			return fmt.Errorf("%s is not a usable Cutwater gateway: %w", c.endpoint, err)
 		} else if hasResponded || err == nil {
 			return nil
+		}
+		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+			return fmt.Errorf("%w\nGive --ca-file or %s the file client/ca.crt of 'cutwater cert', and use one of its --gateway-hosts", err, caFileVariable)
+		} else if errors.Is(err, http.ErrSchemeMismatch) {
+			return fmt.Errorf("%s does not serve TLS; use an http:// endpoint, or start the gateway with --tls-dir", c.endpoint)
 		}
 		if time.Now().Before(deadline) && rpc.Sleep(probeContext, minRetryDelay) == nil {
 			continue
@@ -151,6 +164,8 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 			return response, fmt.Errorf("timed out after %s; last error: %w", c.timeout, lastErr)
 		case callContext.Err() != nil:
 			return response, fmt.Errorf("timed out after %s", c.timeout)
+		case hasErrorCode(err, api.CodeUnauthorized):
+			return response, fmt.Errorf("%w\nGive --token-file or %s a token of 'cutwater cert'", err, tokenVariable)
 		case !api.IsRetryable(err) && !hasErrorCode(err, api.CodeTimeout) && !errors.Is(err, errRequestTimeout):
 			return response, err
 		}
@@ -198,10 +213,14 @@ func (c *connection) printResult(result any, addRows func(table)) error {
 	return rows.flush()
 }
 
-// addDefaultScheme prefixes endpoint with "http://" unless it has a scheme.
-func addDefaultScheme(endpoint string) string {
+// addDefaultScheme prefixes endpoint with a scheme unless it has one: https if
+// credentials has a CA file or a token, and otherwise http.
+func addDefaultScheme(endpoint string, credentials api.Credentials) string {
 	if strings.Contains(endpoint, "://") {
 		return endpoint
+	}
+	if credentials != (api.Credentials{}) {
+		return "https://" + endpoint
 	}
 	return "http://" + endpoint
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/security"
 )
 
 const debugUsage = "also serve /debug/pprof/ on the monitoring address"
@@ -36,15 +38,13 @@ func (m *monitorOptions) startServer(options nodeOptions) (stop func(), err erro
 		}
 		return func() {}, nil
 	}
-	if host, _, _ := net.SplitHostPort(m.address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return nil, newUsageError("--monitor-listen %s is not a loopback address", m.address)
-	}
 	listener, err := net.Listen("tcp", m.address)
 	if err != nil {
 		return nil, fmt.Errorf("--monitor-listen: %w", err)
 	}
+	listener, handler := security.ProtectMonitoring(listener, m.newRoutes(), options.security.tlsConfig)
 	server := &http.Server{
-		Handler:           m.newRoutes(),
+		Handler:           handler,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ErrorLog:          slog.NewLogLogger(options.logger.Handler(), slog.LevelWarn),
 	}

@@ -19,6 +19,7 @@ import (
 
 const (
 	coordinatorsVariable = "CUTWATER_COORDINATORS"
+	addressTypeName      = "host:port"
 	// orphanExitTimeout bounds the orderly stop of a node whose launcher has died.
 	orphanExitTimeout = 5 * time.Second
 )
@@ -28,6 +29,7 @@ type nodeOptions struct {
 	name         string
 	coordinators []string
 	logger       *slog.Logger
+	security     nodeSecurity
 }
 
 // newNodeCommand adds the flags of every role to command and makes it call run,
@@ -44,6 +46,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 	flags.StringSliceVar(&options.coordinators, "coordinators", nil, "comma-separated `addresses` of all coordinators (default $"+coordinatorsVariable+")")
 	flags.StringVar(&options.name, "name", "", "`name` of the node in status and logs")
 	monitor.addFlags(command)
+	options.security.addFlags(command)
 	addLogLevelFlag(command, &logLevel, "level of the log on stderr")
 	flags.BoolVar(&logsJSON, "log-json", false, "write the log as JSON Lines")
 	flags.BoolVar(&exitOnStdinClose, "exit-on-stdin-close", false, "exit when stdin is closed, so as not to outlive a supervisor")
@@ -53,6 +56,9 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			return err
 		}
 		options.logger = newNodeLogger(command.ErrOrStderr(), logLevel, logsJSON)
+		if err := options.security.load(command, options.coordinators, options.logger); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		if exitOnStdinClose {
@@ -113,7 +119,7 @@ func resolveCoordinators(addresses []string, isOptional bool) ([]string, error) 
 }
 
 func addAddressFlag(command *cobra.Command, target *string, name, usage string) {
-	command.Flags().Var(parsedValue[string]{target, "host:port", parseAddress}, name, usage)
+	command.Flags().Var(parsedValue[string]{target, addressTypeName, parseAddress}, name, usage)
 }
 
 func parseAddress(text string) (string, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/internal/store"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
@@ -38,7 +39,7 @@ func newCoordinatorCommand() *cobra.Command {
 		Long: `Run one coordinator. A cluster has three or five, each started with the same
 --coordinators list, which includes its own advertised address. Without the list,
 it is the only coordinator.`,
-		Example: "  cutwater coordinator --data-dir /var/lib/cutwater --listen 10.0.0.1:7401 \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+		Example: "  cutwater coordinator --data-dir /var/lib/cutwater --listen 10.0.0.1:7401 \\\n    --tls-dir tls/node --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, true, func(ctx context.Context, options nodeOptions) error {
 		if err := completeNodeConfig(&config.Node, options); err != nil {
 			return err
@@ -64,7 +65,7 @@ func newStoreCommand() *cobra.Command {
 		Use:     "store --data-dir D --coordinators ADDRESSES",
 		Short:   "Run a store: replicas of shards",
 		Long:    "Run one store. With an empty data directory, it joins the cluster as a new store.",
-		Example: "  cutwater store --data-dir /var/lib/cutwater --listen 10.0.1.1:7404 --name store-1 \\\n    --failure-domain rack-1 --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+		Example: "  cutwater store --data-dir /var/lib/cutwater --listen 10.0.1.1:7404 --name store-1 \\\n    --failure-domain rack-1 --tls-dir tls/node --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		if err := completeNodeConfig(&config.Node, options); err != nil {
 			return err
@@ -84,9 +85,9 @@ func newWorkerCommand() *cobra.Command {
 		Use:     "worker --coordinators ADDRESSES",
 		Short:   "Run a worker: updates the views from changed pages",
 		Long:    "Run one worker. It has no state and listens on no port; run as many as the load needs.",
-		Example: "  cutwater worker --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+		Example: "  cutwater worker --tls-dir tls/node --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, false, func(ctx context.Context, options nodeOptions) error {
-		storage, err := client.Open(client.Config{Coordinators: options.coordinators})
+		storage, err := client.Open(client.Config{Coordinators: options.coordinators, DialOptions: options.security.dialOptions})
 		if err != nil {
 			return err
 		}
@@ -111,7 +112,7 @@ func openLinkIndex(ctx context.Context, storage *client.Client, logger *slog.Log
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		index, err := linkindex.Open(attemptContext, storage)
 		cancel()
-		if err == nil || errors.Is(err, linkindex.ErrIncompatibleSchema) {
+		if err == nil || errors.Is(err, linkindex.ErrIncompatibleSchema) || errors.Is(err, client.ErrIncompatibleCluster) {
 			return index, err
 		}
 		if err := rpc.Sleep(ctx, retryDelay); err != nil {
@@ -126,10 +127,18 @@ func newGatewayCommand() *cobra.Command {
 	command := newNodeCommand(&cobra.Command{
 		Use:     "gateway --coordinators ADDRESSES",
 		Short:   "Run a gateway: the HTTP API for ingest and queries",
-		Long:    "Run one gateway. It has no state and no authentication: expose it only to a trusted network.",
-		Example: "  cutwater gateway --listen 10.0.2.1:7400 --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+		Long:    "Run one gateway. It has no state. With --tls-dir it serves HTTPS and requires tokens.",
+		Example: "  cutwater gateway --listen 10.0.2.1:7400 --tls-dir tls/gateway \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		config.Coordinators, config.Logger = options.coordinators, options.logger
+		config.DialOptions = options.security.dialOptions
+		if directory := options.security.tlsDirectory; directory != "" {
+			var err error
+			if config.Credentials, err = security.LoadGatewayCredentials(directory); err != nil {
+				return explainTLSDirectoryError("gateway", err)
+			}
+			logExpiry(options.logger, config.Credentials.TLS)
+		}
 		return gateway.Run(ctx, config)
 	})
 	addAddressFlag(command, &config.ListenAddress, "listen", "address of the HTTP API")
@@ -161,5 +170,6 @@ func completeNodeConfig(config *node.Config, options nodeOptions) error {
 		return newUsageError("other nodes cannot connect to %s; set --advertise to a host and port that they can reach", config.AdvertiseAddress)
 	}
 	config.Name, config.Logger = cmp.Or(options.name, config.AdvertiseAddress), options.logger
+	config.DialOptions, config.ServerOptions = options.security.dialOptions, options.security.serverOptions
 	return nil
 }

@@ -129,7 +129,7 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 	addGroup("Input", newIngestCommand(), newWaitCommand())
 	addGroup("Queries", newCountCommand(), newInlinksCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(), newExportCommand(), newWatchCommand())
 	addGroup("Operations", newStatusCommand(), newVerifyCommand(), newDrainCommand(), newDeclareLostCommand())
-	addGroup("Nodes", newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
+	addGroup("Nodes", newCertCommand(), newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
 	addGroup("Benchmarks", newGenerateCommand(), newBenchCommand())
 	root.AddCommand(newVersionCommand())
 	return root

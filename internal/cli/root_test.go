@@ -43,9 +43,9 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 		"worker --coordinators localhost":    "expected host:port",
 		"worker --log-level loud":            "expected debug, info, warn or error",
 
-		"worker --coordinators 127.0.0.1:1 --monitor-listen :6060":                 "not a loopback address",
-		"store --data-dir D --coordinators 127.0.0.1:1 --listen 0.0.0.0:1":         "set --advertise",
-		"coordinator --data-dir D --coordinators 127.0.0.1:1 --listen 127.0.0.1:2": "does not include this node's address",
+		"worker --coordinators 127.0.0.1:1 --monitor-listen :6060":                    "not a loopback address",
+		"store --data-dir D --coordinators 127.0.0.1:1 --listen 0.0.0.0:1 --insecure": "set --advertise",
+		"coordinator --data-dir D --coordinators 127.0.0.1:1 --listen 127.0.0.1:2":    "does not include this node's address",
 	} {
 		t.Run(commandLine, func(t *testing.T) {
 			arguments := strings.Fields(commandLine)

@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/security"
 )
 
 func newUpCommand() *cobra.Command {
@@ -47,6 +49,7 @@ endpoint and processes. The logs are in D/logs.`,
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
 	addLogLevelFlag(command, &config.LogLevel, "level of the logs of the nodes")
 	command.Flags().BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
+	command.Flags().BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the content of cluster.json once the cluster serves")
 	return command
 }
@@ -70,7 +73,7 @@ func runLocalCluster(command *cobra.Command, config launcher.Config, isJSON bool
 		return err
 	}
 	if isJSON {
-		err = writeJSONLine(command.OutOrStdout(), launcher.Manifest{Endpoint: cluster.Endpoint(), Coordinators: cluster.Coordinators(), Processes: cluster.ListProcesses()})
+		err = writeJSONLine(command.OutOrStdout(), cluster.GetManifest())
 	} else {
 		err = printLocalCluster(command.OutOrStdout(), cluster)
 	}
@@ -95,5 +98,13 @@ func printLocalCluster(output io.Writer, cluster *launcher.Cluster) error {
 	if cluster.Endpoint() != defaultEndpoint {
 		rows.addRow("For client commands: export " + endpointVariable + "=" + cluster.Endpoint())
 	}
+	if directory := cluster.GetManifest().TLSDirectory; directory != "" {
+		rows.addRow(fmt.Sprintf("For TLS: export %s=%s %s=$(cat %s)", caFileVariable, quoteShellWord(cluster.GetCredentials().CAFile),
+			tokenVariable, quoteShellWord(security.GetTokenPath(directory, security.ScopeAdmin))))
+	}
 	return rows.flush()
+}
+
+func quoteShellWord(text string) string {
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }

@@ -6,6 +6,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,9 +17,11 @@ import (
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -43,13 +46,17 @@ type Config struct {
 	Listener net.Listener
 	// Coordinators holds the addresses of the cluster's coordinators.
 	Coordinators []string
+	// DialOptions apply to every connection to a node.
+	DialOptions []grpc.DialOption
+	// Credentials, if not nil, make the gateway serve HTTPS and require tokens.
+	Credentials *security.GatewayCredentials
 	// Logger receives the log. nil means slog.Default().
 	Logger *slog.Logger
 }
 
 // Run serves the HTTP API until ctx ends, and then returns nil. It listens at
 // once and answers 503 until the index is open. It returns an error if it cannot
-// listen or if the cluster's index has an incompatible schema.
+// listen, or if the cluster's schema, protocol version or TLS settings are incompatible.
 func Run(ctx context.Context, config Config) error {
 	return runWithLimits(ctx, config, defaultIngestLimits)
 }
@@ -64,7 +71,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 		}
 	}
 	defer listener.Close()
-	cluster, err := client.Open(client.Config{Coordinators: config.Coordinators})
+	cluster, err := client.Open(client.Config{Coordinators: config.Coordinators, DialOptions: config.DialOptions})
 	if err != nil {
 		return fmt.Errorf("gateway: %w", err)
 	}
@@ -73,9 +80,14 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	// Requests outlive ctx by up to shutdownTimeout, so that ingests can finish.
 	requestContext, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancelRequests(errShuttingDown)
+	policy := accessPolicy{isLoopback: security.IsLoopback(listener.Addr().String())}
+	listener = netutil.LimitListener(listener, maxConnections)
+	if config.Credentials != nil {
+		listener, policy.tokens = tls.NewListener(listener, config.Credentials.TLS), config.Credentials.Tokens
+	}
 	var current atomic.Pointer[service]
 	server := &http.Server{
-		Handler:           newHandler(&current, isLoopbackAddress(listener.Addr()), logger),
+		Handler:           newHandler(&current, policy, logger),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
@@ -86,7 +98,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		if err := server.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return fmt.Errorf("gateway: %w", err)
 		}
 		return nil
@@ -117,7 +129,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	return err
 }
 
-// openIndex retries until the index is open, ctx ends or the schema is refused.
+// openIndex retries until the index is open, ctx ends or the cluster is incompatible.
 // It also returns a fresh timestamp, which is above every snapshot that an
 // earlier run of this gateway can have reported.
 func openIndex(ctx context.Context, cluster *client.Client, logger *slog.Logger) (*linkindex.Index, client.Timestamp, error) {
@@ -129,7 +141,7 @@ func openIndex(ctx context.Context, cluster *client.Client, logger *slog.Logger)
 			floor, err = cluster.AllocateTimestamp(attemptContext)
 		}
 		cancel()
-		if err == nil || ctx.Err() != nil || errors.Is(err, linkindex.ErrIncompatibleSchema) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, linkindex.ErrIncompatibleSchema) || errors.Is(err, client.ErrIncompatibleCluster) {
 			return index, floor, err
 		}
 		logger.Info("gateway is waiting for the cluster", "error", err)

@@ -15,7 +15,7 @@ info:
   license: {name: Apache 2.0, identifier: Apache-2.0}
 servers:
   - url: /
-security: []
+security: [{token: [read]}]
 tags:
   - {name: ingest, description: Submit page changes and wait until they are indexed.}
   - {name: queries, description: Read the views.}
@@ -25,6 +25,7 @@ paths:
   /v1/ingest:
     post:
       operationId: ingest
+      security: [{token: [write]}]
       tags: [ingest]
       summary: Commit page changes
       description: |
@@ -328,6 +329,7 @@ paths:
   /v1/verify:
     post:
       operationId: verifyViews
+      security: [{token: [admin]}]
       tags: [operations]
       summary: Recompute the views and compare
       parameters:
@@ -414,6 +416,7 @@ paths:
   /v1/ready:
     get:
       operationId: checkReady
+      security: []
       tags: [operations]
       summary: Check that the index is open
       parameters:
@@ -429,6 +432,7 @@ paths:
   /v1/drain:
     post:
       operationId: drainStore
+      security: [{token: [admin]}]
       tags: [operations]
       summary: Move every replica off a store
       parameters:
@@ -445,6 +449,7 @@ paths:
   /v1/declare-lost:
     post:
       operationId: declareStoreLost
+      security: [{token: [admin]}]
       tags: [operations]
       summary: Declare that the disk of a store will not come back
       parameters:
@@ -459,6 +464,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
 components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Required by a gateway that serves HTTPS. Scope `admin` includes `write`, which includes `read`.
   parameters:
     timeout:
       name: timeout
@@ -551,10 +561,11 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid_request, forbidden, not_found, method_not_allowed, blocked, snapshot_too_old, overloaded, internal, unavailable, timeout]
+              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, snapshot_too_old, overloaded, internal, unavailable, timeout]
               description: |
                 - `invalid_request` (400): a bad parameter or body, or an operator command that the cluster refuses
-                - `forbidden` (403): a browser's cross-origin request, or a foreign Host on a loopback address
+                - `unauthorized` (401): the token is missing or unknown
+                - `forbidden` (403): a token of too low a scope, a browser's cross-origin request, or a foreign Host on a loopback address
                 - `not_found` (404), `method_not_allowed` (405): no such endpoint, export file or method
                 - `blocked` (409): the pages in `blocked_rows` hold the watermark back
                 - `snapshot_too_old` (410): garbage collection has passed the snapshot or cursor

@@ -70,6 +70,7 @@ func validateExchange(t *testing.T, request *http.Request, response *http.Respon
 		return err
 	}
 	options := &openapi3filter.Options{
+		AuthenticationFunc:    openapi3filter.NoopAuthenticationFunc,
 		IncludeResponseStatus: true, SkipSettingDefaults: true, ExcludeRequestBody: request.Header.Get("Content-Type") == "",
 	}
 	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: pathParameters, Route: route, Options: options}

@@ -5,11 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +14,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -91,6 +89,8 @@ func newConcurrencyLimit(kind string, limit int64) *concurrencyLimit {
 
 type route struct {
 	method, path string
+	// scope is what the token of a request must grant. A route without one is not served.
+	scope security.Scope
 	// handle returns the value of a JSON response, or nil if it has responded itself.
 	handle func(*service, context.Context, *request) (any, error)
 	// parameters lists the accepted query parameters besides "timeout".
@@ -103,6 +103,7 @@ type route struct {
 
 func listRoutes() []route {
 	const get, post = http.MethodGet, http.MethodPost
+	const public, read, write, admin = security.ScopePublic, security.ScopeRead, security.ScopeWrite, security.ScopeAdmin
 	queries := newConcurrencyLimit("queries", 1024)
 	queries.waiting = newConcurrencyLimit("queries with indexed_through", 1024)
 	lookups := newConcurrencyLimit("lookups", 128)
@@ -113,38 +114,39 @@ func listRoutes() []route {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through")
 	}
 	return []route{
-		{get, "/v1/ready", (*service).handleReady, nil, 0, nil},
-		{post, "/v1/ingest", (*service).handleIngest, []string{"priority"}, 0, nil},
-		{post, "/v1/wait", (*service).handleWait, []string{"through"}, 0, waits},
-		{get, "/v1/count", (*service).handleCount, reading("url"), queryTimeout, queries},
-		{get, "/v1/inlinks", (*service).handleInlinks, reading("url", "limit", "cursor"), queryTimeout, queries},
-		{get, "/v1/duplicates", (*service).handleDuplicates, reading("url", "limit", "cursor"), queryTimeout, queries},
-		{get, "/v1/domain", (*service).handleDomain, reading("name"), queryTimeout, queries},
-		{get, "/v1/page", (*service).handlePage, reading("url"), queryTimeout, queries},
-		{post, "/v1/lookup", (*service).handleLookup, reading(), queryTimeout, lookups},
-		{get, "/v1/export/{file}", (*service).handleExport, reading(), 0, newConcurrencyLimit("export streams", 40)},
-		{get, "/v1/changes", (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
-		{post, "/v1/verify", (*service).handleVerify, []string{"replicas"}, 0, newConcurrencyLimit("verifications", 4)},
-		{get, "/v1/status", (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
-		{get, "/v1/overview", (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
-		{get, "/v1/shards", (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},
-		{post, "/v1/drain", (*service).handleDrain, []string{"store"}, 0, waits},
-		{post, "/v1/declare-lost", (*service).handleDeclareLost, []string{"store"}, queryTimeout, waits},
+		{get, "/v1/ready", public, (*service).handleReady, nil, 0, nil},
+		{post, "/v1/ingest", write, (*service).handleIngest, []string{"priority"}, 0, nil},
+		{post, "/v1/wait", read, (*service).handleWait, []string{"through"}, 0, waits},
+		{get, "/v1/count", read, (*service).handleCount, reading("url"), queryTimeout, queries},
+		{get, "/v1/inlinks", read, (*service).handleInlinks, reading("url", "limit", "cursor"), queryTimeout, queries},
+		{get, "/v1/duplicates", read, (*service).handleDuplicates, reading("url", "limit", "cursor"), queryTimeout, queries},
+		{get, "/v1/domain", read, (*service).handleDomain, reading("name"), queryTimeout, queries},
+		{get, "/v1/page", read, (*service).handlePage, reading("url"), queryTimeout, queries},
+		{post, "/v1/lookup", read, (*service).handleLookup, reading(), queryTimeout, lookups},
+		{get, "/v1/export/{file}", read, (*service).handleExport, reading(), 0, newConcurrencyLimit("export streams", 40)},
+		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
+		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, newConcurrencyLimit("verifications", 4)},
+		{get, "/v1/status", read, (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
+		{get, "/v1/overview", read, (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
+		{get, "/v1/shards", read, (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},
+		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store"}, 0, waits},
+		{post, "/v1/declare-lost", admin, (*service).handleDeclareLost, []string{"store"}, queryTimeout, waits},
 	}
 }
 
 // newHandler returns the handler of the whole API. It answers 503 while current
-// is nil. The API has no authentication, so it refuses requests that a web page
-// makes a browser send: cross-origin ones and, if isLoopback, those that reach it
-// through DNS rebinding and therefore carry a foreign Host.
-func newHandler(current *atomic.Pointer[service], isLoopback bool, logger *slog.Logger) http.Handler {
+// is nil. It refuses the requests that a page of another origin makes a browser send.
+func newHandler(current *atomic.Pointer[service], policy accessPolicy, logger *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
 		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q; /openapi.yaml lists them", incoming.URL.Path))
 	})
 	for _, route := range listRoutes() {
+		if route.scope == 0 {
+			panic("route " + route.path + " declares no scope")
+		}
 		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
-			response, failure := route.serveRequest(current.Load(), &request{Request: incoming, writer: writer})
+			response, failure := route.serveRequest(current.Load(), policy, &request{Request: incoming, writer: writer})
 			switch {
 			case failure != nil:
 				if failure.Code == api.CodeInternal {
@@ -156,17 +158,15 @@ func newHandler(current *atomic.Pointer[service], isLoopback bool, logger *slog.
 			}
 		})
 	}
-	crossOrigin := http.NewCrossOriginProtection()
 	assets := newAssetHandlers()
 	return http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		if isLoopback && !isLoopbackHost(incoming.Host) {
-			writeError(writer, newError(api.CodeForbidden,
-				"Host %.200q is refused: a gateway on a loopback address accepts only localhost and loopback addresses", incoming.Host))
+		if err := policy.checkHost(incoming); err != nil {
+			writeError(writer, newError(api.CodeForbidden, "%v", err))
 		} else if asset := assets[incoming.URL.Path]; asset != nil {
 			// Assets hold no data, and a link on another site must be able to open them.
 			asset.ServeHTTP(writer, incoming)
-		} else if err := checkOrigin(crossOrigin, incoming); err != nil {
+		} else if err := security.CheckOrigin(incoming); err != nil {
 			writeError(writer, newError(api.CodeForbidden, "%v", err))
 		} else {
 			mux.ServeHTTP(writer, incoming)
@@ -174,15 +174,10 @@ func newHandler(current *atomic.Pointer[service], isLoopback bool, logger *slog.
 	})
 }
 
-// checkOrigin applies protection to every method. It exempts GET, but a GET can
-// start an export, which scans a whole table.
-func checkOrigin(protection *http.CrossOriginProtection, incoming *http.Request) error {
-	asPost := *incoming
-	asPost.Method = http.MethodPost
-	return protection.Check(&asPost)
-}
-
-func (r *route) serveRequest(s *service, incoming *request) (any, *api.Error) {
+func (r *route) serveRequest(s *service, policy accessPolicy, incoming *request) (any, *api.Error) {
+	if failure := policy.checkScope(incoming, r.scope); failure != nil {
+		return nil, failure
+	}
 	if incoming.Method != r.method {
 		incoming.writer.Header().Set("Allow", r.method)
 		return nil, newError(api.CodeMethodNotAllowed, "%s takes method %s, not %s", r.path, r.method, incoming.Method)
@@ -230,19 +225,4 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(idleTimeout))
 	writer.WriteHeader(statusCode)
 	_, _ = writer.Write(body)
-}
-
-func isLoopbackAddress(address net.Addr) bool {
-	tcpAddress, ok := address.(*net.TCPAddr)
-	return ok && tcpAddress.IP.IsLoopback()
-}
-
-// isLoopbackHost reports whether the value of a Host header names this machine
-// without the help of DNS.
-func isLoopbackHost(hostAndPort string) bool {
-	host := (&url.URL{Host: hostAndPort}).Hostname()
-	if address, err := netip.ParseAddr(host); err == nil {
-		return address.IsLoopback() || address.IsUnspecified()
-	}
-	return strings.EqualFold(host, "localhost")
 }

@@ -10,13 +10,16 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
 type Cluster struct {
-	config    Config
-	directory *dataDirectory
-	nodes     []*node
+	config      Config
+	directory   *dataDirectory
+	nodes       []*node
+	credentials api.Credentials
 	// abortStart makes Start fail with the given cause. It has no effect after
 	// Start has returned.
 	abortStart context.CancelCauseFunc
@@ -38,14 +41,18 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := prepareLayout(ctx, &config, directory); err != nil {
+	var credentials api.Credentials
+	if err = prepareLayout(ctx, &config, directory); err == nil {
+		credentials, err = prepareTLS(&config)
+	}
+	if err != nil {
 		directory.unlock()
 		return nil, err
 	}
 
 	ctx, abortStart := context.WithCancelCause(ctx)
 	defer abortStart(nil)
-	cluster := &Cluster{config: config, directory: directory, nodes: planNodes(&config), abortStart: abortStart}
+	cluster := &Cluster{config: config, directory: directory, nodes: planNodes(&config), credentials: credentials, abortStart: abortStart}
 	cluster.stopOnce = sync.OnceValue(cluster.stopNodes)
 	for _, supervised := range cluster.nodes {
 		nodeContext, stop := context.WithCancel(context.Background())
@@ -109,6 +116,9 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 
 // Endpoint returns the base URL of the gateway.
 func (c *Cluster) Endpoint() string {
+	if c.config.EnableTLS {
+		return "https://" + formatAddress(c.config.BasePort)
+	}
 	return "http://" + formatAddress(c.config.BasePort)
 }
 
@@ -203,5 +213,16 @@ func (c *Cluster) updateNode(update func()) {
 }
 
 func (c *Cluster) writeManifestLocked() error {
-	return c.directory.writeJSON(manifestFileName, Manifest{Endpoint: c.Endpoint(), Coordinators: c.Coordinators(), Processes: c.listProcessesLocked()})
+	return c.directory.writeJSON(manifestFileName, c.getManifestLocked())
+}
+
+// GetManifest returns the current content of cluster.json.
+func (c *Cluster) GetManifest() Manifest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getManifestLocked()
+}
+
+func (c *Cluster) getManifestLocked() Manifest {
+	return Manifest{Endpoint: c.Endpoint(), Coordinators: c.Coordinators(), Processes: c.listProcessesLocked(), TLSDirectory: c.config.getTLSPath()}
 }

@@ -69,6 +69,9 @@ type Config struct {
 
 	// EnableDebug makes every node serve net/http/pprof at its Process.MonitorAddress.
 	EnableDebug bool
+	// EnableTLS runs the cluster with TLS and tokens, which Start creates in
+	// DataDirectory/tls if they are missing.
+	EnableTLS bool
 	// LogLevel is the minimum level of the logs of the nodes.
 	LogLevel slog.Level
 	// Environment holds KEY=VALUE entries that the nodes get in addition to the

@@ -23,6 +23,7 @@ const (
 	launcherLockFileName = "launcher.lock"
 	nodeLockFileName     = "nodes.lock"
 	logDirectoryName     = "logs"
+	tlsDirectoryName     = "tls"
 )
 
 // A killed process keeps its locks and ports until the kernel has torn it down.
@@ -43,6 +44,8 @@ type Manifest struct {
 	// Coordinators holds the addresses that a client of package client connects to.
 	Coordinators []string  `json:"coordinators"`
 	Processes    []Process `json:"processes"`
+	// TLSDirectory holds the certificates and tokens, if Config.EnableTLS is set.
+	TLSDirectory string `json:"tls_dir,omitempty"`
 }
 
 // layout is the part of Config that outlives a run, so that the next one reopens

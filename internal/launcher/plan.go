@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+
+	"github.com/cutwater/cutwater/internal/security"
 )
 
 // Role is the command that a node runs.
@@ -84,6 +86,11 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 	arguments = appendFlag(arguments, "monitor-listen", process.MonitorAddress)
 	arguments = appendFlag(arguments, "debug", config.EnableDebug)
 	arguments = appendFlag(arguments, "log-level", config.LogLevel)
+	tlsDirectory := config.getTLSPath(security.NodeDirectoryName)
+	if process.Role == RoleGateway {
+		tlsDirectory = config.getTLSPath(security.GatewayDirectoryName)
+	}
+	arguments = appendFlag(arguments, "tls-dir", tlsDirectory)
 	switch process.Role {
 	case RoleCoordinator:
 		arguments = appendFlag(arguments, "replicas", config.ReplicaCount)

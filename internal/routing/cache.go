@@ -3,6 +3,7 @@ package routing
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -98,6 +99,8 @@ func (r *Router) findRoute(ctx context.Context, row []byte) (*route, error) {
 		err := r.Refresh(ctx, row)
 		if cached := r.findCachedRoute(row); cached != nil {
 			return cached, nil
+		} else if errors.Is(err, ErrIncompatibleCluster) {
+			return nil, err
 		}
 		if cause := r.wait(ctx, &backoff); cause != nil {
 			if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,10 +20,16 @@ import (
 // is tried.
 const coordinatorTimeout = 1500 * time.Millisecond
 
+// ErrIncompatibleCluster reports that every coordinator has a protocol version or TLS
+// settings that do not match those of this process.
+var ErrIncompatibleCluster = errors.New("cannot use any coordinator")
+
 // coordinators finds the leader of the coordinator group by trying each in turn.
 type coordinators struct {
 	connections []*grpc.ClientConn
 	leaderIndex atomic.Int64
+	// lastRefusal is the latest ErrIncompatibleCluster.
+	lastRefusal atomic.Pointer[error]
 }
 
 func dialCoordinators(addresses []string, options []grpc.DialOption) (*coordinators, error) {
@@ -48,17 +55,28 @@ func (c *coordinators) close() {
 }
 
 // tryEach calls attempt on each coordinator, the last known leader first, until
-// one gives a final answer.
+// one gives a final answer. A refusal by all of them is final too.
 func (c *coordinators) tryEach(attempt func(*grpc.ClientConn) error) (isFinal bool, err error) {
+	// Concurrent callers move leaderIndex, so one coordinator can be tried twice.
+	var refusedIndexes []int64
+	var lastReason string
 	for range c.connections {
 		index := c.leaderIndex.Load()
 		err = attempt(c.connections[index])
 		if code := status.Code(err); err == nil || code == codes.FailedPrecondition || code == codes.NotFound {
 			return true, err
 		}
+		if reason, isRefusal := rpc.GetRefusal(err); isRefusal && !slices.Contains(refusedIndexes, index) {
+			refusedIndexes, lastReason = append(refusedIndexes, index), reason
+		}
 		c.leaderIndex.CompareAndSwap(index, (index+1)%int64(len(c.connections)))
 	}
-	return false, err
+	if len(refusedIndexes) < len(c.connections) {
+		return false, err
+	}
+	refusal := fmt.Errorf("%w: %s", ErrIncompatibleCluster, lastReason)
+	c.lastRefusal.Store(&refusal)
+	return true, refusal
 }
 
 // CallCoordinator calls a method of the coordinator's leader, retrying through

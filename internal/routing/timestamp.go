@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -50,6 +51,9 @@ func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 	select {
 	case timestamp, isAllocated := <-waiter.result:
 		if !isAllocated {
+			if refusal := r.coordinators.lastRefusal.Load(); refusal != nil && r.ctx.Err() == nil {
+				return 0, *refusal
+			}
 			return 0, ErrClosed
 		}
 		resultPool.Put(waiter.result)
@@ -99,7 +103,8 @@ func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
 }
 
 // retryAtOracle returns the waiters whose contexts have not ended, and their timestamps.
-// The response is nil if there are no such waiters, or if the router is closed.
+// The response is nil if there are no such waiters, if the router is closed, or after
+// ErrIncompatibleCluster.
 func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRequest, waiters []timestampWaiter) (*pb.TimestampResponse, []timestampWaiter) {
 	backoff := newBackoff()
 	if len(r.relays.getList().GetRelays()) > 0 {
@@ -111,7 +116,7 @@ func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRe
 		}
 		request := template.CloneVT()
 		request.Count, request.RelayNodeId = uint64(len(waiters)), 0
-		if response, err := r.requestFromOracle(stream, request, timeout); err == nil {
+		if response, err := r.requestFromOracle(stream, request, timeout); err == nil || errors.Is(err, ErrIncompatibleCluster) {
 			return response, waiters
 		}
 		if attemptIndex == 0 {

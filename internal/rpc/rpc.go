@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 )
@@ -23,13 +22,15 @@ const (
 
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 3 * time.Second
+	// handshakeTimeout bounds how long a silent client holds a connection, and delays Stop.
+	handshakeTimeout = 5 * time.Second
 )
 
 // Dial returns a connection that is established on first use, and again soon
 // after each failure.
 func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 	defaults := []grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(NewCredentials(nil, nil)),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 		grpc.WithDisableRetry(),
@@ -53,6 +54,8 @@ func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 // NewServer returns a server whose Stop waits for its handlers.
 func NewServer(options []grpc.ServerOption) *grpc.Server {
 	defaults := []grpc.ServerOption{
+		grpc.Creds(NewCredentials(nil, nil)),
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),

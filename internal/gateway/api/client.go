@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/security"
 )
 
 const (
@@ -27,23 +29,50 @@ const (
 // see IsRetryable. A call fails with *Error, *ConnectionError or ctx.Err().
 type Client struct {
 	endpoint   string
+	token      string
 	httpClient *http.Client
+}
+
+// Credentials are what a Client needs for a gateway that has TLS.
+type Credentials struct {
+	// CAFile holds the authorities to trust. If it is empty they are the system's.
+	CAFile string
+	Token  string
 }
 
 // NewClient returns a Client for endpoint, such as "http://127.0.0.1:7400". It
 // does not connect.
 func NewClient(endpoint string) (*Client, error) {
+	return NewClientWithCredentials(endpoint, Credentials{})
+}
+
+// NewClientWithCredentials is NewClient with credentials. It refuses to send a token
+// in clear text to another machine.
+func NewClientWithCredentials(endpoint string, credentials Credentials) (*Client, error) {
 	parsed, err := url.Parse(endpoint)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return nil, fmt.Errorf("endpoint %q is not an http or https URL", endpoint)
 	}
+	if credentials.Token != "" && parsed.Scheme != "https" && !security.IsLoopback(parsed.Host) {
+		return nil, fmt.Errorf("endpoint %q would get the token in clear text; use https, or no token", endpoint)
+	}
+	tlsConfig := &tls.Config{}
+	if credentials.CAFile != "" {
+		if tlsConfig.RootCAs, err = security.LoadCAFile(credentials.CAFile); err != nil {
+			return nil, fmt.Errorf("CA file: %w", err)
+		}
+	}
 	transport := &http.Transport{
+		TLSClientConfig:     tlsConfig,
 		Proxy:               http.ProxyFromEnvironment,
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
-	return &Client{endpoint: strings.TrimRight(endpoint, "/"), httpClient: &http.Client{Transport: transport}}, nil
+	// A redirect could take the token to a URL in clear text.
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	httpClient := &http.Client{Transport: transport, CheckRedirect: refuseRedirect}
+	return &Client{endpoint: strings.TrimRight(endpoint, "/"), token: credentials.Token, httpClient: httpClient}, nil
 }
 
 // Close closes the idle connections.
@@ -198,6 +227,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, query url
 	request, err := http.NewRequestWithContext(ctx, method, address, body)
 	if err != nil {
 		return nil, fmt.Errorf("build request for %s: %w", path, err)
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {

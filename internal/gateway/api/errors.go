@@ -14,6 +14,7 @@ import (
 // The values of Error.Code.
 const (
 	CodeInvalidRequest   = "invalid_request"
+	CodeUnauthorized     = "unauthorized"
 	CodeForbidden        = "forbidden"
 	CodeNotFound         = "not_found"
 	CodeMethodNotAllowed = "method_not_allowed"
@@ -27,6 +28,7 @@ const (
 
 var statusByCode = map[string]int{
 	CodeInvalidRequest:   http.StatusBadRequest,
+	CodeUnauthorized:     http.StatusUnauthorized,
 	CodeForbidden:        http.StatusForbidden,
 	CodeNotFound:         http.StatusNotFound,
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/security"
+)
+
+const (
+	caFileVariable = "CUTWATER_CA_FILE"
+	tokenVariable  = "CUTWATER_TOKEN"
+	localTLSUsage  = "use TLS and tokens, which are created in the subdirectory tls of the data directory"
+	// expiryWarningPeriod is how long before its certificate expires a starting node warns.
+	expiryWarningPeriod = 30 * 24 * time.Hour
+)
+
+// nodeSecurity holds a node's security flags, and what load derives from them.
+type nodeSecurity struct {
+	tlsDirectory string
+	isInsecure   bool
+
+	// tlsConfig is nil without tlsDirectory.
+	tlsConfig     *tls.Config
+	dialOptions   []grpc.DialOption
+	serverOptions []grpc.ServerOption
+}
+
+func addTLSDirectoryFlag(command *cobra.Command, target *string, usage string) {
+	command.Flags().StringVar(target, "tls-dir", "", "`directory` from 'cutwater cert' "+usage)
+	// It fails only for a flag that does not exist.
+	_ = command.MarkFlagDirname("tls-dir")
+}
+
+func (s *nodeSecurity) addFlags(command *cobra.Command) {
+	addTLSDirectoryFlag(command, &s.tlsDirectory, "with this node's certificates; required off loopback")
+	command.Flags().BoolVar(&s.isInsecure, "insecure", false, "allow addresses off loopback without encryption or authentication")
+	command.MarkFlagsMutuallyExclusive("tls-dir", "insecure")
+}
+
+// load reads the TLS directory. Without one, it checks the addresses of command.
+func (s *nodeSecurity) load(command *cobra.Command, coordinators []string, logger *slog.Logger) (err error) {
+	switch {
+	case s.tlsDirectory != "":
+		if s.tlsConfig, err = security.LoadNodeTLS(s.tlsDirectory); err != nil {
+			return explainTLSDirectoryError(command.Name(), err)
+		}
+		logExpiry(logger, s.tlsConfig)
+	case s.isInsecure:
+		logger.Warn("--insecure: traffic is not encrypted, and whoever can connect has full access")
+	default:
+		if err := checkLoopbackAddresses(command, coordinators); err != nil {
+			return err
+		}
+	}
+	credentials := rpc.NewCredentials(s.tlsConfig, logger)
+	s.dialOptions = []grpc.DialOption{grpc.WithTransportCredentials(credentials)}
+	s.serverOptions = []grpc.ServerOption{grpc.Creds(credentials)}
+	return nil
+}
+
+// checkLoopbackAddresses covers every address flag of command, so that a new one
+// needs no check of its own.
+func checkLoopbackAddresses(command *cobra.Command, coordinators []string) error {
+	var flagName, refusedAddress string
+	check := func(name, address string) {
+		if address != "" && !security.IsLoopback(address) {
+			flagName, refusedAddress = name, address
+		}
+	}
+	for _, address := range coordinators {
+		check("coordinators", address)
+	}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() == addressTypeName {
+			check(flag.Name, flag.Value.String())
+		}
+	})
+	if refusedAddress == "" {
+		return nil
+	}
+	return newUsageError(`--%s %s is not a loopback address, so this %s needs TLS.
+Run 'cutwater cert --output-dir D --gateway-hosts HOSTS' once for the cluster, copy D/%s
+to this machine, and name the copy with --tls-dir.
+On a network where everyone may read and change all data, give --insecure instead`,
+		flagName, refusedAddress, command.Name(), getTLSDirectoryName(command.Name()))
+}
+
+// getTLSDirectoryName returns which directory of 'cutwater cert' a role needs.
+func getTLSDirectoryName(role string) string {
+	if role == "gateway" {
+		return security.GatewayDirectoryName
+	}
+	return security.NodeDirectoryName
+}
+
+func explainTLSDirectoryError(role string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("--tls-dir: %w\nA %s needs the directory D/%s that 'cutwater cert --output-dir D' creates", err, role, getTLSDirectoryName(role))
+	}
+	return fmt.Errorf("--tls-dir: %w", err)
+}
+
+func logExpiry(logger *slog.Logger, config *tls.Config) {
+	certificate := config.Certificates[0].Leaf
+	attributes := []any{"subject", certificate.Subject.CommonName, "expires_at", certificate.NotAfter}
+	if time.Until(certificate.NotAfter) < expiryWarningPeriod {
+		logger.Warn("a certificate expires soon; 'cutwater cert --help' says how to renew it", attributes...)
+	} else {
+		logger.Info("using TLS", attributes...)
+	}
+}
+
+// credentialFlags holds the flags with which a command reaches a gateway that has TLS.
+type credentialFlags struct{ caFile, tokenFile string }
+
+func (f *credentialFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.caFile, "ca-file", "", "`file` with the authority of the gateway's certificate (default $"+caFileVariable+", or the system's)")
+	command.Flags().StringVar(&f.tokenFile, "token-file", "", "`file` with a token for the gateway (default: the token in $"+tokenVariable+")")
+}
+
+// loadCredentials returns what the flags name, or else what the environment has.
+func (f *credentialFlags) loadCredentials() (credentials api.Credentials, err error) {
+	credentials.CAFile = cmp.Or(f.caFile, os.Getenv(caFileVariable))
+	if f.tokenFile != "" {
+		if credentials.Token, err = security.ReadTokenFile(f.tokenFile); errors.Is(err, fs.ErrNotExist) {
+			// The value is not repeated, since it may be a token given by mistake.
+			err = errors.New("--token-file names no existing file")
+		}
+	} else if text := os.Getenv(tokenVariable); text != "" {
+		credentials.Token, err = security.ParseToken(text, tokenVariable)
+	}
+	return credentials, err
+}

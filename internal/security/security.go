@@ -1,0 +1,16 @@
+// Package security creates and loads the certificates and tokens of a cluster,
+// and decides which HTTP requests may proceed. docs/security.md is the reference.
+package security
+
+import (
+	"net/netip"
+	"net/url"
+)
+
+// IsLoopback reports whether address, a host with or without a port, names this
+// machine without the help of DNS.
+func IsLoopback(address string) bool {
+	host := (&url.URL{Host: address}).Hostname()
+	parsed, err := netip.ParseAddr(host)
+	return host == "localhost" || (err == nil && parsed.IsLoopback())
+}
