@@ -35,6 +35,8 @@ type gatherer struct {
 	claims  []*storeClaim
 	awaited map[*source]struct{}
 	pacer   pacer
+	// pollCount counts the requests in flight, also to stores that are no longer assigned.
+	pollCount int
 }
 
 // storeClaim is a claim with the store that granted it.
@@ -67,34 +69,56 @@ func (g *gatherer) setStores(storeIDs []client.StoreID) {
 	g.sources = sources
 }
 
-// gatherBatches runs rounds until ctx ends, and waits for their transactions.
-func (g *gatherer) gatherBatches(ctx context.Context) {
+// gatherBatches runs rounds until ctx ends. Their claims and transactions, which it
+// waits for, go on until workContext ends.
+func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 	defer g.tasks.Wait()
+	defer g.finishPolls(workContext)
 	for {
 		// Rows stay in the stores, where other workers can claim them, until a slot is free.
 		if !g.acquireSlot(ctx) {
 			return
 		}
 		<-g.slots
-		claims := g.gatherClaims(ctx)
+		claims := g.gatherClaims(ctx, workContext)
 		startTime := time.Now()
-		var freshClaims []*storeClaim
-		for _, claim := range claims {
-			if claim.IsRetry {
-				g.startBatches(ctx, []*storeClaim{claim})
-			} else {
-				freshClaims = append(freshClaims, claim)
-			}
-		}
-		g.startBatches(ctx, freshClaims)
+		g.startRound(workContext, claims)
 		if rpc.Sleep(ctx, g.getRoundInterval(startTime)-time.Since(startTime)) != nil {
 			return
 		}
 	}
 }
 
+// finishPolls runs the rows that the requests in flight return, which would otherwise
+// wait for their claims to expire.
+func (g *gatherer) finishPolls(ctx context.Context) {
+	for {
+		g.mutex.Lock()
+		claims, pollCount := g.claims, g.pollCount
+		g.claims = nil
+		g.mutex.Unlock()
+		if g.startRound(ctx, claims); pollCount == 0 {
+			return
+		}
+		<-g.signal
+	}
+}
+
+// startRound runs each claim of rows that have failed before apart from the others.
+func (g *gatherer) startRound(ctx context.Context, claims []*storeClaim) {
+	var freshClaims []*storeClaim
+	for _, claim := range claims {
+		if claim.IsRetry {
+			g.startBatches(ctx, []*storeClaim{claim})
+		} else {
+			freshClaims = append(freshClaims, claim)
+		}
+	}
+	g.startBatches(ctx, freshClaims)
+}
+
 // gatherClaims returns at least one claim, unless ctx ends.
-func (g *gatherer) gatherClaims(ctx context.Context) (claims []*storeClaim) {
+func (g *gatherer) gatherClaims(ctx, workContext context.Context) (claims []*storeClaim) {
 	timer := time.NewTimer(gatherTimeout)
 	defer timer.Stop()
 	defer g.stopAwaiting()
@@ -102,7 +126,7 @@ func (g *gatherer) gatherClaims(ctx context.Context) (claims []*storeClaim) {
 		g.mutex.Lock()
 		// After the first pass, only a round without rows renews the polls that have ended.
 		if isFirst || len(g.claims) == 0 {
-			g.startClaims(ctx)
+			g.startClaims(workContext)
 		}
 		if isOverdue || len(g.awaited) == 0 {
 			claims, g.claims = g.claims, nil
@@ -144,6 +168,7 @@ func (g *gatherer) startClaims(ctx context.Context) {
 		if s.isPolling = true; s.claimedCount > 0 {
 			g.awaited[s] = struct{}{}
 		}
+		g.pollCount++
 		g.tasks.Go(func() { g.claimRows(ctx, s, min(limit, g.maxBatchRows)) })
 	}
 }
@@ -157,6 +182,7 @@ func (g *gatherer) claimRows(ctx context.Context, s *source, maxRowCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	s.isPolling, s.claimedCount, s.remainingCount = false, 0, 0
+	g.pollCount--
 	delete(g.awaited, s)
 	if claim != nil {
 		s.recordClaim(claim, time.Now())

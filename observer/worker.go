@@ -30,7 +30,10 @@ type Options struct {
 	// Concurrency limits the transactions in progress. The default is the number
 	// of cores, and at least 4.
 	Concurrency int
-	Logger      *slog.Logger
+	// ShutdownTimeout is how long the worker may finish its claimed rows after the context
+	// of Run has ended. With zero it abandons them, and they wait 2 s for another worker.
+	ShutdownTimeout time.Duration
+	Logger          *slog.Logger
 }
 
 type worker struct {
@@ -60,14 +63,17 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 		return fmt.Errorf("observer %q has no Observe function", observers[index].Name)
 	}
 	group, groupContext := errgroup.WithContext(ctx)
+	workContext, cancelWork := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelWork()
 	for _, observer := range observers {
 		g := newGatherer(w, observer)
 		activated := make(chan struct{})
 		group.Go(func() error { return g.followAssignment(groupContext, activated) })
-		group.Go(func() error { g.gatherBatches(groupContext); return nil })
+		group.Go(func() error { g.gatherBatches(groupContext, workContext); return nil })
 		group.Go(func() error { return registerOnActivation(groupContext, c, observer, activated) })
 	}
 	<-groupContext.Done()
+	defer time.AfterFunc(options.ShutdownTimeout, cancelWork).Stop()
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

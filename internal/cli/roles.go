@@ -29,6 +29,13 @@ const (
 	defaultStoreAddress       = "127.0.0.1:7404"
 )
 
+const (
+	// handoverTimeout bounds a stopping node's transfers of leadership, and a worker's last batches.
+	handoverTimeout = 10 * time.Second
+	// defaultShutdownDelay covers two failed checks of a load balancer, 2 s apart.
+	defaultShutdownDelay = 5 * time.Second
+)
+
 const workerConcurrencyUsage = "batches that a worker processes at once (default: its cores, at least 4)"
 
 func newCoordinatorCommand() *cobra.Command {
@@ -80,7 +87,7 @@ func newStoreCommand() *cobra.Command {
 }
 
 func newWorkerCommand() *cobra.Command {
-	var observerOptions observer.Options
+	observerOptions := observer.Options{ShutdownTimeout: handoverTimeout}
 	command := newNodeCommand(&cobra.Command{
 		Use:     "worker --coordinators ADDRESSES",
 		Short:   "Run a worker: updates the views from changed pages",
@@ -123,7 +130,7 @@ func openLinkIndex(ctx context.Context, storage *client.Client, logger *slog.Log
 }
 
 func newGatewayCommand() *cobra.Command {
-	config := gateway.Config{ListenAddress: defaultGatewayAddress}
+	config := gateway.Config{ShutdownDelay: defaultShutdownDelay, ListenAddress: defaultGatewayAddress}
 	command := newNodeCommand(&cobra.Command{
 		Use:     "gateway --coordinators ADDRESSES",
 		Short:   "Run a gateway: the HTTP API for ingest and queries",
@@ -142,6 +149,7 @@ func newGatewayCommand() *cobra.Command {
 		return gateway.Run(ctx, config)
 	})
 	addAddressFlag(command, &config.ListenAddress, "listen", "address of the HTTP API")
+	addDurationFlag(command, &config.ShutdownDelay, "shutdown-delay", "how long to go on serving, as not ready, after SIGTERM")
 	return command
 }
 
@@ -171,5 +179,6 @@ func completeNodeConfig(config *node.Config, options nodeOptions) error {
 	}
 	config.Name, config.Logger = cmp.Or(options.name, config.AdvertiseAddress), options.logger
 	config.DialOptions, config.ServerOptions = options.security.dialOptions, options.security.serverOptions
+	config.HandoverTimeout = handoverTimeout
 	return nil
 }

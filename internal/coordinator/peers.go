@@ -32,6 +32,7 @@ type peerTracker struct {
 
 type peer struct {
 	address string
+	client  pb.CoordinatorClient
 	// identity is the last answer, and isUp says whether it is current.
 	identity *pb.IdentifyResponse
 	isUp     bool
@@ -47,7 +48,7 @@ func newPeerTracker(addresses []string, options []grpc.DialOption) (*peerTracker
 			t.close()
 			return nil, err
 		}
-		t.peers[index].address = address
+		t.peers[index].address, t.peers[index].client = address, pb.NewCoordinatorClient(connection)
 		go t.poll(ctx, connection, &t.peers[index])
 	}
 	return t, nil
@@ -59,7 +60,7 @@ func (t *peerTracker) poll(ctx context.Context, connection *grpc.ClientConn, p *
 	defer func() { _ = connection.Close() }()
 	for {
 		callContext, cancel := context.WithTimeout(ctx, peerPollTimeout)
-		identity, err := pb.NewCoordinatorClient(connection).Identify(callContext, &pb.Empty{})
+		identity, err := p.client.Identify(callContext, &pb.Empty{})
 		cancel()
 		t.mutex.Lock()
 		if p.isUp = err == nil; p.isUp {
@@ -100,7 +101,7 @@ func (c *coordinator) IsLost(nodeID uint64) bool {
 // Identify implements pb.CoordinatorServer.
 func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
 	identity := c.identity.Load().CloneVT()
-	identity.Usage = rpc.ReadUsage()
+	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.CheckReadiness() == nil && !c.IsStopping()
 	return identity, nil
 }
 

@@ -32,7 +32,7 @@ const (
 	// idleTimeout closes a connection that has no request, and fails a request
 	// whose peer neither sends its body nor reads the response.
 	idleTimeout     = 2 * time.Minute
-	shutdownTimeout = 5 * time.Second
+	shutdownTimeout = 30 * time.Second
 	// openTimeout bounds one attempt to open the index, so that its cause is logged.
 	openTimeout    = 30 * time.Second
 	openRetryDelay = 250 * time.Millisecond
@@ -50,6 +50,9 @@ type Config struct {
 	DialOptions []grpc.DialOption
 	// Credentials, if not nil, make the gateway serve HTTPS and require tokens.
 	Credentials *security.GatewayCredentials
+	// ShutdownDelay is how long the gateway goes on serving, as not ready, after the
+	// context of Run has ended, so that a load balancer can stop sending it requests.
+	ShutdownDelay time.Duration
 	// Logger receives the log. nil means slog.Default().
 	Logger *slog.Logger
 }
@@ -77,7 +80,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	}
 	defer cluster.Close()
 
-	// Requests outlive ctx by up to shutdownTimeout, so that ingests can finish.
+	// Requests outlive ctx by up to ShutdownDelay and shutdownTimeout, so that ingests can finish.
 	requestContext, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancelRequests(errShuttingDown)
 	policy := accessPolicy{isLoopback: security.IsLoopback(listener.Addr().String())}
@@ -85,6 +88,8 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	if config.Credentials != nil {
 		listener, policy.tokens = tls.NewListener(listener, config.Credentials.TLS), config.Credentials.Tokens
 	}
+	running, endStreams := context.WithCancel(requestContext)
+	defer endStreams()
 	var current atomic.Pointer[service]
 	server := &http.Server{
 		Handler:           newHandler(&current, policy, logger),
@@ -110,11 +115,16 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 		} else if err != nil {
 			return fmt.Errorf("gateway: %w", err)
 		}
-		current.Store(newService(requestContext, groupContext, cluster, index, floor, limits, logger))
+		current.Store(newService(requestContext, running, cluster, index, floor, limits, logger))
 		logger.Info("gateway is ready")
 		return nil
 	})
 	<-groupContext.Done()
+	if service := current.Load(); service != nil && ctx.Err() != nil {
+		service.isStopping.Store(true)
+		time.Sleep(config.ShutdownDelay)
+	}
+	endStreams()
 	shutdownContext, cancelShutdown := context.WithTimeout(requestContext, shutdownTimeout)
 	defer cancelShutdown()
 	isIdle := server.Shutdown(shutdownContext) == nil

@@ -20,6 +20,9 @@ const (
 )
 
 func (s *service) handleReady(context.Context, *request) (any, error) {
+	if s.isStopping.Load() {
+		return nil, errShuttingDown
+	}
 	return api.ReadyResponse{IndexID: s.index.GetCreationTimestamp()}, nil
 }
 

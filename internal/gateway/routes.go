@@ -27,8 +27,10 @@ type service struct {
 	cluster *client.Client
 	index   *linkindex.Index
 	logger  *slog.Logger
-	// running ends when the gateway starts to stop, before the contexts of its requests.
-	running context.Context
+	// isStopping is set at the start of the shutdown delay. running ends after it, before
+	// the contexts of the requests.
+	isStopping atomic.Bool
+	running    context.Context
 
 	// floor is the lowest timestamp that a default query may read at.
 	floor monotonicTimestamp
@@ -161,6 +163,10 @@ func newHandler(current *atomic.Pointer[service], policy accessPolicy, logger *s
 	assets := newAssetHandlers()
 	return http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		// A request can be lost on an idle connection that the server closes.
+		if s := current.Load(); s != nil && s.isStopping.Load() {
+			writer.Header().Set("Connection", "close")
+		}
 		if err := policy.checkHost(incoming); err != nil {
 			writeError(writer, newError(api.CodeForbidden, "%v", err))
 		} else if asset := assets[incoming.URL.Path]; asset != nil {

@@ -103,6 +103,9 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 		arguments = appendFlag(arguments, "max-backlog", config.MaxBacklog)
 	case RoleWorker:
 		arguments = appendFlag(arguments, "concurrency", config.WorkerConcurrency)
+	case RoleGateway:
+		// No load balancer has another gateway to turn to.
+		arguments = append(arguments, "--shutdown-delay=0")
 	}
 	return arguments
 }

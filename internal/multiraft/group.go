@@ -58,6 +58,7 @@ type Group struct {
 	// have been applied, or the group has stopped.
 	replayed     chan struct{}
 	leaderNodeID atomic.Uint64
+	hasKeptUp    atomic.Bool
 
 	// The event loop owns the remaining fields.
 	node         *raft.RawNode
@@ -86,6 +87,9 @@ type Group struct {
 	// Raft's, as of the last process.
 	leaderSilenceTicks int
 	term               uint64
+	// leaderCommitIndex is the greatest commit index received, which may be past the log.
+	// keepUpIndex is its value at the last tick, or zero.
+	leaderCommitIndex, keepUpIndex uint64
 }
 
 type contact struct {
@@ -244,6 +248,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		g.commitRemoval(message.From, message.RecoveryReply.Membership)
 	case g.admitMessage(message):
 		g.postponeCampaign(message)
+		g.leaderCommitIndex = max(g.leaderCommitIndex, message.Commit)
 		// The only errors are for messages that Raft ignores.
 		_ = g.node.Step(decodeMessage(message))
 	}

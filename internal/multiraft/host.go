@@ -137,7 +137,7 @@ func (h *Host) runEventLoop() {
 			h.recordDelay(time.Since(tickTime))
 			h.tickCount++
 			for _, group := range h.groups {
-				if !group.skipTick() {
+				if group.updateKeptUp(); !group.skipTick() {
 					group.tick()
 				}
 			}

@@ -26,8 +26,8 @@ type Move struct {
 	FromNodeID, ToNodeID uint64
 	// MinVoterCount is the least number of voters that a removal may leave.
 	MinVoterCount int
-	// BeforeTransfer, if set, is called before a leaving leader offers the leadership to nodeID.
-	BeforeTransfer func(nodeID uint64)
+	// OfferLeadership, if set, reports whether a leaving leader may transfer the leadership to nodeID.
+	OfferLeadership func(nodeID uint64) bool
 }
 
 // AdvanceMove takes the next step of a move, if it can: add a learner, promote it
@@ -48,10 +48,7 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 			change, successorNodeID, err = g.planMoveStep(move)
 		}
 	})
-	if successorNodeID != 0 {
-		if move.BeforeTransfer != nil {
-			move.BeforeTransfer(successorNodeID)
-		}
+	if successorNodeID != 0 && (move.OfferLeadership == nil || move.OfferLeadership(successorNodeID)) {
 		g.TransferLeadership(successorNodeID)
 	}
 	if change == nil {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,9 @@ type Config struct {
 	// role has its own default.
 	LogRetentionBytes int64
 	Logger            *slog.Logger
+	// HandoverTimeout bounds the transfer of leadership when Run's context ends. With
+	// zero the node stops at once, and its groups hold elections.
+	HandoverTimeout time.Duration
 
 	// FS replaces the operating system's file system.
 	FS vfs.FS
@@ -56,12 +60,17 @@ type Node struct {
 	log         *raftlog.Log
 	raftService multiraft.Service
 	cancel      context.CancelCauseFunc
+	handOver    atomic.Pointer[func(context.Context)]
+	isStopping  atomic.Bool
+	// readiness is the last result of AwaitReadiness's check.
+	readiness atomic.Pointer[error]
 }
 
 // fatalError marks the cause of a shutdown that Run must report.
 type fatalError struct{ error }
 
-// Run opens the node and calls runRole, whose context ends with ctx or on Fail.
+// Run opens the node and calls runRole, whose context ends on Fail, or after the
+// handover that the end of ctx begins.
 // Before it returns, runRole must stop Server and close the host that it made.
 func Run(ctx context.Context, config Config, role string, runRole func(context.Context, *Node) error) (err error) {
 	n := &Node{Config: config}
@@ -95,8 +104,10 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	n.Server = rpc.NewServer(n.ServerOptions)
 	pb.RegisterRaftServer(n.Server, &n.raftService)
 
-	ctx, n.cancel = context.WithCancelCause(ctx)
+	stopContext := ctx
+	ctx, n.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer n.cancel(nil)
+	defer context.AfterFunc(stopContext, func() { n.stopRole(ctx) })()
 	result := make(chan error, 1)
 	go func() {
 		err := runRole(ctx, n)

@@ -14,6 +14,11 @@ import (
 const (
 	// MaxBatchBytes is the size at which a sender starts another message.
 	MaxBatchBytes = 1 << 20
+	// ReconnectTimeout is how long after a server's return every connection has tried again.
+	ReconnectTimeout = maxReconnectDelay + maxReconnectDelay/(1/reconnectJitter)
+
+	maxReconnectDelay = 500 * time.Millisecond
+	reconnectJitter   = 0.2
 
 	// maxMessageBytes leaves room for the largest row of a transaction.
 	maxMessageBytes = 128 << 20
@@ -40,7 +45,7 @@ func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 		grpc.WithWriteBufferSize(bufferBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: reconnectJitter, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: 2 * time.Second,
 		}),
 	}

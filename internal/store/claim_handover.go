@@ -55,9 +55,9 @@ func (l *leader) restoreClaims() {
 }
 
 // handOverClaims tells the store that is to lead the shard about its running claims.
-// A failure costs only redundant runs.
-func (l *leader) handOverClaims(nodeID uint64) {
-	request := &pb.HandOverClaimsRequest{}
+// A *pb.Failure is that store's refusal to lead. Any other error costs only redundant runs.
+func (l *leader) handOverClaims(nodeID uint64) error {
+	request := &pb.HandOverClaimsRequest{ShardStart: l.shard.Start}
 	for _, c := range l.store.listLiveClaims() {
 		l.mutex.Lock()
 		rows := l.notifications[c.observer].listUnfinishedRows(c)
@@ -66,11 +66,10 @@ func (l *leader) handOverClaims(nodeID uint64) {
 			request.Claims = append(request.Claims, &pb.FinishClaimRequest{Observer: c.observer, ClaimId: c.id, Rows: rows})
 		}
 	}
-	if len(request.Claims) > 0 {
-		ctx, cancel := context.WithTimeout(l.ctx, handoverTimeout)
-		defer cancel()
-		_, _ = l.store.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: request}})
-	}
+	ctx, cancel := context.WithTimeout(l.ctx, handoverTimeout)
+	defer cancel()
+	_, err := l.store.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: request}})
+	return err
 }
 
 // acceptClaims keeps the claims of another store for one TTL.

@@ -34,6 +34,7 @@ func (s *store) serve(c call, l *leader, response *pb.Response) (err error) {
 		s.renewClaim(body.RenewClaim)
 	case *pb.Request_HandOverClaims:
 		s.acceptClaims(body.HandOverClaims)
+		err = s.checkLeadershipOffer(body.HandOverClaims.ShardStart)
 	case *pb.Request_AwaitFreeze:
 		err = s.confirmFreeze(body.AwaitFreeze)
 	case *pb.Request_AwaitChecksum:
@@ -138,7 +139,8 @@ func (l *leader) move(request *pb.MoveRequest) error {
 		return pb.NewFailure(pb.Failure_INVALID, "the rows of shard %d now belong to shard %d", request.ShardId, l.shard.Id)
 	}
 	isComplete, err := l.replica.group.AdvanceMove(l.term, multiraft.Move{
-		FromNodeID: request.FromNodeId, ToNodeID: request.ToNodeId, MinVoterCount: int(request.MinVoterCount), BeforeTransfer: l.handOverClaims,
+		FromNodeID: request.FromNodeId, ToNodeID: request.ToNodeId, MinVoterCount: int(request.MinVoterCount),
+		OfferLeadership: l.offerLeadership,
 	})
 	switch {
 	case errors.Is(err, multiraft.ErrTooFewVoters):
@@ -154,9 +156,8 @@ func (l *leader) transferLeadership(nodeID uint64) error {
 	if nodeID == l.store.GetID() {
 		return nil
 	}
-	l.handOverClaims(nodeID)
-	if l.replica.group.TransferLeadership(nodeID) {
+	if l.offerLeadership(nodeID) && l.replica.group.TransferLeadership(nodeID) {
 		return errPending
 	}
-	return pb.NewFailure(pb.Failure_INVALID, "shard %d has no caught-up voter on store %x", l.shard.Id, nodeID)
+	return pb.NewFailure(pb.Failure_INVALID, "shard %d has no caught-up voter on store %x, or that store is stopping", l.shard.Id, nodeID)
 }

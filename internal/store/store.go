@@ -144,6 +144,8 @@ func (s *store) run() (err error) {
 		s.tasks.Go(s.runStableRounds)
 		s.tasks.Go(s.runMaintenance)
 		s.tasks.Go(s.runStorageJobs)
+		s.tasks.Go(func() { s.AwaitReadiness(s.ctx, s.checkCaughtUp) })
+		s.SetHandover(s.handOverShards)
 		s.Logger.Info("store started", "name", s.Name, "address", s.AdvertiseAddress)
 	}
 

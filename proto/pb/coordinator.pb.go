@@ -64,8 +64,10 @@ type IdentifyResponse struct {
 	ClusterId      uint64        `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	FounderNodeIds []uint64      `protobuf:"fixed64,3,rep,packed,name=founder_node_ids,json=founderNodeIds,proto3" json:"founder_node_ids,omitempty"`
 	Usage          *ProcessUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has caught up since it started, and is not stopping.
+	IsReady       bool `protobuf:"varint,40,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -124,6 +126,13 @@ func (x *IdentifyResponse) GetUsage() *ProcessUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *IdentifyResponse) GetIsReady() bool {
+	if x != nil {
+		return x.IsReady
+	}
+	return false
 }
 
 // ProcessUsage has the totals of a process since it started.
@@ -1684,14 +1693,15 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xa2\x01\n" +
+	"\x05Empty\"\xbd\x01\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12(\n" +
 	"\x10founder_node_ids\x18\x03 \x03(\x06R\x0efounderNodeIds\x12,\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\"\x83\x02\n" +
+	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12\x19\n" +
+	"\bis_ready\x18( \x01(\bR\aisReady\"\x83\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +

@@ -1800,9 +1800,12 @@ func (x *FinishClaimRequest) GetRows() []*NotifiedRow {
 	return nil
 }
 
-// HandOverClaimsRequest precedes a transfer of leadership to the addressed store.
+// HandOverClaimsRequest precedes a transfer of leadership to the addressed store,
+// which fails it to refuse the leadership.
 type HandOverClaimsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first row of the shard.
+	ShardStart []byte `protobuf:"bytes,40,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
 	// The running claims, with their rows as they were claimed.
 	Claims        []*FinishClaimRequest `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1837,6 +1840,13 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
 func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
 	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *HandOverClaimsRequest) GetShardStart() []byte {
+	if x != nil {
+		return x.ShardStart
+	}
+	return nil
 }
 
 func (x *HandOverClaimsRequest) GetClaims() []*FinishClaimRequest {
@@ -2648,8 +2658,10 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x12FinishClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
-	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"M\n" +
-	"\x15HandOverClaimsRequest\x124\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"n\n" +
+	"\x15HandOverClaimsRequest\x12\x1f\n" +
+	"\vshard_start\x18( \x01(\fR\n" +
+	"shardStart\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"-\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xa6\x03\n" +

@@ -671,6 +671,11 @@ func (m *HandOverClaimsRequest) CloneVT() *HandOverClaimsRequest {
 		return (*HandOverClaimsRequest)(nil)
 	}
 	r := new(HandOverClaimsRequest)
+	if rhs := m.ShardStart; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ShardStart = tmpBytes
+	}
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*FinishClaimRequest, len(rhs))
 		for k, v := range rhs {
@@ -2078,6 +2083,9 @@ func (this *HandOverClaimsRequest) EqualVT(that *HandOverClaimsRequest) bool {
 				return false
 			}
 		}
+	}
+	if string(this.ShardStart) != string(that.ShardStart) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3932,6 +3940,15 @@ func (m *HandOverClaimsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ShardStart) > 0 {
+		i -= len(m.ShardStart)
+		copy(dAtA[i:], m.ShardStart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ShardStart)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.Claims) > 0 {
 		for iNdEx := len(m.Claims) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Claims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5209,6 +5226,10 @@ func (m *HandOverClaimsRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ShardStart)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9003,6 +9024,40 @@ func (m *HandOverClaimsRequest) UnmarshalVT(dAtA []byte) error {
 			m.Claims = append(m.Claims, &FinishClaimRequest{})
 			if err := m.Claims[len(m.Claims)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardStart = append(m.ShardStart[:0], dAtA[iNdEx:postIndex]...)
+			if m.ShardStart == nil {
+				m.ShardStart = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -13936,6 +13991,37 @@ func (m *HandOverClaimsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Claims[len(m.Claims)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardStart = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

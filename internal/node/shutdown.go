@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+const readinessPollInterval = 100 * time.Millisecond
+
+// SetHandover registers what the role does between the end of Run's context and the
+// end of its own, for up to HandoverTimeout.
+func (n *Node) SetHandover(handOver func(context.Context)) { n.handOver.Store(&handOver) }
+
+// IsStopping reports whether the handover has begun.
+func (n *Node) IsStopping() bool { return n.isStopping.Load() }
+
+// stopRole ends roleContext after the handover.
+func (n *Node) stopRole(roleContext context.Context) {
+	n.isStopping.Store(true)
+	if handOver := n.handOver.Load(); handOver != nil && n.HandoverTimeout > 0 {
+		ctx, cancel := context.WithTimeout(roleContext, n.HandoverTimeout)
+		defer cancel()
+		startTime := time.Now()
+		(*handOver)(ctx)
+		n.Logger.Info("handover ended", "duration", time.Since(startTime), "is_timed_out", ctx.Err() != nil)
+	}
+	n.cancel(nil)
+}
+
+// CheckReadiness returns nil once the node has caught up, and until then what it waits
+// for. It does not block.
+func (n *Node) CheckReadiness() error {
+	if result := n.readiness.Load(); result != nil {
+		return *result
+	}
+	return errors.New("the node is starting")
+}
+
+// AwaitReadiness repeats check, for CheckReadiness, until it succeeds or ctx ends. Call
+// it once the node serves.
+func (n *Node) AwaitReadiness(ctx context.Context, check func() error) {
+	// A client that has not reconnected could not reach a leader on this node.
+	for delay := rpc.ReconnectTimeout; rpc.Sleep(ctx, delay) == nil; delay = readinessPollInterval {
+		err := check()
+		if n.readiness.Store(&err); err == nil {
+			n.Logger.Info("node has caught up")
+			return
+		}
+	}
+}
