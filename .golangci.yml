@@ -75,7 +75,7 @@ linters:
     #   internal/coordinator, internal/store, internal/security
     #   internal/routing, internal/node
     #   internal/mvcc, internal/multiraft
-    #   internal/rpc, internal/queue, internal/shardmap, internal/lsm
+    #   internal/rpc, internal/queue, internal/shardmap, internal/lsm, internal/monitor
     #   proto
     depguard:
       rules:
@@ -128,6 +128,7 @@ linters:
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
+            - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -147,6 +148,7 @@ linters:
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
+            - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -165,6 +167,7 @@ linters:
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
+            - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -180,6 +183,7 @@ linters:
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
+            - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -193,6 +197,7 @@ linters:
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
+            - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -204,6 +209,7 @@ linters:
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
+            - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}

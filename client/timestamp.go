@@ -23,7 +23,7 @@ func ParseTimestamp(text string) (Timestamp, error) {
 
 // Time returns the approximate time at which t was allocated. It can be a
 // second or so ahead after a failover of the coordinator.
-func (t Timestamp) Time() time.Time { return time.UnixMilli(int64(t >> pb.TimestampCounterBits)) }
+func (t Timestamp) Time() time.Time { return pb.GetTimestampTime(uint64(t)) }
 
 // String returns t in decimal.
 func (t Timestamp) String() string { return strconv.FormatUint(uint64(t), 10) }

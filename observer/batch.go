@@ -34,6 +34,7 @@ type claimedRow struct {
 type batchRunner struct {
 	*worker
 	observer Observer
+	metrics  *runMetrics
 	// repeatedRowCount counts the rows of the transactions that failed and were run again.
 	repeatedRowCount atomic.Uint64
 	// isObserverBound reports that the last transaction succeeded, and spent over two
@@ -126,7 +127,8 @@ func isRetryable(err error) bool {
 	return errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrUndetermined)
 }
 
-func (r *batchRunner) runTransaction(ctx context.Context, rows []claimedRow) ([]client.RowResult, error) {
+func (r *batchRunner) runTransaction(ctx context.Context, rows []claimedRow) (_ []client.RowResult, err error) {
+	defer func(startTime time.Time) { r.metrics.recordRun(startTime, len(rows), err) }(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	transaction, err := r.client.Begin(ctx)

@@ -47,7 +47,7 @@ type storeClaim struct {
 
 func newGatherer(w *worker, observer Observer) *gatherer {
 	return &gatherer{
-		batchRunner:  batchRunner{worker: w, observer: observer},
+		batchRunner:  batchRunner{worker: w, observer: observer, metrics: newRunMetrics(observer.Name)},
 		maxBatchRows: cmp.Or(observer.MaxBatchRows, defaultMaxBatchRows),
 		signal:       make(chan struct{}, 1),
 		awaited:      map[*source]struct{}{},

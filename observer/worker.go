@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
@@ -34,6 +35,9 @@ type Options struct {
 	// of Run has ended. With zero it abandons them, and they wait 2 s for another worker.
 	ShutdownTimeout time.Duration
 	Logger          *slog.Logger
+	// Metrics, if not nil, has each observer's runs, rows and durations until Run
+	// returns. The stores publish its backlog and watermark.
+	Metrics prometheus.Registerer
 }
 
 type worker struct {
@@ -62,15 +66,23 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 	if index := slices.IndexFunc(observers, func(o Observer) bool { return o.Observe == nil }); index >= 0 {
 		return fmt.Errorf("observer %q has no Observe function", observers[index].Name)
 	}
+	gatherers := make([]*gatherer, len(observers))
+	for index, observer := range observers {
+		if gatherers[index] = newGatherer(w, observer); options.Metrics != nil {
+			if err := options.Metrics.Register(gatherers[index].metrics); err != nil {
+				return fmt.Errorf("register the metrics of observer %q: %w", observer.Name, err)
+			}
+			defer options.Metrics.Unregister(gatherers[index].metrics)
+		}
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	workContext, cancelWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelWork()
-	for _, observer := range observers {
-		g := newGatherer(w, observer)
+	for _, g := range gatherers {
 		activated := make(chan struct{})
 		group.Go(func() error { return g.followAssignment(groupContext, activated) })
 		group.Go(func() error { g.gatherBatches(groupContext, workContext); return nil })
-		group.Go(func() error { return registerOnActivation(groupContext, c, observer, activated) })
+		group.Go(func() error { return registerOnActivation(groupContext, c, g.observer, activated) })
 	}
 	<-groupContext.Done()
 	defer time.AfterFunc(options.ShutdownTimeout, cancelWork).Stop()

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
 )
 
@@ -42,7 +45,7 @@ func (m *monitorOptions) startServer(options nodeOptions) (stop func(), err erro
 	if err != nil {
 		return nil, fmt.Errorf("--monitor-listen: %w", err)
 	}
-	listener, handler := security.ProtectMonitoring(listener, m.newRoutes(), options.security.tlsConfig)
+	listener, handler := security.ProtectMonitoring(listener, m.newRoutes(options), options.security.tlsConfig)
 	server := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: readHeaderTimeout,
@@ -57,10 +60,10 @@ func (m *monitorOptions) startServer(options nodeOptions) (stop func(), err erro
 	return func() { _ = server.Close() }, nil
 }
 
-func (m *monitorOptions) newRoutes() *http.ServeMux {
+func (m *monitorOptions) newRoutes(options nodeOptions) *http.ServeMux {
 	const mutexProfileFraction = 100
 	routes := http.NewServeMux()
-	routes.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	options.monitor.AddRoutes(routes, options.logger)
 	if m.isDebug {
 		runtime.SetMutexProfileFraction(mutexProfileFraction)
 		routes.HandleFunc("/debug/pprof/", pprof.Index)
@@ -69,4 +72,17 @@ func (m *monitorOptions) newRoutes() *http.ServeMux {
 		routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
 	return routes
+}
+
+// newNodeMonitor returns a monitor with the metrics that all roles have.
+func newNodeMonitor(ctx context.Context, role string, options nodeOptions) *monitor.Monitor {
+	m, version := monitor.New(ctx), readBuildInfo().Version
+	m.AddSource(func(scrape monitor.Scrape) {
+		usage := rpc.ReadUsage()
+		scrape.AddGauge("node_info", "Always 1. The labels describe the node.", 1, "role", role, "name", options.name, "version", version)
+		scrape.AddCounter("sent_messages_total", "gRPC messages sent to other nodes.", float64(usage.SentMessageCount))
+		scrape.AddCounter("sent_bytes_total", "Payload of those messages.", float64(usage.SentBytes))
+		scrape.AddCounter("disk_written_bytes_total", "Bytes that the process has written to disk.", float64(usage.DiskBytesWritten))
+	})
+	return m
 }

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/monitor"
 )
 
 const (
@@ -30,6 +32,7 @@ type nodeOptions struct {
 	coordinators []string
 	logger       *slog.Logger
 	security     nodeSecurity
+	monitor      *monitor.Monitor
 }
 
 // newNodeCommand adds the flags of every role to command and makes it call run,
@@ -39,13 +42,13 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 	var (
 		options                    nodeOptions
 		logLevel                   slog.Level
-		monitor                    monitorOptions
+		monitoring                 monitorOptions
 		logsJSON, exitOnStdinClose bool
 	)
 	flags := command.Flags()
 	flags.StringSliceVar(&options.coordinators, "coordinators", nil, "comma-separated `addresses` of all coordinators (default $"+coordinatorsVariable+")")
 	flags.StringVar(&options.name, "name", "", "`name` of the node in status and logs")
-	monitor.addFlags(command)
+	monitoring.addFlags(command)
 	options.security.addFlags(command)
 	addLogLevelFlag(command, &logLevel, "level of the log on stderr")
 	flags.BoolVar(&logsJSON, "log-json", false, "write the log as JSON Lines")
@@ -56,6 +59,12 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			return err
 		}
 		options.logger = newNodeLogger(command.ErrOrStderr(), logLevel, logsJSON)
+		defer func() {
+			if _, isUsage := errors.AsType[usageError](err); err != nil && !isUsage && logsJSON {
+				options.logger.Error("failed", "error", err)
+				err = errReported
+			}
+		}()
 		if err := options.security.load(command, options.coordinators, options.logger); err != nil {
 			return err
 		}
@@ -64,11 +73,14 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if exitOnStdinClose {
 			go exitAfterClose(command.InOrStdin(), cancel)
 		}
-		stopMonitor, err := monitor.startServer(options)
+		options.monitor = newNodeMonitor(ctx, command.Name(), options)
+		stopMonitor, err := monitoring.startServer(options)
 		if err != nil {
 			return err
 		}
 		defer stopMonitor()
+		// The default logger receives the records of gRPC and of package log.
+		slog.SetDefault(options.logger)
 		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version)
 		defer runtime.KeepAlive(tuneCollector(command.Name()))
 		err = run(ctx, options)

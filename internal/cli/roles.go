@@ -91,7 +91,7 @@ func newWorkerCommand() *cobra.Command {
 	command := newNodeCommand(&cobra.Command{
 		Use:     "worker --coordinators ADDRESSES",
 		Short:   "Run a worker: updates the views from changed pages",
-		Long:    "Run one worker. It has no state and listens on no port; run as many as the load needs.",
+		Long:    "Run one worker. It has no state; run as many as the load needs.",
 		Example: "  cutwater worker --tls-dir tls/node --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		storage, err := client.Open(client.Config{Coordinators: options.coordinators, DialOptions: options.security.dialOptions})
@@ -103,8 +103,9 @@ func newWorkerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		options.monitor.SetReady()
 		options.logger.Info("worker is ready")
-		observerOptions.Name, observerOptions.Logger = options.name, options.logger
+		observerOptions.Name, observerOptions.Logger, observerOptions.Metrics = options.name, options.logger, options.monitor.Registry
 		return observer.Run(ctx, storage, observerOptions, index.Observer())
 	})
 	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)
@@ -137,7 +138,7 @@ func newGatewayCommand() *cobra.Command {
 		Long:    "Run one gateway. It has no state. With --tls-dir it serves HTTPS and requires tokens.",
 		Example: "  cutwater gateway --listen 10.0.2.1:7400 --tls-dir tls/gateway \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, false, func(ctx context.Context, options nodeOptions) error {
-		config.Coordinators, config.Logger = options.coordinators, options.logger
+		config.Coordinators, config.Logger, config.Monitor = options.coordinators, options.logger, options.monitor
 		config.DialOptions = options.security.dialOptions
 		if directory := options.security.tlsDirectory; directory != "" {
 			var err error
@@ -177,7 +178,7 @@ func completeNodeConfig(config *node.Config, options nodeOptions) error {
 	if host, port, _ := net.SplitHostPort(config.AdvertiseAddress); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
 		return newUsageError("other nodes cannot connect to %s; set --advertise to a host and port that they can reach", config.AdvertiseAddress)
 	}
-	config.Name, config.Logger = cmp.Or(options.name, config.AdvertiseAddress), options.logger
+	config.Name, config.Logger, config.Monitor = cmp.Or(options.name, config.AdvertiseAddress), options.logger, options.monitor
 	config.DialOptions, config.ServerOptions = options.security.dialOptions, options.security.serverOptions
 	config.HandoverTimeout = handoverTimeout
 	return nil

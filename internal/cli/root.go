@@ -13,6 +13,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/grpclog"
+
+	"github.com/cutwater/cutwater/internal/monitor"
 )
 
 // The exit codes of every command.
@@ -24,6 +27,9 @@ const (
 
 // errInterrupted replaces the error of a command whose context ended.
 var errInterrupted = errors.New("interrupted")
+
+// errReported replaces an error that the command has written to its log.
+var errReported = errors.New("the error is in the log")
 
 // usageError is an error in the command line. It selects exitUsage.
 type usageError struct{ error }
@@ -44,6 +50,7 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	grpclog.SetLoggerV2(monitor.LibraryLogger{Library: "grpc"})
 	if len(os.Args) > 1 && os.Args[1] == "ingest" {
 		limitIngestMemory()
 	}
@@ -74,6 +81,8 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
+	} else if errors.Is(err, errReported) {
+		return exitFailure
 	}
 	if isInterruption(ctx, err) {
 		err = errInterrupted

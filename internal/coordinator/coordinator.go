@@ -117,6 +117,7 @@ func (c *coordinator) run() (err error) {
 	c.AttachHost(c.host)
 	c.SetHandover(c.handOverLeadership)
 	c.tasks.Go(func() { c.AwaitReadiness(c.ctx, c.checkCaughtUp) })
+	c.publishMetrics()
 	c.Logger.Info("coordinator started", "address", c.AdvertiseAddress)
 
 	<-c.ctx.Done()

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/linkindex"
@@ -55,6 +56,8 @@ type Config struct {
 	ShutdownDelay time.Duration
 	// Logger receives the log. nil means slog.Default().
 	Logger *slog.Logger
+	// Monitor, if not nil, receives the metrics and the readiness.
+	Monitor *monitor.Monitor
 }
 
 // Run serves the HTTP API until ctx ends, and then returns nil. It listens at
@@ -92,7 +95,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	defer endStreams()
 	var current atomic.Pointer[service]
 	server := &http.Server{
-		Handler:           newHandler(&current, policy, logger),
+		Handler:           newHandler(&current, policy, newRequestMetrics(config.Monitor), logger),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
@@ -116,6 +119,8 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 			return fmt.Errorf("gateway: %w", err)
 		}
 		current.Store(newService(requestContext, running, cluster, index, floor, limits, logger))
+		config.Monitor.AddSource(current.Load().readIngestMetrics)
+		config.Monitor.SetReady()
 		logger.Info("gateway is ready")
 		return nil
 	})

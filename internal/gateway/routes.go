@@ -138,7 +138,7 @@ func listRoutes() []route {
 
 // newHandler returns the handler of the whole API. It answers 503 while current
 // is nil. It refuses the requests that a page of another origin makes a browser send.
-func newHandler(current *atomic.Pointer[service], policy accessPolicy, logger *slog.Logger) http.Handler {
+func newHandler(current *atomic.Pointer[service], policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
 		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q; /openapi.yaml lists them", incoming.URL.Path))
@@ -148,7 +148,9 @@ func newHandler(current *atomic.Pointer[service], policy accessPolicy, logger *s
 			panic("route " + route.path + " declares no scope")
 		}
 		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
+			startTime := time.Now()
 			response, failure := route.serveRequest(current.Load(), policy, &request{Request: incoming, writer: writer})
+			metrics.recordRequest(route.path, startTime, failure)
 			switch {
 			case failure != nil:
 				if failure.Code == api.CodeInternal {

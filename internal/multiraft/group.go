@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -138,7 +139,7 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    newRaftLogger(g.logger),
+		Logger:                    monitor.LibraryLogger{Library: "raft", Logger: g.logger},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start group %d: %w", id.Group, err)

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
@@ -86,8 +87,9 @@ type Host struct {
 	// tasks counts snapshot transfers and truncations; loops, the two goroutines.
 	tasks, loops sync.WaitGroup
 	// writeStart is nil unless the log is being written. longestDelay is a time.Duration.
-	writeStart   atomic.Pointer[time.Time]
-	longestDelay atomic.Int64
+	writeStart    atomic.Pointer[time.Time]
+	longestDelay  atomic.Int64
+	syncDurations prometheus.Histogram
 	// snapshotSlots is a semaphore of the snapshots being sent.
 	snapshotSlots chan struct{}
 
@@ -107,6 +109,7 @@ func NewHost(config Config) *Host {
 		events:        queue.New[func()](),
 		writes:        queue.New[logWrite](),
 		closing:       make(chan struct{}),
+		syncDurations: newSyncDurationHistogram(),
 		groups:        map[uint64]*Group{},
 		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
 		prober:        prober{peers: map[uint64]*probedPeer{}},
@@ -170,11 +173,8 @@ func (h *Host) recordDelay(delay time.Duration) {
 
 // TakeLongestDelay returns the longest log write, finished or not, or the longest
 // wait of a tick for the event loop, since the last call.
-func (h *Host) TakeLongestDelay() (delay time.Duration) {
-	if startTime := h.writeStart.Load(); startTime != nil {
-		delay = time.Since(*startTime)
-	}
-	return max(delay, time.Duration(h.longestDelay.Swap(0)))
+func (h *Host) TakeLongestDelay() time.Duration {
+	return max(h.getPendingWriteAge(), time.Duration(h.longestDelay.Swap(0)))
 }
 
 // call runs action on the event loop and waits for it.

@@ -104,6 +104,9 @@ func (h *Host) writeUpdates(updates []raftlog.Update, mustSync bool) error {
 	h.writeStart.Store(&startTime)
 	err := h.config.Log.Write(updates, mustSync)
 	duration := time.Since(startTime)
+	if mustSync {
+		h.syncDurations.Observe(duration.Seconds())
+	}
 	if h.recordDelay(duration); duration >= slowWriteDuration {
 		h.config.Logger.Warn("log write was slow", "duration", duration)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -38,6 +39,8 @@ type Config struct {
 	// role has its own default.
 	LogRetentionBytes int64
 	Logger            *slog.Logger
+	// Monitor, if not nil, receives the metrics and the readiness check.
+	Monitor *monitor.Monitor
 	// HandoverTimeout bounds the transfer of leadership when Run's context ends. With
 	// zero the node stops at once, and its groups hold elections.
 	HandoverTimeout time.Duration
@@ -98,6 +101,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 		return err
 	}
 	defer func() { _ = directoryLock.Close() }()
+	n.Monitor.AddSource(n.readDiskMetrics)
 	if n.log, err = raftlog.Open(n.FS, n.GetPath(logDirectoryName)); err != nil {
 		return fmt.Errorf("open the Raft log in %s: %w", n.DataDirectory, err)
 	}
@@ -164,7 +168,10 @@ func (n *Node) NewHost(owner multiraft.Owner) *multiraft.Host {
 
 // AttachHost lets Raft traffic reach the host. Call it once the replicas that
 // are on disk have been started.
-func (n *Node) AttachHost(host *multiraft.Host) { n.raftService.Attach(host) }
+func (n *Node) AttachHost(host *multiraft.Host) {
+	host.PublishMetrics(n.Monitor)
+	n.raftService.Attach(host)
+}
 
 // ListLogs returns the replicas that have a Raft log.
 func (n *Node) ListLogs() []raftlog.ID { return n.log.ListIDs() }

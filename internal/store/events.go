@@ -30,22 +30,28 @@ const (
 	eventCount
 )
 
-var eventNames = [eventCount]string{
-	eventCommit:       pb.EventCommits,
-	eventConflict:     pb.EventConflicts,
-	eventOverload:     "overload_refusals",
-	eventLockWait:     "read_lock_waits",
-	eventRollForward:  "resolver_roll_forwards",
-	eventRollBack:     "resolver_rollbacks",
-	eventClaimedRow:   "claimed_rows",
-	eventProcessedRow: "processed_rows",
-	eventRollup:       "rollups",
-	eventCollection:   "collections",
-	eventCollectedKey: "collected_keys",
-	eventSplit:        "splits",
-	eventMerge:        "merges",
-	eventMove:         "moves",
-	eventSnapshot:     "snapshots_installed",
+// eventDescriptions has the key of each event in heartbeats, which also names its metric.
+var eventDescriptions = [eventCount]struct{ name, help string }{
+	eventCommit:       {pb.EventCommits, "Transactions committed at their primary row."},
+	eventConflict:     {pb.EventConflicts, "Prewrites refused for a write conflict."},
+	eventOverload:     {"overload_refusals", "Prewrites refused for a full backlog or lagging compactions."},
+	eventLockWait:     {"read_lock_waits", "Times that a read waited for a lock."},
+	eventRollForward:  {"resolver_roll_forwards", "Locks that a resolver committed in place of their owner."},
+	eventRollBack:     {"resolver_rollbacks", "Transactions that a resolver rolled back in place of their owner."},
+	eventClaimedRow:   {"claimed_rows", "Notified rows leased to workers."},
+	eventProcessedRow: {"processed_rows", "Notified rows that workers have processed."},
+	eventRollup:       {"rollups", "Rollups written for counters."},
+	eventCollection:   {"collections", "Garbage collections of the shards that the store leads."},
+	eventCollectedKey: {"collected_keys", "Keys that those collections dropped."},
+	eventSplit:        {"splits", "Shard splits."},
+	eventMerge:        {"merges", "Shard merges."},
+	eventMove:         {"moves", "Completed moves of a replica."},
+	eventSnapshot:     {"snapshots_installed", "Raft snapshots installed."},
+}
+
+var observerEventHelp = map[string]string{
+	pb.EventNotifiedChanges:  "Committed changes of the observed column.",
+	pb.EventProcessedChanges: "Changes whose notification a worker has cleared.",
 }
 
 // observerEvent is counted separately for each observer.
@@ -78,13 +84,21 @@ func (c *eventCounts) recordForObserver(name, observer string, count int) {
 
 func (c *eventCounts) getTotals() map[string]uint64 {
 	totals := make(map[string]uint64, eventCount)
-	for kind, name := range eventNames {
-		totals[name] = c.counts[kind].Load()
+	for kind, description := range eventDescriptions {
+		totals[description.name] = c.counts[kind].Load()
 	}
+	for key, count := range c.getObserverTotals() {
+		totals[pb.FormatObserverEvent(key.name, key.observer)] = count
+	}
+	return totals
+}
+
+func (c *eventCounts) getObserverTotals() map[observerEvent]uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	totals := make(map[observerEvent]uint64, len(c.observerCounts))
 	for key, count := range c.observerCounts {
-		totals[pb.FormatObserverEvent(key.name, key.observer)] = *count
+		totals[key] = *count
 	}
 	return totals
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -34,7 +35,8 @@ type heartbeater struct {
 	// reported has the last report of each led shard to the coordinator's term.
 	coordinatorTerm uint64
 	reported        map[uint64]*pb.ShardReport
-	leaderlessSince map[*replica]time.Time
+	// leaderlessSince is replaced, not modified, because scrapes read it.
+	leaderlessSince atomic.Pointer[map[*replica]time.Time]
 	// peakDelay is the longest delay of the Raft host, or heartbeat round trip, since peakDelayTime.
 	peakDelay     time.Duration
 	peakDelayTime time.Time
@@ -58,7 +60,7 @@ func (h *heartbeater) run() {
 		if response.FirstShard != nil {
 			h.createFirstReplica(response.FirstShard)
 		}
-		for r := range h.leaderlessSince {
+		for r := range h.getLeaderlessSince() {
 			for _, current := range response.CurrentShards {
 				h.destroyIfStale(r, current)
 			}
@@ -116,7 +118,7 @@ func (h *heartbeater) listLeaderlessRows() (rows [][]byte) {
 		if r.group.GetLeaderNodeID() != 0 {
 			continue
 		}
-		since, isKnown := h.leaderlessSince[r]
+		since, isKnown := h.getLeaderlessSince()[r]
 		if !isKnown {
 			since = now
 		}
@@ -124,8 +126,16 @@ func (h *heartbeater) listLeaderlessRows() (rows [][]byte) {
 			rows = append(rows, r.getShard().Start)
 		}
 	}
-	h.leaderlessSince = leaderlessSince
+	h.leaderlessSince.Store(&leaderlessSince)
 	return rows
+}
+
+// getLeaderlessSince returns the replicas that had no leader at the last heartbeat.
+func (h *heartbeater) getLeaderlessSince() map[*replica]time.Time {
+	if since := h.leaderlessSince.Load(); since != nil {
+		return *since
+	}
+	return nil
 }
 
 func (l *leader) newReport() *pb.ShardReport {

@@ -99,12 +99,18 @@ func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressR
 		return nil, pb.NewFailure(pb.Failure_INVALID, "observer %q is not registered", request.Observer)
 	}
 	defer l.mutex.Unlock()
+	return l.computeProgress(column, c.Start, c.End), nil
+}
+
+// computeProgress covers the notifications of column, which may be nil, in the rows
+// [start, end). The caller holds the mutex.
+func (l *leader) computeProgress(column *pb.ObservedColumn, start, end []byte) *pb.ProgressResponse {
 	response := &pb.ProgressResponse{StableTimestamp: l.stableTimestamp, ProcessedTimestamp: l.stableTimestamp, ProcessedExceptQuarantined: l.stableTimestamp}
 	for held := range l.locks.listAll() {
 		response.LockedRowCount += uint64(held.RowCount)
 	}
-	if queue := l.notifications[request.Observer]; queue != nil {
-		queue.fillProgress(string(c.Start), string(c.End), response)
+	if queue := l.notifications[column.GetObserver()]; queue != nil {
+		queue.fillProgress(string(start), string(end), response)
 	}
 	// A backfill's notifications stand for changes of any age.
 	isListing, backfillTimestamp := len(column.GetBackfillRow()) > 0, column.GetBackfillTimestamp()
@@ -114,5 +120,5 @@ func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressR
 	if isListing || response.ProcessedExceptQuarantined < backfillTimestamp {
 		response.ProcessedExceptQuarantined = 0
 	}
-	return response, nil
+	return response
 }

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/node"
@@ -87,6 +89,7 @@ type store struct {
 	activeRoundsLeft    atomic.Int32
 	prewriteBytes       atomic.Int64
 	isCompactionLagging atomic.Bool
+	requestDurations    *prometheus.HistogramVec
 }
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
@@ -105,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 
 func newStore(ctx context.Context, n *node.Node, config Config) *store {
 	return &store{
-		Node: n, config: config, ctx: ctx,
+		Node: n, config: config, ctx: ctx, requestDurations: newRequestDurationHistogram(),
 		lifecycle:       make(chan struct{}, 1),
 		replayed:        make(chan struct{}),
 		storageSignal:   make(chan struct{}, 1),
@@ -140,6 +143,7 @@ func (s *store) run() (err error) {
 		s.relay = s.router.StartRelayServer(s.GetID())
 		pb.RegisterStoreServer(s.Server, s)
 		s.Serve()
+		s.publishMetrics(heartbeats)
 		s.tasks.Go(heartbeats.run)
 		s.tasks.Go(s.runStableRounds)
 		s.tasks.Go(s.runMaintenance)

@@ -194,6 +194,7 @@ func (c call) respond(response *pb.Response, err error) {
 	if err != nil {
 		response = &pb.Response{Failure: c.store.newFailure(c.Start, err)}
 	}
+	c.sampleLatency()
 	response.Id = c.Id
 	c.responses.Push(response)
 }

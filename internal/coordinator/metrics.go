@@ -1,0 +1,97 @@
+package coordinator
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// publishMetrics is called once the coordinator has found its cluster.
+func (c *coordinator) publishMetrics() {
+	c.Monitor.AddSource(c.readMetrics)
+	c.Monitor.SetReadinessCheck(c.checkServing)
+}
+
+// checkServing succeeds if the coordinator has caught up since its start, and is in touch now.
+func (c *coordinator) checkServing() error {
+	if err := c.CheckReadiness(); err != nil {
+		return err
+	}
+	if r := c.replica.Load(); r == nil || r.group.GetLeaderNodeID() == 0 {
+		return errors.New("the coordinator has not heard from a leader lately")
+	}
+	return nil
+}
+
+// readMetrics describes the cluster only on the leader, so that sums count it once.
+func (c *coordinator) readMetrics(scrape monitor.Scrape) {
+	l, err := c.getLeader()
+	scrape.AddFlag("coordinator_is_leader", "Whether the coordinator leads.", err == nil)
+	scrape.AddGauge("coordinator_gc_retention_seconds", "The value of --gc-retention.", c.config.Retention.Seconds())
+	// Until every live store has reported to a new leader, all shards look leaderless.
+	if err != nil || time.Since(l.startTime) < suspectTimeout {
+		return
+	}
+	if cluster, err := c.GetStatus(c.ctx, &pb.Empty{}); err == nil {
+		readNodeMetrics(scrape, cluster)
+		underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
+		scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
+		scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas voters on stores that send heartbeats.", float64(underReplicatedCount))
+		scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a quorum on such stores.", float64(leaderlessCount))
+	}
+}
+
+func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
+	coordinatorCounts := map[string]int{"leader": 0, "follower": 0, "learner": 0, "down": 0}
+	for _, coordinator := range cluster.Coordinators {
+		coordinatorCounts[coordinator.State]++
+	}
+	for state, count := range coordinatorCounts {
+		scrape.AddGauge("cluster_coordinators", "Coordinators by state.", float64(count), "state", state)
+	}
+	storeCounts := map[string]int{"live": 0, "draining": 0, "suspect": 0, "dead": 0, "lost": 0}
+	for _, store := range cluster.Stores {
+		storeCounts[store.State]++
+	}
+	for state, count := range storeCounts {
+		scrape.AddGauge("cluster_stores", "Stores by state.", float64(count), "state", state)
+	}
+	workerCounts, loads := map[string]int{}, map[string]float64{}
+	for _, worker := range cluster.Workers {
+		workerCounts[worker.Observer]++
+		loads[worker.Observer] += worker.Load
+	}
+	for observer, count := range workerCounts {
+		scrape.AddGauge("cluster_workers", "Workers that run the observer, those that stand by included.", float64(count), "observer", observer)
+		scrape.AddGauge("cluster_worker_load", "Workers that the observer's present load would keep busy.", loads[observer], "observer", observer)
+	}
+}
+
+// countUnhealthyShards does not trust a shard's last report alone: a leader that has
+// lost its quorum steps down without one.
+func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underReplicatedCount, leaderlessCount int) {
+	isUp := map[uint64]bool{}
+	for _, store := range cluster.Stores {
+		isUp[store.Store.NodeId] = store.State == "live" || store.State == "draining"
+	}
+	for _, shard := range cluster.Shards {
+		voterCount, upVoterCount := 0, 0
+		for _, member := range shard.Report.Shard.Membership.Members {
+			if member.IsLearner {
+				continue
+			}
+			if voterCount++; isUp[member.NodeId] {
+				upVoterCount++
+			}
+		}
+		if upVoterCount < replicaCount {
+			underReplicatedCount++
+		}
+		if !isUp[shard.LeaderNodeId] || upVoterCount <= voterCount/2 {
+			leaderlessCount++
+		}
+	}
+	return underReplicatedCount, leaderlessCount
+}

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/monitor"
+)
+
+// requestMetrics describes the requests of the API. The label "route" is a pattern of
+// listRoutes, so no client can add a series.
+type requestMetrics struct {
+	durations *prometheus.HistogramVec
+	errors    *prometheus.CounterVec
+}
+
+func newRequestMetrics(m *monitor.Monitor) requestMetrics {
+	metrics := requestMetrics{
+		durations: prometheus.NewHistogramVec(monitor.NewLatencyOptions("gateway_request_duration_seconds", "Duration of requests, failed ones included."), []string{"route"}),
+		errors: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "cutwater_gateway_request_errors_total", Help: "Error responses by their code.",
+		}, []string{"route", "code"}),
+	}
+	m.Register(metrics.durations, metrics.errors)
+	return metrics
+}
+
+// recordRequest is called as a request ends. failure is nil if it has succeeded.
+func (m requestMetrics) recordRequest(path string, startTime time.Time, failure *api.Error) {
+	m.durations.WithLabelValues(path).Observe(time.Since(startTime).Seconds())
+	if failure != nil {
+		m.errors.WithLabelValues(path, failure.Code).Inc()
+	}
+}
+
+func (s *service) readIngestMetrics(scrape monitor.Scrape) {
+	status := s.getIngestStatus()
+	for outcome, count := range map[string]int64{
+		"written": status.Committed - status.Unchanged, "unchanged": status.Unchanged, "skipped": status.Skipped, "rejected": status.Rejected,
+	} {
+		scrape.AddCounter("gateway_ingested_records_total", "Ingested records by outcome.", float64(count), "outcome", outcome)
+	}
+	scrape.AddCounter("gateway_dropped_links_total", "Links dropped from ingested pages.", float64(status.DroppedLinks))
+	scrape.AddCounter("gateway_ingest_transactions_total", "Committed ingest transactions.", float64(status.Transactions))
+	scrape.AddGauge("gateway_ingest_queue_bytes", "Size of the changes that are accepted and not committed.", float64(status.QueuedBytes))
+}

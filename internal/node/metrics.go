@@ -1,0 +1,13 @@
+package node
+
+import "github.com/cutwater/cutwater/internal/monitor"
+
+func (n *Node) readDiskMetrics(scrape monitor.Scrape) {
+	usage, err := n.FS.GetDiskUsage(n.DataDirectory)
+	if err != nil {
+		n.Logger.Warn("the disk usage is unknown", "directory", n.DataDirectory, "error", err)
+		return
+	}
+	scrape.AddGauge("disk_size_bytes", "Size of the file system that holds the data directory.", float64(usage.TotalBytes))
+	scrape.AddGauge("disk_available_bytes", "Space that the node can still use in that file system.", float64(usage.AvailBytes))
+}

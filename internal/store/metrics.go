@@ -1,0 +1,160 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// latencySampleInterval is the mean number of requests for each one that is timed.
+// A small request takes a few microseconds, so timing each would show in the profile.
+const latencySampleInterval = 16
+
+func newRequestDurationHistogram() *prometheus.HistogramVec {
+	help := fmt.Sprintf("Time from the arrival of a request to its response, for a random 1 in %d.", latencySampleInterval)
+	return prometheus.NewHistogramVec(monitor.NewLatencyOptions("store_sampled_request_duration_seconds", help), []string{"type"})
+}
+
+// sampleLatency is called as c is answered. It ignores the requests that wait by design.
+func (c *call) sampleLatency() {
+	if rand.Uint32N(latencySampleInterval) != 0 {
+		return
+	}
+	var requestType string
+	switch c.Body.(type) {
+	case *pb.Request_Read:
+		requestType = "read"
+	case *pb.Request_Prewrite:
+		requestType = "prewrite"
+	case *pb.Request_Decide:
+		requestType = "decide"
+	case *pb.Request_Resolve:
+		requestType = "resolve"
+	default:
+		return
+	}
+	c.store.requestDurations.WithLabelValues(requestType).Observe((waitTimeout - time.Until(c.deadline)).Seconds())
+}
+
+// publishMetrics is called once the store serves.
+func (s *store) publishMetrics(heartbeats *heartbeater) {
+	s.Monitor.Register(s.requestDurations)
+	s.Monitor.AddSource(s.events.readMetrics)
+	s.Monitor.AddSource(func(scrape monitor.Scrape) {
+		now := time.Now()
+		s.readReplicaMetrics(scrape, now, heartbeats.startTime)
+		s.readProgressMetrics(scrape, now, heartbeats.getLeaderlessSince())
+	})
+	s.Monitor.SetReadinessCheck(s.checkServing)
+}
+
+// checkServing succeeds if the store has caught up since its start, and is in touch now.
+func (s *store) checkServing() error {
+	if err := s.CheckReadiness(); err != nil {
+		return err
+	}
+	replicas := s.listReplicas()
+	if count := countLeaderless(replicas); count > 0 {
+		return fmt.Errorf("%d of %d replicas have no leader", count, len(replicas))
+	}
+	return nil
+}
+
+func countLeaderless(replicas []*replica) (count int) {
+	for _, r := range replicas {
+		if r.group.GetLeaderNodeID() == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *store) readReplicaMetrics(scrape monitor.Scrape, now, startTime time.Time) {
+	replicas := s.listReplicas()
+	var byteCount int64
+	var maxRunCount int
+	var safePointAge time.Duration
+	for _, r := range replicas {
+		status := r.tree.GetStatus()
+		byteCount, maxRunCount = byteCount+status.Total.ByteCount, max(maxRunCount, status.RunCount)
+		safePointTime := startTime
+		if safePoint := r.state.Load().SafePoint; safePoint != 0 {
+			safePointTime = pb.GetTimestampTime(safePoint)
+		}
+		safePointAge = max(safePointAge, now.Sub(safePointTime))
+	}
+	scrape.AddGauge("store_replicas", "Replicas on the store.", float64(len(replicas)))
+	scrape.AddGauge("store_leaders", "Shards that the store leads.", float64(len(s.listLeaders())))
+	scrape.AddGauge("store_leaderless_replicas", "Replicas that have not heard from a leader lately.", float64(countLeaderless(replicas)))
+	scrape.AddGauge("store_data_bytes", "Size of all replicas before compression.", float64(byteCount))
+	scrape.AddGauge("store_max_sorted_runs", "Sorted runs of the replica that has the most.", float64(maxRunCount))
+	scrape.AddGauge("store_memtable_bytes", "Memory of all memtables.", float64(s.directory.GetMemtableBytes()))
+	scrape.AddGauge("store_prewrite_bytes", "Size of the prewrites being served.", float64(s.prewriteBytes.Load()))
+	scrape.AddGauge("store_safe_point_age_seconds", "Age of the oldest garbage collection safe point of a replica; before the first, the store's uptime.", safePointAge.Seconds())
+}
+
+// observerProgress sums one observer's progress over the shards of a store.
+type observerProgress struct {
+	watermarkAge                                                   time.Duration
+	backlog, blockedCount, quarantinedCount, backfillingShardCount uint64
+}
+
+// addProgress adds to totals what clients learn from a pb.ProgressRequest.
+func (l *leader) addProgress(totals map[string]observerProgress, now time.Time) (lockedRowCount uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, column := range l.observedColumns {
+		total, progress := totals[column.Observer], l.computeProgress(column, l.shard.Start, l.shard.End)
+		total.backlog += progress.Backlog
+		total.blockedCount += progress.BlockedCount
+		total.quarantinedCount += progress.QuarantinedCount
+		// A new leader has no stable timestamp, and so no watermark.
+		if l.stableTimestamp != 0 {
+			watermark := max(progress.ProcessedTimestamp, column.BackfillTimestamp)
+			total.watermarkAge = max(total.watermarkAge, now.Sub(pb.GetTimestampTime(watermark)))
+			if progress.IsBackfilling {
+				total.backfillingShardCount++
+			}
+		}
+		totals[column.Observer] = total
+	}
+	return l.computeProgress(nil, nil, nil).LockedRowCount
+}
+
+func (s *store) readProgressMetrics(scrape monitor.Scrape, now time.Time, leaderlessSince map[*replica]time.Time) {
+	totals := map[string]observerProgress{}
+	var lockedRowCount uint64
+	for _, l := range s.listLeaders() {
+		lockedRowCount += l.addProgress(totals, now)
+	}
+	// The watermark of a shard stops when it loses its leader.
+	for r, since := range leaderlessSince {
+		for _, column := range r.state.Load().ObservedColumns {
+			total := totals[column.Observer]
+			total.watermarkAge = max(total.watermarkAge, now.Sub(since))
+			totals[column.Observer] = total
+		}
+	}
+	scrape.AddGauge("store_locked_rows", "Locked rows in the shards that the store leads.", float64(lockedRowCount))
+	for observer, total := range totals {
+		scrape.AddGauge("observer_watermark_age_seconds", "Age of the oldest watermark of the store's shards.", total.watermarkAge.Seconds(), "observer", observer)
+		scrape.AddGauge("observer_backlog_rows", "Notified rows that wait for a worker or are being processed.", float64(total.backlog), "observer", observer)
+		scrape.AddGauge("observer_blocked_rows", "Notified rows whose last run failed, quarantined ones included.", float64(total.blockedCount), "observer", observer)
+		scrape.AddGauge("observer_quarantined_rows", "Notified rows on which the observer keeps failing.", float64(total.quarantinedCount), "observer", observer)
+		scrape.AddGauge("observer_backfilling_shards", "Shards in which the observer has not processed all rows that predate it.", float64(total.backfillingShardCount), "observer", observer)
+	}
+}
+
+func (c *eventCounts) readMetrics(scrape monitor.Scrape) {
+	for kind, description := range eventDescriptions {
+		scrape.AddCounter("store_"+description.name+"_total", description.help, float64(c.counts[kind].Load()))
+	}
+	for key, count := range c.getObserverTotals() {
+		scrape.AddCounter("observer_"+key.name+"_total", observerEventHelp[key.name], float64(count), "observer", key.observer)
+	}
+}
