@@ -92,6 +92,7 @@ func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) 
 			identity := Subscription{Observer: column.Observer, Table: decodeKey(column.TablePrefix, nil).Table, Column: string(column.Column)}
 			combined := cmp.Or(subscriptions[identity], identity)
 			combined.BackfillTimestamp = max(combined.BackfillTimestamp, Timestamp(column.BackfillTimestamp))
+			combined.BackfillColumn = cmp.Or(combined.BackfillColumn, string(column.BackfillColumn))
 			combined.IsBackfilling = combined.IsBackfilling || len(column.BackfillRow) > 0
 			subscriptions[identity] = combined
 		}

@@ -24,8 +24,10 @@ type Subscription struct {
 	Observer, Table, Column string
 	// BackfillTimestamp, if not zero, is the timestamp of the notifications of the cells
 	// that existed at registration. IsBackfilling is set until the shards have written
-	// them all. Only Subscribe and ListSubscriptions use these two.
+	// them all. BackfillColumn, if set, is the column of those cells. Only Subscribe and
+	// ListSubscriptions use these three.
 	BackfillTimestamp Timestamp
+	BackfillColumn    string
 	IsBackfilling     bool
 }
 
@@ -46,7 +48,10 @@ func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error
 	if err != nil {
 		return err
 	}
-	column := &pb.ObservedColumn{Observer: subscription.Observer, TablePrefix: start, Column: []byte(subscription.Column), BackfillTimestamp: uint64(subscription.BackfillTimestamp)}
+	column := &pb.ObservedColumn{
+		Observer: subscription.Observer, TablePrefix: start, Column: []byte(subscription.Column),
+		BackfillTimestamp: uint64(subscription.BackfillTimestamp), BackfillColumn: []byte(subscription.BackfillColumn),
+	}
 	if subscription.IsBackfilling && subscription.BackfillTimestamp != 0 {
 		column.BackfillRow = start
 	}

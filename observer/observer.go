@@ -28,6 +28,9 @@ type Observer struct {
 	// registered. The shards notify those rows at the pace of the workers, and keep
 	// their position through any failure. Until all are processed the watermark is zero.
 	Backfill bool
+	// BackfillColumn is the column whose cells select the rows of the backfill. The default
+	// is Column, which has no cells if it is only notified.
+	BackfillColumn string
 	// Upstream has the observers whose transactions write or notify the observed column.
 	// Wait follows a change through them.
 	Upstream []Observer
@@ -68,7 +71,8 @@ func Register(ctx context.Context, c *client.Client, observers ...Observer) erro
 func (o Observer) subscribe(ctx context.Context, c *client.Client) (err error) {
 	subscription := o.getSubscription()
 	if subscription.IsBackfilling = o.Backfill; o.Backfill {
-		// It is above every ack that an earlier observer of this name has left.
+		subscription.BackfillColumn = o.BackfillColumn
+		// This is above every ack that an earlier observer of this name has left.
 		if subscription.BackfillTimestamp, err = c.AllocateTimestamp(ctx); err != nil {
 			return err
 		}

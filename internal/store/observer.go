@@ -74,7 +74,9 @@ func mergeObservedColumns(left, right *pb.ShardState) (merged []*pb.ObservedColu
 		var pendingRows [][]byte
 		for _, side := range [...]*pb.ShardState{left, right} {
 			own := findSubscription(side.ObservedColumns, column)
-			combined.BackfillTimestamp = max(combined.BackfillTimestamp, own.GetBackfillTimestamp())
+			if own.GetBackfillTimestamp() > combined.BackfillTimestamp {
+				combined.BackfillTimestamp, combined.BackfillColumn = own.BackfillTimestamp, own.BackfillColumn
+			}
 			// The registration has not reached a side that has no backfill timestamp.
 			if own.GetBackfillTimestamp() == 0 || len(own.BackfillRow) > 0 {
 				if start, end := getBackfillSpan(side.Shard, column.TablePrefix, own.GetBackfillRow()); bytes.Compare(start, end) < 0 {
@@ -141,9 +143,13 @@ func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
 	command := &pb.BackfillCommand{Column: column}
 	if start, end := getBackfillSpan(l.shard, column.TablePrefix, column.BackfillRow); bytes.Compare(start, end) < 0 {
 		var cells []*pb.Cell
+		scannedColumn := column.Column
+		if len(column.BackfillColumn) > 0 {
+			scannedColumn = column.BackfillColumn
+		}
 		err := l.readEngine(start, end, 0, func(reader *mvcc.Reader) {
 			cells, command.NextRow = reader.Scan(mvcc.ScanOptions{
-				Family: mvcc.FamilyCell, Column: column.Column, Timestamp: math.MaxUint64, MaxCells: maxRowCount, MaxBytes: maxResponseBytes,
+				Family: mvcc.FamilyCell, Column: scannedColumn, Timestamp: math.MaxUint64, MaxCells: maxRowCount, MaxBytes: maxResponseBytes,
 			})
 		})
 		if err != nil {

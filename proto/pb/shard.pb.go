@@ -181,9 +181,11 @@ type ObservedColumn struct {
 	// with this timestamp.
 	BackfillTimestamp uint64 `protobuf:"varint,4,opt,name=backfill_timestamp,json=backfillTimestamp,proto3" json:"backfill_timestamp,omitempty"`
 	// The row key from which the shard has yet to write those, or empty.
-	BackfillRow   []byte `protobuf:"bytes,5,opt,name=backfill_row,json=backfillRow,proto3" json:"backfill_row,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BackfillRow []byte `protobuf:"bytes,5,opt,name=backfill_row,json=backfillRow,proto3" json:"backfill_row,omitempty"`
+	// If not empty, the column whose cells the backfill looks for instead.
+	BackfillColumn []byte `protobuf:"bytes,6,opt,name=backfill_column,json=backfillColumn,proto3" json:"backfill_column,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ObservedColumn) Reset() {
@@ -247,6 +249,13 @@ func (x *ObservedColumn) GetBackfillTimestamp() uint64 {
 func (x *ObservedColumn) GetBackfillRow() []byte {
 	if x != nil {
 		return x.BackfillRow
+	}
+	return nil
+}
+
+func (x *ObservedColumn) GetBackfillColumn() []byte {
+	if x != nil {
+		return x.BackfillColumn
 	}
 	return nil
 }
@@ -1555,13 +1564,14 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x14.cutwater.MembershipR\n" +
 	"membership\x12&\n" +
-	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\xb9\x01\n" +
+	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\xe2\x01\n" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +
 	"\x06column\x18\x03 \x01(\fR\x06column\x12-\n" +
 	"\x12backfill_timestamp\x18\x04 \x01(\x04R\x11backfillTimestamp\x12!\n" +
-	"\fbackfill_row\x18\x05 \x01(\fR\vbackfillRow\"\xb7\x03\n" +
+	"\fbackfill_row\x18\x05 \x01(\fR\vbackfillRow\x12'\n" +
+	"\x0fbackfill_column\x18\x06 \x01(\fR\x0ebackfillColumn\"\xb7\x03\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +

@@ -73,6 +73,11 @@ func (m *ObservedColumn) CloneVT() *ObservedColumn {
 		copy(tmpBytes, rhs)
 		r.BackfillRow = tmpBytes
 	}
+	if rhs := m.BackfillColumn; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BackfillColumn = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -665,6 +670,9 @@ func (this *ObservedColumn) EqualVT(that *ObservedColumn) bool {
 		return false
 	}
 	if string(this.BackfillRow) != string(that.BackfillRow) {
+		return false
+	}
+	if string(this.BackfillColumn) != string(that.BackfillColumn) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1576,6 +1584,13 @@ func (m *ObservedColumn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BackfillColumn) > 0 {
+		i -= len(m.BackfillColumn)
+		copy(dAtA[i:], m.BackfillColumn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BackfillColumn)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.BackfillRow) > 0 {
 		i -= len(m.BackfillRow)
@@ -2865,6 +2880,10 @@ func (m *ObservedColumn) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.BackfillColumn)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3768,6 +3787,40 @@ func (m *ObservedColumn) UnmarshalVT(dAtA []byte) error {
 			m.BackfillRow = append(m.BackfillRow[:0], dAtA[iNdEx:postIndex]...)
 			if m.BackfillRow == nil {
 				m.BackfillRow = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackfillColumn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackfillColumn = append(m.BackfillColumn[:0], dAtA[iNdEx:postIndex]...)
+			if m.BackfillColumn == nil {
+				m.BackfillColumn = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -6966,6 +7019,37 @@ func (m *ObservedColumn) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.BackfillRow = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackfillColumn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackfillColumn = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
