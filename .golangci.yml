@@ -69,7 +69,7 @@ linters:
     #   internal/bench
     #   internal/launcher
     #   internal/gateway
-    #   linkindex
+    #   linkindex, combine
     #   observer
     #   client
     #   internal/coordinator, internal/store, internal/security
@@ -111,6 +111,14 @@ linters:
             - github.com/cutwater/cutwater/client
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: linkindex uses only crawl and the public API}
+        combine:
+          files: ["${config-path}/combine/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/cutwater/cutwater/observer
+            - github.com/cutwater/cutwater/client
+          deny:
+            - {pkg: github.com/cutwater/cutwater/, desc: combine uses only the public API}
         observer:
           files: ["${config-path}/observer/**", "!$test"]
           list-mode: lax

@@ -20,8 +20,8 @@ import (
 	"github.com/cutwater/cutwater/internal/store"
 )
 
-// startTimeout only ends a test whose cluster will never serve.
-const startTimeout = 2 * time.Minute
+// waitTimeout only ends a test whose cluster will never serve, or never catch up.
+const waitTimeout = 2 * time.Minute
 
 // Options configures a Cluster. Zero values select the defaults.
 type Options struct {
@@ -54,6 +54,7 @@ type Cluster struct {
 
 	t       testing.TB
 	options Options
+	client  *client.Client
 }
 
 // Start returns a cluster that is serving.
@@ -75,11 +76,11 @@ func Start(t testing.TB, options Options) *Cluster {
 	for range options.StoreCount {
 		c.AddStore()
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	for probe := c.NewClient(); ; {
+	for c.client = c.NewClient(); ; {
 		// On a busy machine the first election can outlast the client's timeout.
-		if _, err := probe.GetStableTimestamp(ctx); err == nil {
+		if _, err := c.client.GetStableTimestamp(ctx); err == nil {
 			return c
 		} else if !errors.Is(err, client.ErrUnavailable) {
 			t.Fatalf("cluster did not start: %v", err)
@@ -126,6 +127,10 @@ func (c *Cluster) NewClient(dialOptions ...grpc.DialOption) *client.Client {
 	}
 	c.t.Cleanup(func() { _ = opened.Close() })
 	return opened
+}
+
+func (c *Cluster) newLogger(nodeName string) *slog.Logger {
+	return slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: c.options.LogLevel})).With("node", nodeName)
 }
 
 func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error {

@@ -2,7 +2,6 @@ package clustertest
 
 import (
 	"context"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -43,7 +42,7 @@ func (n *Node) Start() {
 	options := n.cluster.options
 	config := node.Config{
 		Name: n.Name, DataDirectory: "/data", FS: n.Disk, Listener: n.port.newListener(), LogRetentionBytes: options.LogRetentionBytes,
-		Logger: slog.New(slog.NewTextHandler(n.cluster.t.Output(), &slog.HandlerOptions{Level: options.LogLevel})).With("node", n.Name),
+		Logger: n.cluster.newLogger(n.Name),
 	}
 	if n.WrapDisk != nil {
 		config.FS = n.WrapDisk(n.Disk)

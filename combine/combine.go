@@ -1,0 +1,252 @@
+// Package combine maintains user-defined aggregates that many transactions update at
+// once. It uses only the public client and observer packages.
+//
+// A counter already sums integers without conflicts. A Queue is for any other
+// commutative operation, and for reacting to the result: a transaction appends updates,
+// which conflicts with nothing, and an observer later folds them into one value for
+// each key. That observer deletes an update in the transaction that applies it, so each
+// counts exactly once.
+package combine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/observer"
+)
+
+const (
+	defaultBucketCount = 32
+	// maxBatchSegments bounds the scans of one transaction, which run one after another.
+	maxBatchSegments = 8
+	// A segment has the updates to one bucket whose transactions started within one
+	// segmentDuration. Deleted updates slow a scan until garbage collection, so a scan
+	// of a whole bucket would cost as much as the retention period's traffic.
+	segmentDuration = 4 * time.Second
+
+	segmentTerminator = "\x00"
+	updateTableSuffix = "_updates"
+	// valueColumn holds values and updates. notifiedColumn is only notified, so that
+	// deleting an update causes no further run.
+	valueColumn, notifiedColumn = "v", "n"
+)
+
+// Queue is a map from keys to aggregates. It holds no state, so each process declares
+// its own.
+type Queue[Value any] struct {
+	// Name is that of the observer and of the table of values. Pending updates are in the
+	// table Name+"_updates", so Name has at most 24 characters.
+	Name  string
+	Codec Codec[Value]
+	// Combine folds a key's stored value, if any, and its updates into the next value,
+	// or returns false to remove the key. The result must not depend on their order, or on
+	// how they are divided among calls.
+	Combine func(values []Value) (combined Value, exists bool)
+	// OnChange, if set, gets the keys whose value changes, in ascending order. Its writes
+	// commit together with those values. As an observer, it may be called again.
+	OnChange func(ctx context.Context, transaction client.ReadWriter, changes []Change[Value]) error
+	// BucketCount is the number of parts into which keys are hashed, to be combined in
+	// parallel. The default is 32, and it may change at any time. One transaction must be
+	// able to apply the updates that a bucket receives in 4 seconds.
+	BucketCount int
+}
+
+// Change is a key's step from one value to the next. An absent value is zero.
+type Change[Value any] struct {
+	Key             string
+	Old, New        Value
+	Existed, Exists bool
+}
+
+// Entry is a key with its value.
+type Entry[Value any] struct {
+	Key   string
+	Value Value
+}
+
+// Add appends an update for each key. They take effect after the transaction has
+// committed, once a worker runs the queue's observer.
+func (q Queue[Value]) Add(transaction client.ReadWriter, updates map[string]Value) error {
+	if q.BucketCount < 0 {
+		return fmt.Errorf("queue %q: BucketCount is %d, expected a positive number", q.Name, q.BucketCount)
+	}
+	buckets := map[uint64][]byte{}
+	for key, update := range updates {
+		// The observer could never store such a key, and would fail the whole segment.
+		if len(key) > client.MaxRowLength {
+			return fmt.Errorf("queue %q: %w: key %.100q has %d bytes; the limit is %d", q.Name, client.ErrInvalidKey, key, len(key), client.MaxRowLength)
+		}
+		encoded, err := q.Codec.Encode(update)
+		if err != nil {
+			return fmt.Errorf("queue %q: encode the update of key %.100q: %w", q.Name, key, err)
+		}
+		bucket := xxhash.Sum64String(key) % uint64(cmp.Or(q.BucketCount, defaultBucketCount))
+		buckets[bucket] = appendUpdate(buckets[bucket], key, encoded)
+	}
+	start := transaction.StartTimestamp()
+	// The random part separates the calls of one transaction.
+	table, suffix := q.Name+updateTableSuffix, fmt.Sprintf("%s%s-%x", segmentTerminator, start, rand.Uint64())
+	for bucket, packed := range buckets {
+		segment := fmt.Sprintf("%04d-%d", bucket, start.Time().Truncate(segmentDuration).Unix())
+		transaction.Set(client.Key{Table: table, Row: segment + suffix, Column: valueColumn}, packed)
+		transaction.Notify(client.Key{Table: table, Row: segment, Column: notifiedColumn})
+	}
+	return nil
+}
+
+// Get returns the value of a key, without the updates that are pending.
+func (q Queue[Value]) Get(ctx context.Context, reader client.Reader, key string) (value Value, exists bool, err error) {
+	cell, err := reader.Get(ctx, q.getValueKey(key))
+	if err != nil || !cell.Exists {
+		return value, false, err
+	}
+	value, err = q.decodeValue(key, cell.Value)
+	return value, err == nil, err
+}
+
+// Scan yields the entries whose key starts with prefix, in ascending order. It ends
+// after yielding an error.
+func (q Queue[Value]) Scan(ctx context.Context, reader client.Reader, prefix string) iter.Seq2[Entry[Value], error] {
+	return func(yield func(Entry[Value], error) bool) {
+		rows := client.NewPrefixRange(q.Name, prefix)
+		rows.Column = valueColumn
+		for cell, err := range reader.Scan(ctx, rows) {
+			entry := Entry[Value]{Key: cell.Row}
+			if err == nil {
+				entry.Value, err = q.decodeValue(cell.Row, cell.Value)
+			}
+			if !yield(entry, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Observer returns the observer that applies the updates. upstream has the observers
+// that call Add, if any, for observer.Wait.
+//
+// It needs no ack: two runs for one update both delete it, so at most one commits. Its
+// backfill finds the updates that were added while it was not registered.
+func (q Queue[Value]) Observer(upstream ...observer.Observer) observer.Observer {
+	return observer.Observer{
+		Name: q.Name, Table: q.Name + updateTableSuffix, Column: notifiedColumn, Backfill: true, BackfillColumn: valueColumn,
+		Weak: true, Upstream: upstream, MaxBatchRows: maxBatchSegments, Observe: q.applySegments,
+	}
+}
+
+func (q Queue[Value]) applySegments(ctx context.Context, transaction client.ReadWriter, rows []string) error {
+	// The backfill notifies the row of an update, which starts with its segment.
+	segments := make([]string, len(rows))
+	for index, row := range rows {
+		segments[index], _, _ = strings.Cut(row, segmentTerminator)
+	}
+	updates, err := q.takeUpdates(ctx, transaction, slices.Compact(segments))
+	if err != nil {
+		return err
+	}
+	keys := make([]client.Key, 0, len(updates))
+	for _, key := range slices.Sorted(maps.Keys(updates)) {
+		keys = append(keys, q.getValueKey(key))
+	}
+	cells, err := transaction.BatchGet(ctx, keys)
+	if err != nil {
+		return err
+	}
+	var changes []Change[Value]
+	for _, cell := range cells {
+		change, isChanged, err := q.applyUpdates(transaction, cell, updates[cell.Row])
+		if err != nil {
+			return err
+		}
+		if isChanged {
+			changes = append(changes, change)
+		}
+	}
+	if q.OnChange == nil || len(changes) == 0 {
+		return nil
+	}
+	return q.OnChange(ctx, transaction, changes)
+}
+
+// takeUpdates deletes the updates of segments, and returns them by key.
+func (q Queue[Value]) takeUpdates(ctx context.Context, transaction client.ReadWriter, segments []string) (map[string][]Value, error) {
+	updates := map[string][]Value{}
+	var taken []client.Key
+	for _, segment := range segments {
+		for cell, err := range transaction.Scan(ctx, client.NewPrefixRange(q.Name+updateTableSuffix, segment+segmentTerminator)) {
+			if err != nil {
+				return nil, err
+			}
+			for packed := cell.Value; len(packed) > 0; {
+				key, encoded, rest, isValid := cutUpdate(packed)
+				if !isValid {
+					return nil, fmt.Errorf("queue %q: the updates in cell %s are malformed", q.Name, cell.Key)
+				}
+				update, err := q.decodeValue(key, encoded)
+				if err != nil {
+					return nil, err
+				}
+				updates[key], packed = append(updates[key], update), rest
+			}
+			taken = append(taken, cell.Key)
+		}
+	}
+	// Each scan would sort the writes before it.
+	for _, key := range taken {
+		transaction.Delete(key)
+	}
+	return updates, nil
+}
+
+// applyUpdates writes the next value of cell, unless it is the same.
+func (q Queue[Value]) applyUpdates(transaction client.ReadWriter, cell client.Cell, values []Value) (change Change[Value], isChanged bool, err error) {
+	change = Change[Value]{Key: cell.Row, Existed: cell.Exists}
+	if cell.Exists {
+		if change.Old, err = q.decodeValue(cell.Row, cell.Value); err != nil {
+			return change, false, err
+		}
+		// Combine gets a value of its own, which it may modify.
+		stored, _ := q.decodeValue(cell.Row, bytes.Clone(cell.Value))
+		values = slices.Insert(values, 0, stored)
+	}
+	combined, exists := q.Combine(values)
+	if !exists {
+		if cell.Exists {
+			transaction.Delete(cell.Key)
+		}
+		return change, cell.Exists, nil
+	}
+	encoded, err := q.Codec.Encode(combined)
+	if err != nil {
+		return change, false, fmt.Errorf("queue %q: encode the value of key %.100q: %w", q.Name, cell.Row, err)
+	}
+	if cell.Exists && bytes.Equal(encoded, cell.Value) {
+		return change, false, nil
+	}
+	transaction.Set(cell.Key, encoded)
+	change.New, change.Exists = combined, true
+	return change, true, nil
+}
+
+func (q Queue[Value]) getValueKey(key string) client.Key {
+	return client.Key{Table: q.Name, Row: key, Column: valueColumn}
+}
+
+func (q Queue[Value]) decodeValue(key string, encoded []byte) (Value, error) {
+	value, err := q.Codec.Decode(encoded)
+	if err != nil {
+		err = fmt.Errorf("queue %q: decode a value of key %.100q: %w", q.Name, key, err)
+	}
+	return value, err
+}
