@@ -6,6 +6,8 @@ CHROMIUM ?= chromium
 # Extra arguments of go test, such as TEST_FLAGS='-run TestIngest -count=1'.
 TEST_FLAGS ?=
 PACKAGES ?= ./...
+# The example is a module of its own, which ./... does not match.
+EXAMPLE := $(if $(filter ./...,$(PACKAGES)),examples/referringdomains)
 FUZZ_COUNT ?= 200000
 
 # Each tool is installed under bin/tools/NAME@VERSION, so a new version is a new target.
@@ -36,6 +38,7 @@ build: ## Build bin/cutwater.
 
 test: ## Run the Go tests.
 	$(GO) test -timeout 20m $(TEST_FLAGS) $(PACKAGES)
+	$(if $(EXAMPLE),$(GO) test -C $(EXAMPLE) $(TEST_FLAGS) .)
 
 test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 	CGO_ENABLED=1 $(GO) test -race -timeout 40m $(TEST_FLAGS) $(PACKAGES)
@@ -71,6 +74,7 @@ check-model: ## Check the protocol models, which needs Spin and gcc.
 
 lint: $(LINTER) ## Run golangci-lint on all code, tests included.
 	$(LINTER) run $(PACKAGES)
+	$(if $(EXAMPLE),cd $(EXAMPLE) && "$(CURDIR)/$(LINTER)" run)
 
 vet: ## Run go vet.
 	$(GO) vet $(PACKAGES)

@@ -1,0 +1,152 @@
+// Referringdomains adds a view to a running link index: for each domain, the other
+// domains that link to it. docs/tutorial.md explains it.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/observer"
+)
+
+const usage = `Usage: referringdomains -coordinators ADDRESSES COMMAND
+
+  work          register the view, backfill it and keep it current
+  wait          return once the view reflects every page ingested so far
+  count DOMAIN  print the number of domains that link to DOMAIN
+  list DOMAIN   print those domains, each with its number of linking pages
+  verify        wait, and compare all counts with a recomputation
+  remove        unregister the view, after its workers have stopped
+
+`
+
+func main() {
+	var config client.Config
+	coordinators := flag.String("coordinators", os.Getenv("CUTWATER_COORDINATORS"), "comma-separated addresses (default $CUTWATER_COORDINATORS)")
+	flag.StringVar(&config.TLSDirectory, "tls-dir", "", "the directory of the nodes' certificates, if they use TLS")
+	flag.Usage = func() {
+		fmt.Fprint(os.Stderr, usage)
+		flag.PrintDefaults()
+	}
+	if flag.Parse(); *coordinators == "" || flag.NArg() == 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	config.Coordinators = strings.Split(*coordinators, ",")
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := runCommand(ctx, config, flag.Args(), os.Stdout); err != nil {
+		fmt.Fprintln(os.Stderr, "referringdomains:", err)
+		os.Exit(1)
+	}
+}
+
+func runCommand(ctx context.Context, config client.Config, arguments []string, output io.Writer) error {
+	cluster, err := client.Open(config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	index, err := linkindex.Open(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	v := newView(index)
+	switch command, argumentCount := arguments[0], len(arguments)-1; {
+	case command == "work" && argumentCount == 0:
+		if err := observer.Register(ctx, cluster, v.pageObserver, v.pairObserver); err != nil {
+			return err
+		}
+		return observer.Run(ctx, cluster, observer.Options{}, v.pageObserver, v.pairObserver)
+	case command == "wait" && argumentCount == 0:
+		_, err := v.waitForPages(ctx, cluster)
+		return err
+	case command == "count" && argumentCount == 1:
+		return v.queryDomain(ctx, cluster, arguments[1], output, printCount)
+	case command == "list" && argumentCount == 1:
+		return v.queryDomain(ctx, cluster, arguments[1], output, v.printReferrers)
+	case command == "verify" && argumentCount == 0:
+		return v.printVerification(ctx, cluster, output)
+	case command == "remove" && argumentCount == 0:
+		return observer.Unregister(ctx, cluster, v.pageObserver, v.pairObserver)
+	default:
+		return fmt.Errorf("%q is not a command; -help lists them", strings.Join(arguments, " "))
+	}
+}
+
+// waitForPages follows every page committed so far through the link index and both stages.
+func (v *view) waitForPages(ctx context.Context, cluster *client.Client) (*client.Snapshot, error) {
+	now, err := cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	watermark, err := observer.Wait(ctx, cluster, v.pairObserver, now)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.NewSnapshotAt(ctx, watermark.Visible)
+}
+
+func (v *view) queryDomain(ctx context.Context, cluster *client.Client, host string, output io.Writer, query func(context.Context, client.Reader, string, io.Writer) error) error {
+	url, err := urlnorm.Normalize("http://" + host)
+	if err != nil {
+		return fmt.Errorf("DOMAIN is %q: %w", host, err)
+	}
+	if progress, err := observer.GetProgress(ctx, cluster, v.pageObserver); err != nil {
+		return err
+	} else if progress.IsBackfilling {
+		return errors.New(`the backfill is incomplete; the command "wait" returns once it is complete`)
+	}
+	snapshot, err := cluster.NewSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return query(ctx, snapshot, v.index.GetURLDomain(url), output)
+}
+
+func printCount(ctx context.Context, reader client.Reader, domain string, output io.Writer) error {
+	counter, err := reader.Sum(ctx, getCountKey(domain))
+	if err == nil {
+		_, err = fmt.Fprintln(output, counter.GetValue(0))
+	}
+	return err
+}
+
+func (v *view) printReferrers(ctx context.Context, reader client.Reader, domain string, output io.Writer) error {
+	for pair, err := range v.pairs.Scan(ctx, reader, domain+" ") {
+		if err == nil && pair.Value > 0 {
+			_, err = fmt.Fprintf(output, "%s\t%d\n", strings.TrimPrefix(pair.Key, domain+" "), pair.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *view) printVerification(ctx context.Context, cluster *client.Client, output io.Writer) error {
+	snapshot, err := v.waitForPages(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	release, err := snapshot.Pin(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	domainCount, err := v.verifyCounts(ctx, snapshot)
+	if err == nil {
+		_, err = fmt.Fprintf(output, "the counts of %d domains are exact\n", domainCount)
+	}
+	return err
+}
