@@ -2,10 +2,12 @@
 
 Each response is sent as one WARC record, so the gateway applies its own rules for
 statuses, charsets and robots directives. The setting CUTWATER_ENDPOINT, or the
-environment variable of that name, is the URL of the gateway.
+environment variable of that name, is the URL of the gateway. For a gateway with TLS,
+the environment has a write token in CUTWATER_TOKEN, and a path in CUTWATER_CA_FILE.
 """
 
 import asyncio
+import ipaddress
 import os
 import uuid
 from dataclasses import dataclass, field
@@ -58,6 +60,27 @@ def format_warc_record(page: FetchedPage) -> bytes:
     return header.encode() + page.block + b"\r\n\r\n"
 
 
+def is_loopback(host: str | None) -> bool:
+    try:
+        return host == "localhost" or ipaddress.ip_address((host or "").strip("[]")).is_loopback
+    except ValueError:
+        return False
+
+
+def build_headers(endpoint: str) -> dict[str, str]:
+    """The token is not a Scrapy setting, since those are given as process arguments."""
+    token = os.environ.get("CUTWATER_TOKEN", "").strip()
+    if not token:
+        return {}
+    # http.client would quote a malformed header in its error.
+    if not (token.isascii() and token.isprintable()):
+        raise ValueError("CUTWATER_TOKEN does not hold a token")
+    url = urllib3.util.parse_url(endpoint)
+    if url.scheme != "https" and not is_loopback(url.host):
+        raise ValueError(f"endpoint {endpoint} would get CUTWATER_TOKEN in clear text; use https")
+    return {"Authorization": f"Bearer {token}"}
+
+
 class CutwaterPipeline:
     """Passes a FetchedPage on once it is committed, and other items unchanged.
 
@@ -71,7 +94,11 @@ class CutwaterPipeline:
         endpoint = crawler.settings.get("CUTWATER_ENDPOINT") or os.environ.get("CUTWATER_ENDPOINT") or DEFAULT_ENDPOINT
         self.ingest_url = endpoint.rstrip("/") + "/v1/ingest"
         self.connections = urllib3.PoolManager(
-            maxsize=MAX_CONNECTION_COUNT, retries=RETRY_POLICY, timeout=REQUEST_TIMEOUT_SECONDS
+            headers=build_headers(endpoint),
+            ca_certs=os.environ.get("CUTWATER_CA_FILE") or None,
+            maxsize=MAX_CONNECTION_COUNT,
+            retries=RETRY_POLICY,
+            timeout=REQUEST_TIMEOUT_SECONDS,
         )
 
     @classmethod
@@ -96,7 +123,7 @@ class CutwaterPipeline:
         return item
 
     def post_record(self, record: bytes) -> dict[str, Any]:
-        response = self.connections.request("POST", self.ingest_url, body=record)
+        response = self.connections.request("POST", self.ingest_url, body=record, redirect=False)
         if response.status != 200:
             raise urllib3.exceptions.ResponseError(f"{self.ingest_url}: HTTP {response.status}: {response.data[:500]!r}")
         return response.json()

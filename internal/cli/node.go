@@ -74,6 +74,9 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			go exitAfterClose(command.InOrStdin(), cancel)
 		}
 		options.monitor = newNodeMonitor(ctx, command.Name(), options)
+		if config := options.security.tlsConfig; config != nil {
+			reportExpiry(options, "node", config)
+		}
 		stopMonitor, err := monitoring.startServer(options)
 		if err != nil {
 			return err

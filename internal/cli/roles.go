@@ -145,7 +145,7 @@ func newGatewayCommand() *cobra.Command {
 			if config.Credentials, err = security.LoadGatewayCredentials(directory); err != nil {
 				return explainTLSDirectoryError("gateway", err)
 			}
-			logExpiry(options.logger, config.Credentials.TLS)
+			reportExpiry(options, "gateway", config.Credentials.TLS)
 		}
 		return gateway.Run(ctx, config)
 	})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
 )
@@ -57,7 +59,6 @@ func (s *nodeSecurity) load(command *cobra.Command, coordinators []string, logge
 		if s.tlsConfig, err = security.LoadNodeTLS(s.tlsDirectory); err != nil {
 			return explainTLSDirectoryError(command.Name(), err)
 		}
-		logExpiry(logger, s.tlsConfig)
 	case s.isInsecure:
 		logger.Warn("--insecure: traffic is not encrypted, and whoever can connect has full access")
 	default:
@@ -113,14 +114,17 @@ func explainTLSDirectoryError(role string, err error) error {
 	return fmt.Errorf("--tls-dir: %w", err)
 }
 
-func logExpiry(logger *slog.Logger, config *tls.Config) {
-	certificate := config.Certificates[0].Leaf
-	attributes := []any{"subject", certificate.Subject.CommonName, "expires_at", certificate.NotAfter}
-	if time.Until(certificate.NotAfter) < expiryWarningPeriod {
-		logger.Warn("a certificate expires soon; 'cutwater cert --help' says how to renew it", attributes...)
-	} else {
-		logger.Info("using TLS", attributes...)
+// reportExpiry logs when the certificate of config expires, and exports that as a metric.
+func reportExpiry(options nodeOptions, certificateName string, config *tls.Config) {
+	expiry := config.Certificates[0].Leaf.NotAfter
+	level, message := slog.LevelInfo, "using TLS"
+	if time.Until(expiry) < expiryWarningPeriod {
+		level, message = slog.LevelWarn, "a certificate expires soon; 'cutwater cert --help' says how to renew it"
 	}
+	options.logger.Log(context.Background(), level, message, "certificate", certificateName, "expires_at", expiry)
+	options.monitor.AddSource(func(scrape monitor.Scrape) {
+		scrape.AddGauge("certificate_expiry_timestamp_seconds", "When a certificate of the node expires.", float64(expiry.Unix()), "certificate", certificateName)
+	})
 }
 
 // credentialFlags holds the flags with which a command reaches a gateway that has TLS.

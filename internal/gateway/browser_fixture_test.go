@@ -46,6 +46,7 @@ func startBrowser(t *testing.T, gateway *testGateway) *browser {
 	target, err := url.Parse(gateway.endpoint)
 	require.NoError(t, err)
 	b := &browser{t: t, forward: &httputil.ReverseProxy{
+		Transport:    gateway.httpClient.Transport,
 		Rewrite:      func(request *httputil.ProxyRequest) { request.SetURL(target) },
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}}

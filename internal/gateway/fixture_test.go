@@ -27,7 +27,9 @@ type testGateway struct {
 	*api.Client
 	t        *testing.T
 	endpoint string
-	stop     func()
+	// httpClient sends the requests of sendRaw.
+	httpClient *http.Client
+	stop       func()
 }
 
 // startInBackground runs run until stop is called or the test ends.
@@ -55,7 +57,7 @@ func listenOnLoopback(t *testing.T) net.Listener {
 func launchGateway(t *testing.T, coordinators []string, limits ingestLimits) *testGateway {
 	t.Helper()
 	config := Config{Listener: listenOnLoopback(t), Coordinators: coordinators, Logger: slog.New(slog.DiscardHandler)}
-	gateway := &testGateway{t: t, endpoint: "http://" + config.Listener.Addr().String()}
+	gateway := &testGateway{t: t, httpClient: http.DefaultClient, endpoint: "http://" + config.Listener.Addr().String()}
 	gateway.stop = startInBackground(t, func(ctx context.Context) error { return runWithLimits(ctx, config, limits) })
 	var err error
 	gateway.Client, err = api.NewClient(gateway.endpoint)
@@ -151,7 +153,7 @@ func (g *testGateway) sendRaw(method, target, body string, headers ...string) (s
 	if host := request.Header.Get("Host"); host != "" {
 		request.Host = host
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := g.httpClient.Do(request)
 	require.NoError(g.t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)

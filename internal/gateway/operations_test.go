@@ -190,6 +190,9 @@ func TestBrowserRequestsFromOtherOriginsAreRefused(t *testing.T) {
 		{"Origin", "http://other.example"},
 		{"Host", "rebound.example:7400"},
 		{"Host", "127.0.0.1.rebound.example"},
+		{"Host", "0.0.0.0:7400"},
+		{"Sec-Fetch-Site", "same-site"},
+		{"Origin", "null"},
 	} {
 		gateway.requireRefusal(api.CodeForbidden, http.MethodPost, "/v1/ingest", sampleLines[0], headers...)
 		gateway.requireRefusal(api.CodeForbidden, http.MethodGet, "/v1/export/"+api.FilePages, "", headers...)

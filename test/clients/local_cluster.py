@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import socket
 import subprocess
 import tempfile
@@ -17,13 +18,24 @@ CLUSTER_PORT_COUNT = 16
 
 
 class Cluster:
-    def __init__(self, endpoint: str) -> None:
+    def __init__(self, endpoint: str, tls_directory: str | None = None) -> None:
         self.endpoint = endpoint
+        self.tls_directory = tls_directory
+
+    def get_credential_variables(self, scope: str) -> dict[str, str]:
+        """Return the environment variables that give a client scope."""
+        if not self.tls_directory:
+            return {}
+        directory = Path(self.tls_directory) / "client"
+        return {"CUTWATER_CA_FILE": str(directory / "ca.crt"), "CUTWATER_TOKEN": (directory / f"{scope}.token").read_text()}
 
     def run_command(self, *arguments: str | Path, stdin: bytes = b"", expected_exit_code: int = 0) -> dict[str, Any]:
         """Run a client command and return its JSON result."""
         command = [BINARY_PATH, *arguments, "--json", "--endpoint", self.endpoint]
-        process = subprocess.run(command, input=stdin, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS, check=False)
+        environment = os.environ | self.get_credential_variables("admin")
+        process = subprocess.run(
+            command, input=stdin, env=environment, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS, check=False
+        )
         if process.returncode != expected_exit_code:
             raise AssertionError(f"{arguments} exited with {process.returncode}: {process.stderr.decode()}")
         return json.loads(process.stdout)
@@ -39,12 +51,13 @@ def find_free_base_port() -> int:
 
 
 @contextlib.contextmanager
-def run_cluster() -> Iterator[Cluster]:
+def run_cluster(*flags: str) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as data_directory:
-        command = [BINARY_PATH, "up", "--data-dir", data_directory, "--base-port", str(find_free_base_port()), "--json"]
+        command = [BINARY_PATH, "up", "--data-dir", data_directory, "--base-port", str(find_free_base_port()), "--json", *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as launcher:
             try:
                 # The launcher prints one line once the cluster serves.
-                yield Cluster(json.loads(launcher.stdout.readline())["endpoint"])
+                manifest = json.loads(launcher.stdout.readline())
+                yield Cluster(manifest["endpoint"], manifest.get("tls_dir"))
             finally:
                 launcher.terminate()

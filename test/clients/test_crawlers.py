@@ -3,6 +3,7 @@
 import gzip
 import json
 import os
+import runpy
 import subprocess
 import sys
 import tempfile
@@ -14,6 +15,7 @@ from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from local_cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT, Cluster, run_cluster
 
@@ -115,9 +117,10 @@ class SiteHandler(BaseHTTPRequestHandler):
         pass
 
 
-def run_crawler(command: list[str | Path], work_directory: Path, exit_codes: tuple[int, ...]) -> None:
+def run_crawler(command: list[str | Path], work_directory: Path, exit_codes: tuple[int, ...], **variables: str) -> None:
+    environment = CRAWLER_ENVIRONMENT | variables
     process = subprocess.run(
-        command, cwd=work_directory, env=CRAWLER_ENVIRONMENT, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS, check=False
+        command, cwd=work_directory, env=environment, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS, check=False
     )
     if process.returncode not in exit_codes:
         raise AssertionError(f"{command} exited with {process.returncode}: {process.stderr.decode()}")
@@ -134,7 +137,7 @@ def crawl_with_wget(cluster: Cluster, url_file: Path) -> None:
 def crawl_with_scrapy(cluster: Cluster, url_file: Path) -> None:
     spider_path = REPOSITORY_ROOT / "examples" / "scrapy" / "site_spider.py"
     arguments = ["runspider", spider_path, "-a", f"url_file={url_file}", "-s", f"CUTWATER_ENDPOINT={cluster.endpoint}"]
-    run_crawler([sys.executable, "-m", "scrapy", *arguments], url_file.parent, (0,))
+    run_crawler([sys.executable, "-m", "scrapy", *arguments], url_file.parent, (0,), **cluster.get_credential_variables("write"))
 
 
 def read_views(cluster: Cluster, output_directory: Path, site_url: str) -> dict[str, Any]:
@@ -168,6 +171,17 @@ class CrawlerTest(unittest.TestCase):
     def test_views_follow_scrapy(self) -> None:
         self.check_recrawl(crawl_with_scrapy)
 
+    def test_views_follow_scrapy_with_tls(self) -> None:
+        self.check_recrawl(crawl_with_scrapy, "--tls")
+
+    def test_scrapy_sends_no_token_in_clear_text(self) -> None:
+        build_headers = runpy.run_path(str(REPOSITORY_ROOT / "examples" / "scrapy" / "cutwater_pipeline.py"))["build_headers"]
+        self.enterContext(mock.patch.dict(os.environ, CUTWATER_TOKEN="secret\n"))
+        for endpoint in ("https://gateway.invalid", "http://localhost:7400", "http://[::1]:7400"):
+            self.assertEqual(build_headers(endpoint), {"Authorization": "Bearer secret"})
+        for endpoint in ("http://gateway.invalid", "gateway.invalid:7400", "http://127.0.0.1.invalid"):
+            self.assertRaisesRegex(ValueError, "clear text", build_headers, endpoint)
+
     def test_scrapy_fails_if_pages_cannot_be_committed(self) -> None:
         # The site answers a POST with 501.
         server = self.start_site()
@@ -183,8 +197,8 @@ class CrawlerTest(unittest.TestCase):
         self.addCleanup(server.shutdown)
         return server
 
-    def check_recrawl(self, crawl: Callable[[Cluster, Path], None]) -> None:
-        cluster = self.enterContext(run_cluster())
+    def check_recrawl(self, crawl: Callable[[Cluster, Path], None], *cluster_flags: str) -> None:
+        cluster = self.enterContext(run_cluster(*cluster_flags))
         work_directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         server = self.start_site()
         site_url, url_file = f"http://127.0.0.1:{server.server_port}", work_directory / "urls.txt"

@@ -26,7 +26,9 @@ type cluster struct {
 	dataDirectory string
 	basePort      int
 	endpoint      string
-	gateway       *api.Client
+	// gateway has no credentials.
+	gateway *api.Client
+	hasTLS  bool
 
 	supervisor *exec.Cmd
 	// exited is closed once supervisor has exited.
@@ -36,9 +38,17 @@ type cluster struct {
 // startCluster runs "cutwater up" with its default settings until the test ends.
 func startCluster(t *testing.T) *cluster {
 	t.Helper()
+	return startClusterWithTLS(t, false)
+}
+
+func startClusterWithTLS(t *testing.T, hasTLS bool) *cluster {
+	t.Helper()
 	basePort, err := launcher.FindFreeBasePort(launcher.Config{})
 	require.NoError(t, err)
-	c := &cluster{dataDirectory: t.TempDir(), basePort: basePort, endpoint: fmt.Sprintf("http://127.0.0.1:%d", basePort)}
+	c := &cluster{dataDirectory: t.TempDir(), basePort: basePort, endpoint: fmt.Sprintf("http://127.0.0.1:%d", basePort), hasTLS: hasTLS}
+	if hasTLS {
+		c.endpoint = strings.Replace(c.endpoint, "http", "https", 1)
+	}
 	c.gateway, err = api.NewClient(c.endpoint)
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -65,7 +75,7 @@ func (c *cluster) startSupervisor(t *testing.T) {
 	log, err := os.OpenFile(c.dataDirectory+"-up.log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	require.NoError(t, err)
 	defer log.Close()
-	supervisor, exited := newCommand(context.Background(), "up", "--data-dir", c.dataDirectory, "--base-port", fmt.Sprint(c.basePort)), make(chan struct{})
+	supervisor, exited := newCommand(context.Background(), "up", "--data-dir", c.dataDirectory, "--base-port", fmt.Sprint(c.basePort), fmt.Sprint("--tls=", c.hasTLS)), make(chan struct{})
 	supervisor.Stderr = log
 	require.NoError(t, supervisor.Start())
 	c.supervisor, c.exited = supervisor, exited
@@ -114,6 +124,11 @@ func (c *cluster) printLogs(t *testing.T) {
 // runClient returns the stdout of a client command, which must exit with 0.
 func (c *cluster) runClient(t *testing.T, stdin io.Reader, arguments ...string) string {
 	t.Helper()
+	if c.hasTLS {
+		// A flag in arguments overrides these.
+		directory := filepath.Join(c.dataDirectory, "tls", "client")
+		arguments = slices.Insert(arguments, 1, "--ca-file", filepath.Join(directory, "ca.crt"), "--token-file", filepath.Join(directory, "admin.token"))
+	}
 	stdout, err := runCommand(t.Context(), stdin, append(arguments, "--endpoint", c.endpoint, "--json")...)
 	require.NoError(t, err)
 	return stdout

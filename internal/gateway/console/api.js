@@ -2,6 +2,16 @@ import { formatQuery } from "./route.js";
 
 // This outlasts the gateway's own timeout of 30 s, whose error names the cause.
 const REQUEST_TIMEOUT_MS = 35_000;
+const TOKEN_KEY = "cutwater-token";
+
+/** Keeps the token until the tab is closed. No other origin can read it, and no request has it unless a script adds it. */
+export function storeToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
 
 export class GatewayError extends Error {
   /** code is one of the API's error codes, or "unreachable". */
@@ -18,7 +28,8 @@ export async function callGateway(endpoint, parameters, signal, body) {
     response = await fetch(`v1/${endpoint}${formatQuery(parameters)}`, {
       signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
       cache: "no-store",
-      ...(body && { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) }),
+      headers: { ...(getToken() && { Authorization: `Bearer ${getToken()}` }), ...(body && { "Content-Type": "application/json" }) },
+      ...(body && { method: "POST", body: JSON.stringify(body) }),
     });
     content = await response.json();
   } catch {

@@ -11,6 +11,7 @@ import { quarantinePage } from "./quarantine.js";
 import { changeRoute, formatRoute, parseRoute } from "./route.js";
 import { searchPage } from "./search.js";
 import { shardsPage } from "./shards.js";
+import { addTokenListener, renderTokenForm } from "./token.js";
 
 const HISTORY_MS = 15 * 60_000;
 const RETRY_DELAY_MS = 1000;
@@ -41,9 +42,14 @@ function getPage() {
   return PAGE_BY_NAME.get(state.route.name) ?? missingPage;
 }
 
+function isTokenRequired() {
+  return state.overviewError?.code === "unauthorized";
+}
+
 function renderHealth() {
   const problems = state.overview ? listProblems(state.overview) : [];
-  const [severity, label] = state.overviewError ? ["critical", "Disconnected"]
+  const [severity, label] = isTokenRequired() ? ["neutral", "Token required"]
+    : state.overviewError ? ["critical", "Disconnected"]
     : !state.overview ? ["neutral", "Connecting"]
     : problems.length > 0 ? [problems[0].severity, problems[0].title] : ["good", "Healthy"];
   return createElement(`a.badge.${severity}`, { href: formatRoute("") }, label);
@@ -55,6 +61,8 @@ function renderConsole() {
   updateChildren(document.getElementById("navigation"), NAVIGATION_PAGES.map(([name, { title }]) =>
     createElement("a", { href: formatRoute(name), "aria-current": name === state.route.name && "page" }, title)));
   updateChildren(document.getElementById("health"), renderHealth());
+  renderTokenForm(isTokenRequired());
+  pageElement.hidden = isTokenRequired();
   const staleNotice = state.overview ? `Showing the sample of ${formatClock(state.samples.at(-1).time_ms)}, and retrying.` : "Retrying.";
   updateChildren(pageElement,
     createElement("div.alerts", state.overviewError && !page.needsNoOverview && renderAlert("critical", "No current data", `${state.overviewError.message.replace(/\.?$/, ".")} ${staleNotice}`)),
@@ -102,7 +110,7 @@ async function pollOverview() {
     if (signal.aborted) return;
     state.overviewError = error;
   }
-  overviewTimer = setTimeout(pollOverview, state.overviewError ? RETRY_DELAY_MS : state.overview.refresh_after_ms);
+  if (!isTokenRequired()) overviewTimer = setTimeout(pollOverview, state.overviewError ? RETRY_DELAY_MS : state.overview.refresh_after_ms);
   renderConsole();
 }
 
@@ -139,6 +147,11 @@ function handleKey(event) {
   event.preventDefault();
 }
 
+addTokenListener(() => {
+  state.overviewError = undefined;
+  showRoute();
+  pollOverview();
+});
 addEventListener("hashchange", showRoute);
 document.addEventListener("visibilitychange", pollOverview);
 document.addEventListener("keydown", handleKey);
