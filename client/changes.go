@@ -1,20 +1,14 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"iter"
 	"strings"
-	"sync"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// changeScanWindow is the number of shards that one scan of changes reads ahead.
-const changeScanWindow = 8
 
 // Write is one committed version of a cell.
 type Write struct {
@@ -42,6 +36,30 @@ type Change struct {
 // share blocks of memory: clone what is kept for long.
 func (s *Snapshot) ScanChanges(ctx context.Context, rows Range, since Timestamp) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
+		for page, err := range s.ScanChangePages(ctx, rows, since) {
+			if err != nil {
+				yield(Change{}, err)
+				return
+			}
+			for change := range page.All() {
+				if !yield(*change, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ChangePage is the changes to some consecutive rows, not yet decoded.
+type ChangePage struct {
+	table   string
+	changes mvcc.Batch
+}
+
+// ScanChangePages is ScanChanges in pages of up to about 512 KiB, which other goroutines
+// can decode in parallel. Where one page ends and the next starts varies between calls.
+func (s *Snapshot) ScanChangePages(ctx context.Context, rows Range, since Timestamp) iter.Seq2[ChangePage, error] {
+	return func(yield func(ChangePage, error) bool) {
 		start, end, err := rows.getSpan()
 		switch {
 		case err != nil:
@@ -51,87 +69,50 @@ func (s *Snapshot) ScanChanges(ctx context.Context, rows Range, since Timestamp)
 			err = fmt.Errorf("%w: since %s is above the snapshot %s", ErrFutureTimestamp, since, s.Timestamp())
 		default:
 			request := &pb.ReadRequest{SinceTimestamp: uint64(since), Timestamp: uint64(s.Timestamp()), Column: []byte(rows.Column)}
-			decoder := changeDecoder{table: rows.Table}
-			err = visitChangePages(ctx, s.router, start, end, request, func(page mvcc.Batch) bool { return decoder.yieldChanges(page, yield) })
+			err = visitChangePages(ctx, s.router, start, end, request, func(changes mvcc.Batch) bool { return yield(ChangePage{rows.Table, changes}, nil) })
 		}
 		if err != nil {
-			yield(Change{}, convertError(err))
+			yield(ChangePage{}, convertError(err))
 		}
 	}
 }
 
-type changePage struct {
-	changes mvcc.Batch
-	err     error
-}
-
-// visitChangePages passes the pages of [start, end) to visit, in order, until it
-// returns false. Each shard in the window has at most two pages in memory.
-func visitChangePages(ctx context.Context, router *routing.Router, start, end []byte, request *pb.ReadRequest, visit func(mvcc.Batch) bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	defer cancel()
-	var window []chan changePage
-	for {
-		for len(window) < changeScanWindow && bytes.Compare(start, end) < 0 {
-			shardEnd, err := router.FindShardEnd(ctx, start)
-			if err != nil {
-				return err
+// All yields the changes of the page, in one Change that it overwrites. A copy of that
+// stays valid.
+func (p ChangePage) All() iter.Seq[*Change] {
+	return func(yield func(*Change) bool) {
+		var decoder changeDecoder
+		change := &Change{Key: Key{Table: p.table}}
+		for rowKey, mutations := range p.changes.All() {
+			change.Row = decoder.copyRow(rowKey[len(p.table)+1:])
+			hasChange := false
+			for mutation := range mutations.All() {
+				write, isSameColumn := Write{Value: mutation.Value, IsDelete: mutation.Operation == mvcc.OperationDelete}, change.Column == string(mutation.Column)
+				if hasChange && isSameColumn && mutation.WritesCell() {
+					change.Last = write
+					continue
+				}
+				if hasChange && !yield(change) {
+					return
+				}
+				if hasChange = true; !isSameColumn {
+					change.Column = string(mutation.Column)
+				}
+				if mutation.WritesCell() {
+					change.First, change.Last, change.Delta = write, write, nil
+				} else {
+					change.First, change.Last, change.Delta = Write{}, Write{}, decoder.decodeDelta(mutation.Value)
+				}
 			}
-			pieceStart, pieceEnd, pages := start, routing.MinRow(shardEnd, end), make(chan changePage, 1)
-			start, window = pieceEnd, append(window, pages)
-			readers.Go(func() { readChangePages(ctx, router, pieceStart, pieceEnd, request, pages) })
-		}
-		if len(window) == 0 {
-			return nil
-		}
-		for page := range window[0] {
-			if page.err != nil || !visit(page.changes) {
-				return page.err
-			}
-		}
-		// A reader that was canceled closes its channel early.
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		window = window[1:]
-	}
-}
-
-// readChangePages sends the pages of [start, end), whichever shards hold them by now,
-// and closes pages.
-func readChangePages(ctx context.Context, router *routing.Router, start, end []byte, request *pb.ReadRequest, pages chan<- changePage) {
-	defer close(pages)
-	for bytes.Compare(start, end) < 0 {
-		var next []byte
-		response, err := router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
-			next = routing.MinRow(shardEnd, end)
-			return &pb.Request{Start: start, End: next, Body: &pb.Request_Read{Read: request}}
-		})
-		if start = response.GetRead().GetResumeRow(); len(start) == 0 {
-			start = next
-		}
-		if err == nil && len(response.Read.Changes) == 0 {
-			continue
-		}
-		select {
-		case pages <- changePage{response.GetRead().GetChanges(), err}:
-			if err != nil {
+			if !yield(change) {
 				return
 			}
-		case <-ctx.Done():
-			return
 		}
 	}
 }
 
-// changeDecoder turns the pages of one table into changes.
+// changeDecoder holds the blocks that the rows and deltas of the next changes are allocated from.
 type changeDecoder struct {
-	table string
-	// column is the last column's name, which the next change usually shares.
-	column string
-	// rows and deltas are the blocks that the next changes are allocated from.
 	rows   strings.Builder
 	deltas mvcc.Vector
 }
@@ -146,36 +127,6 @@ func (d *changeDecoder) copyRow(row []byte) string {
 	}
 	d.rows.Write(row)
 	return d.rows.String()[d.rows.Len()-len(row):]
-}
-
-// yieldChanges reports whether yield accepted all the changes of page.
-func (d *changeDecoder) yieldChanges(page mvcc.Batch, yield func(Change, error) bool) bool {
-	for rowKey, mutations := range page.All() {
-		row := d.copyRow(rowKey[len(d.table)+1:])
-		var change Change
-		for mutation := range mutations.All() {
-			write := Write{Value: mutation.Value, IsDelete: mutation.Operation == mvcc.OperationDelete}
-			if change.Column == string(mutation.Column) && mutation.WritesCell() {
-				change.Last = write
-				continue
-			}
-			if change.Column != "" && !yield(change, nil) {
-				return false
-			}
-			if d.column != string(mutation.Column) {
-				d.column = string(mutation.Column)
-			}
-			if change = (Change{Key: Key{Table: d.table, Row: row, Column: d.column}}); mutation.WritesCell() {
-				change.First, change.Last = write, write
-			} else {
-				change.Delta = d.decodeDelta(mutation.Value)
-			}
-		}
-		if !yield(change, nil) {
-			return false
-		}
-	}
-	return true
 }
 
 func (d *changeDecoder) decodeDelta(encoded []byte) []int64 {

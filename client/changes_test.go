@@ -90,3 +90,37 @@ func TestScanChangesIsOrderedAndReportsCancellation(t *testing.T) {
 	}
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+// One shard has more pages than the scan reads ahead, of rows whose sizes differ, and
+// splits during the scan.
+func TestScanChangePagesCoversEachRowOnceInOrder(t *testing.T) {
+	t.Parallel()
+	c := startClient(t)
+	since, err := c.AllocateTimestamp(t.Context())
+	require.NoError(t, err)
+	const rowCount, transactionCount = 6000, 4
+	formatRow := func(index int) string { return fmt.Sprintf("\x01%03d\x00\x01%d", index/10, index%10) }
+	for first := range transactionCount {
+		_, err = commitWrites(t, c, func(w client.ReadWriter) {
+			for index := first; index < rowCount; index += transactionCount {
+				w.Set(newKey(formatRow(index)), make([]byte, []int{500, 4000, 1000}[index*3/rowCount]))
+			}
+		})
+		require.NoError(t, err)
+	}
+	snapshot, err := c.NewSnapshot(t.Context())
+	require.NoError(t, err)
+	nextIndex, pageCount := 0, 0
+	for page, err := range snapshot.ScanChangePages(t.Context(), client.Range{Table: "t"}, since) {
+		require.NoError(t, err)
+		for change := range page.All() {
+			require.Equal(t, formatRow(nextIndex), change.Row)
+			nextIndex++
+		}
+		if pageCount++; pageCount == 1 {
+			require.NoError(t, c.Split(t.Context(), "t", formatRow(rowCount*9/10+1)))
+		}
+	}
+	require.Equal(t, rowCount, nextIndex)
+	require.Greater(t, pageCount, 20)
+}

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 )
-
-// These bound the counters whose totals are read together. The client sends a full
-// batch as several parallel requests.
-const maxTotalsBatchKeys, maxTotalsBatchBytes = 16 << 10, 1 << 20
 
 // ErrInvalidFilter reports a ChangeQuery whose filter cannot apply to a selected view.
 var ErrInvalidFilter = errors.New("invalid filter")
@@ -39,7 +36,11 @@ type ChangeQuery struct {
 	// ReadsTotals passes the new totals to OnCount and OnDomain, at the cost of one
 	// point read each. Otherwise they are zero.
 	ReadsTotals bool
+	ChangeHandlers
+}
 
+// ChangeHandlers receive the changes to each view.
+type ChangeHandlers struct {
 	OnLink  func(kind LinkChangeKind, link Inlink) error
 	OnCount func(target string, delta, total int64) error
 	// OnCluster gets the new state of a cluster whose members changed. Size is zero
@@ -71,41 +72,9 @@ func (q *ChangeQuery) Validate() error {
 // depend only on the arguments. It returns the first error, and holds a bounded
 // number of changes in memory.
 func (x *Index) VisitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) error {
-	if err := query.Validate(); err != nil {
-		return err
-	}
-	scan := &changeScan{ChangeQuery: query, index: x, snapshot: snapshot, since: since}
-	for _, view := range []struct {
-		isSelected bool
-		visit      func(context.Context) error
-	}{
-		{query.OnLink != nil || query.OnCount != nil, scan.visitInlinks},
-		{query.OnCluster != nil, scan.visitClusters},
-		{query.OnDomain != nil, scan.visitDomains},
-		{query.OnPage != nil, scan.visitPages},
-	} {
-		if view.isSelected {
-			if err := view.visit(ctx); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// changeScan is one call of VisitChanges.
-type changeScan struct {
-	ChangeQuery
-	index    *Index
-	snapshot *client.Snapshot
-	since    client.Timestamp
-}
-
-func (s *changeScan) visitRange(ctx context.Context, rows client.Range, visit func(*client.Change) error) error {
-	var current client.Change
-	for change, err := range s.snapshot.ScanChanges(ctx, rows, s.since) {
-		if current = change; err == nil {
-			err = visit(&current)
+	for part, err := range x.SplitChanges(ctx, snapshot, since, query) {
+		if err == nil {
+			err = part(ctx, query.ChangeHandlers)
 		}
 		if err != nil {
 			return err
@@ -114,49 +83,104 @@ func (s *changeScan) visitRange(ctx context.Context, rows client.Range, visit fu
 	return nil
 }
 
+// ChangePart passes some consecutive changes to handlers, which must include one for
+// each view of the query.
+type ChangePart func(ctx context.Context, handlers ChangeHandlers) error
+
+// SplitChanges is VisitChanges in parts that may run concurrently. The handlers of query
+// only select the views. The sequence ends after yielding an error.
+func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) iter.Seq2[ChangePart, error] {
+	scan := &changeScan{query: query, index: x, snapshot: snapshot, since: since}
+	domainRows, pageRows := client.Range{Table: domainTable}, scan.getURLRange(pageTable)
+	if pageRows.Column = indexedColumn; query.Domain != "" {
+		domainRows.Start, domainRows.End = query.Domain, query.Domain+"\x00"
+	}
+	return func(yield func(ChangePart, error) bool) {
+		if err := query.Validate(); err != nil {
+			yield(nil, err)
+			return
+		}
+		for _, view := range []struct {
+			isSelected bool
+			parts      iter.Seq2[ChangePart, error]
+		}{
+			{query.OnLink != nil || query.OnCount != nil, scan.splitRange(ctx, scan.getURLRange(inlinkTable), scan.visitInlinks)},
+			{query.OnCluster != nil, scan.splitClusters(ctx)},
+			{query.OnDomain != nil, scan.splitRange(ctx, domainRows, scan.visitDomains)},
+			{query.OnPage != nil, scan.splitRange(ctx, pageRows, scan.visitPages)},
+		} {
+			if !view.isSelected {
+				continue
+			}
+			for part, err := range view.parts {
+				if !yield(part, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// changeScan is one call of SplitChanges. Its parts only read it.
+type changeScan struct {
+	query    ChangeQuery
+	index    *Index
+	snapshot *client.Snapshot
+	since    client.Timestamp
+}
+
+// splitRange yields one part for each page of changes.
+func (s *changeScan) splitRange(ctx context.Context, rows client.Range, visit func(context.Context, client.ChangePage, ChangeHandlers) error) iter.Seq2[ChangePart, error] {
+	return decodeRows(s.snapshot.ScanChangePages(ctx, rows, s.since), func(page client.ChangePage) (ChangePart, error) {
+		return func(ctx context.Context, handlers ChangeHandlers) error { return visit(ctx, page, handlers) }, nil
+	})
+}
+
 // getURLRange returns the rows of table, which start with a URL key, that may pass the filter.
 func (s *changeScan) getURLRange(table string) client.Range {
 	switch {
-	case s.URLPrefix != "":
-		return client.NewPrefixRange(table, encodeURLKey(s.URLPrefix))
-	case s.Domain != "":
+	case s.query.URLPrefix != "":
+		return client.NewPrefixRange(table, encodeURLKey(s.query.URLPrefix))
+	case s.query.Domain != "":
 		var host strings.Builder
-		writeReversedHost(&host, s.Domain)
+		writeReversedHost(&host, s.query.Domain)
 		return client.Range{Table: table, Start: host.String() + ".", End: client.NewPrefixRange(table, host.String()+"/").End}
 	default:
 		return client.Range{Table: table}
 	}
 }
 
-// isInDomain excludes the hosts under s.Domain that the suffix list puts in another domain.
+// isInDomain excludes the hosts under s.query.Domain that the suffix list puts in another domain.
 func (s *changeScan) isInDomain(url string) bool {
-	return s.Domain == "" || s.index.GetURLDomain(url) == s.Domain
+	return s.query.Domain == "" || s.index.GetURLDomain(url) == s.query.Domain
 }
 
-func (s *changeScan) visitInlinks(ctx context.Context) error {
-	var decoder inlinkDecoder
-	counts := totalsBatch{changeScan: s, visit: func(counter, total client.Counter) error {
-		delta, err := decoder.decodeCount(counter)
-		if err == nil && s.isInDomain(delta.Target) {
-			return s.OnCount(delta.Target, delta.Count, total.GetValue(0))
-		}
+func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
+	totals, err := s.readTotals(ctx, page, s.query.OnCount != nil)
+	if err != nil {
 		return err
-	}}
-	err := s.visitRange(ctx, s.getURLRange(inlinkTable), func(change *client.Change) error {
+	}
+	var decoder inlinkDecoder
+	for change := range page.All() {
 		switch {
-		case change.Delta == nil && s.OnLink != nil:
-			link, err := decoder.decodeLink(change.Key, change.Last)
+		case change.Delta == nil && s.query.OnLink != nil:
+			var link Inlink
+			link, err = decoder.decodeLink(change.Key, change.Last)
 			if kind, hasChanged := classifyLinkChange(change); err == nil && hasChanged && s.isInDomain(link.Target) {
-				return s.OnLink(kind, link)
+				err = handlers.OnLink(kind, link)
 			}
-			return err
-		case change.Delta != nil && s.OnCount != nil:
-			return counts.addChange(ctx, change)
-		default:
-			return nil
+		case change.Delta != nil && s.query.OnCount != nil:
+			var delta InlinkCount
+			delta, err = decoder.decodeCount(client.Counter{Key: change.Key, Values: change.Delta})
+			if total := totals.takeNext(); err == nil && s.isInDomain(delta.Target) {
+				err = handlers.OnCount(delta.Target, delta.Count, total.GetValue(0))
+			}
 		}
-	})
-	return counts.finishScan(ctx, err)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // classifyLinkChange infers from the first write whether the link existed before it:
@@ -173,68 +197,57 @@ func classifyLinkChange(change *client.Change) (kind LinkChangeKind, hasChanged 
 	}
 }
 
-func (s *changeScan) visitDomains(ctx context.Context) error {
-	rows := client.Range{Table: domainTable}
-	if s.Domain != "" {
-		rows.Start, rows.End = s.Domain, s.Domain+"\x00"
+func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
+	totals, err := s.readTotals(ctx, page, true)
+	if err != nil {
+		return err
 	}
-	summaries := totalsBatch{changeScan: s, visit: func(counter, total client.Counter) error {
-		delta, err := decodeDomainCounter(counter)
+	for change := range page.All() {
+		delta, err := decodeDomainCounter(client.Counter{Key: change.Key, Values: change.Delta})
+		if err == nil {
+			err = handlers.OnDomain(delta, newDomainSummary(delta.Domain, totals.takeNext()))
+		}
 		if err != nil {
 			return err
 		}
-		return s.OnDomain(delta, newDomainSummary(delta.Domain, total))
-	}}
-	return summaries.finishScan(ctx, s.visitRange(ctx, rows, func(change *client.Change) error { return summaries.addChange(ctx, change) }))
+	}
+	return nil
 }
 
-func (s *changeScan) visitPages(ctx context.Context) error {
-	rows := s.getURLRange(pageTable)
-	rows.Column = indexedColumn
-	return s.visitRange(ctx, rows, func(change *client.Change) error {
-		page, err := decodePageCell(client.Cell{Key: change.Key, Value: change.Last.Value})
-		if err == nil && s.isInDomain(page.URL) {
-			return s.OnPage(page)
+func (s *changeScan) visitPages(_ context.Context, page client.ChangePage, handlers ChangeHandlers) error {
+	for change := range page.All() {
+		version, err := decodePageCell(client.Cell{Key: change.Key, Value: change.Last.Value})
+		if err == nil && s.isInDomain(version.URL) {
+			err = handlers.OnPage(version)
 		}
-		return err
-	})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// totalsBatch passes changed counters to visit, with their totals if the query asks for them.
-type totalsBatch struct {
-	*changeScan
-	visit     func(delta, total client.Counter) error
-	keys      []client.Key
-	deltas    [][]int64
-	byteCount int
+// totalQueue has the totals of the counters of a page, in order, or none.
+type totalQueue []client.Counter
+
+// readTotals reads nothing unless isSelected is set and the query asks for totals.
+func (s *changeScan) readTotals(ctx context.Context, page client.ChangePage, isSelected bool) (totalQueue, error) {
+	if !isSelected || !s.query.ReadsTotals {
+		return nil, nil
+	}
+	var keys []client.Key
+	for change := range page.All() {
+		if change.Delta != nil {
+			keys = append(keys, change.Key)
+		}
+	}
+	return s.snapshot.BatchSum(ctx, keys)
 }
 
-func (b *totalsBatch) addChange(ctx context.Context, change *client.Change) error {
-	if !b.ReadsTotals {
-		return b.visit(client.Counter{Key: change.Key, Values: change.Delta}, client.Counter{})
+// takeNext returns a zero counter if the queue is empty.
+func (q *totalQueue) takeNext() (total client.Counter) {
+	if len(*q) > 0 {
+		total, *q = (*q)[0], (*q)[1:]
 	}
-	key := change.Key
-	key.Row = strings.Clone(key.Row)
-	b.keys, b.deltas, b.byteCount = append(b.keys, key), append(b.deltas, change.Delta), b.byteCount+len(key.Row)
-	if len(b.keys) < maxTotalsBatchKeys && b.byteCount < maxTotalsBatchBytes {
-		return nil
-	}
-	return b.flushChanges(ctx)
-}
-
-// finishScan visits the remaining changes, unless the scan failed with scanError.
-func (b *totalsBatch) finishScan(ctx context.Context, scanError error) error {
-	if scanError != nil || len(b.keys) == 0 {
-		return scanError
-	}
-	return b.flushChanges(ctx)
-}
-
-func (b *totalsBatch) flushChanges(ctx context.Context) error {
-	totals, err := b.snapshot.BatchSum(ctx, b.keys)
-	for index := 0; index < len(totals) && err == nil; index++ {
-		err = b.visit(client.Counter{Key: b.keys[index], Values: b.deltas[index]}, totals[index])
-	}
-	b.keys, b.deltas, b.byteCount = b.keys[:0], b.deltas[:0], 0
-	return err
+	return total
 }

@@ -3,6 +3,7 @@ package linkindex
 import (
 	"context"
 	"fmt"
+	"iter"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +15,7 @@ const (
 	// clusterBatchSize is the number of clusters whose sizes are read together.
 	clusterBatchSize = 2048
 	// maxCanonicalLookups bounds the concurrent reads of canonical URLs.
-	maxCanonicalLookups = 32
+	maxCanonicalLookups = 128
 )
 
 // changedCluster is a cluster with what an interval wrote to its member rows.
@@ -26,43 +27,55 @@ type changedCluster struct {
 	hasChanged   bool
 }
 
-// visitClusters follows the members and not the size, since the canonical URL can
+// splitClusters follows the members and not the size, since the canonical URL can
 // change without it.
-func (s *changeScan) visitClusters(ctx context.Context) error {
-	var clusters []changedCluster
-	err := s.visitRange(ctx, client.Range{Table: clusterMemberTable}, func(change *client.Change) error {
-		contentHash, url, ok := decodeMemberKey(change.Row)
-		if !ok {
-			return &MalformedRowError{Key: change.Key}
+func (s *changeScan) splitClusters(ctx context.Context) iter.Seq2[ChangePart, error] {
+	newPart := func(clusters []changedCluster) ChangePart {
+		return func(ctx context.Context, handlers ChangeHandlers) error {
+			return s.visitClusters(ctx, clusters, handlers)
 		}
-		if len(clusters) == 0 || clusters[len(clusters)-1].ContentHash != contentHash {
-			if len(clusters) == clusterBatchSize {
-				if err := s.flushClusters(ctx, clusters); err != nil {
-					return err
-				}
-				clusters = clusters[:0]
-			}
-			clusters = append(clusters, changedCluster{Cluster: Cluster{ContentHash: strings.Clone(contentHash)}})
-		}
-		cluster := &clusters[len(clusters)-1]
-		// A member's writes alternate between joining and leaving.
-		cluster.hasChanged = cluster.hasChanged || change.First.IsDelete == change.Last.IsDelete
-		if !change.Last.IsDelete {
-			if cluster.writtenCount++; cluster.writtenCount == 1 {
-				cluster.CanonicalURL = strings.Clone(url)
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
 	}
-	return s.flushClusters(ctx, clusters)
+	return func(yield func(ChangePart, error) bool) {
+		var clusters []changedCluster
+		for change, err := range s.snapshot.ScanChanges(ctx, client.Range{Table: clusterMemberTable}, s.since) {
+			contentHash, url, ok := decodeMemberKey(change.Row)
+			if err == nil && !ok {
+				err = &MalformedRowError{Key: change.Key}
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if len(clusters) == 0 || clusters[len(clusters)-1].ContentHash != contentHash {
+				if len(clusters) == clusterBatchSize {
+					if !yield(newPart(clusters), nil) {
+						return
+					}
+					clusters = make([]changedCluster, 0, clusterBatchSize)
+				}
+				clusters = append(clusters, changedCluster{Cluster: Cluster{ContentHash: strings.Clone(contentHash)}})
+			}
+			clusters[len(clusters)-1].addMemberChange(url, &change)
+		}
+		if len(clusters) > 0 {
+			yield(newPart(clusters), nil)
+		}
+	}
 }
 
-// flushClusters reads the size of each cluster, and its canonical URL only if it has
+func (c *changedCluster) addMemberChange(url string, change *client.Change) {
+	// A member's writes alternate between joining and leaving.
+	c.hasChanged = c.hasChanged || change.First.IsDelete == change.Last.IsDelete
+	if !change.Last.IsDelete {
+		if c.writtenCount++; c.writtenCount == 1 {
+			c.CanonicalURL = strings.Clone(url)
+		}
+	}
+}
+
+// visitClusters reads the size of each cluster, and its canonical URL only if it has
 // members that the interval did not write.
-func (s *changeScan) flushClusters(ctx context.Context, clusters []changedCluster) error {
+func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluster, handlers ChangeHandlers) error {
 	keys := make([]client.Key, len(clusters))
 	for index := range clusters {
 		keys[index] = buildSizeKey(clusters[index].ContentHash)
@@ -82,7 +95,7 @@ func (s *changeScan) flushClusters(ctx context.Context, clusters []changedCluste
 	err = lookups.Wait()
 	for index := 0; index < len(clusters) && err == nil; index++ {
 		if clusters[index].hasChanged {
-			err = s.OnCluster(clusters[index].Cluster)
+			err = handlers.OnCluster(clusters[index].Cluster)
 		}
 	}
 	return err

@@ -138,7 +138,7 @@ func TestChangesTurnEachSnapshotIntoEachLaterOne(t *testing.T) {
 	}
 }
 
-// The targets exceed maxTotalsBatchBytes.
+// The targets fill several pages.
 func TestChangesSpanSeveralLookupBatches(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

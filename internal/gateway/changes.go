@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +17,14 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-const restartAdvice = "export the views again, and watch from the snapshot of that export"
+const (
+	restartAdvice = "export the views again, and watch from the snapshot of that export"
+	// maxClusterDelay is how long the stores and the gateway may delay a batch, beyond the
+	// time that it covers, before its pin ends.
+	maxClusterDelay = time.Minute
+	// pinOverlap is the time for a pin that is requested in the background to replace another.
+	pinOverlap = time.Second
+)
 
 // changeStream is one response of the change feed. It shares nothing with other
 // streams, and the stores know nothing of it between two reads.
@@ -24,12 +32,14 @@ type changeStream struct {
 	*service
 	options api.ChangeOptions
 	query   linkindex.ChangeQuery
-	events  *eventEncoder
+	output  *exportWriter
 
 	// checkpoint is where the next batch starts.
 	checkpoint client.Timestamp
 	// releasePin ends the pin of checkpoint.
 	releasePin func()
+	// writeBudget is how much longer the consumer may keep the batch waiting before the pin ends.
+	writeBudget time.Duration
 }
 
 func (s *service) handleChanges(ctx context.Context, incoming *request) (any, error) {
@@ -41,8 +51,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	if creation := s.index.GetCreationTimestamp(); options.Since != 0 && options.Since < creation {
 		return nil, newError(api.CodeSnapshotTooOld, "parameter since is %s, which precedes the creation of this index at %s; %s", options.Since, creation, restartAdvice)
 	}
-	events := &eventEncoder{output: &exportWriter{writer: incoming.writer}}
-	stream := &changeStream{service: s, options: options, events: events, query: events.buildQuery(options), releasePin: func() {}}
+	stream := &changeStream{service: s, options: options, output: &exportWriter{writer: incoming.writer}, query: buildChangeQuery(options), releasePin: func() {}}
 	defer func() { stream.releasePin() }()
 	if err := stream.query.Validate(); err != nil {
 		return nil, newInvalidRequestError("parameters views, domain and url_prefix: %v", err)
@@ -68,7 +77,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 		if ctx.Err() == nil {
 			s.logger.Warn("change feed failed", "checkpoint", stream.checkpoint, "error", err)
 		}
-		events.output.abortStream(failure)
+		stream.output.abortStream(failure)
 	}
 	return nil, nil
 }
@@ -77,14 +86,18 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) error {
 	for {
 		nextBatchTime := time.Now().Add(c.options.Interval)
-		err := c.sendBatch(ctx, until)
-		if err != nil || c.options.HasEnd() {
+		if err := c.sendBatch(ctx, until); err != nil {
 			return err
+		}
+		if c.options.HasEnd() {
+			c.keepCheckpoint(until.Timestamp())
+			return nil
 		}
 		if err := c.pinCheckpoint(ctx, until.Timestamp()); err != nil {
 			return err
 		}
-		if err := rpc.Sleep(ctx, time.Until(nextBatchTime)); err != nil {
+		err := rpc.Sleep(ctx, time.Until(nextBatchTime))
+		if err != nil {
 			return err
 		}
 		if until, err = c.cluster.NewSnapshot(ctx); err != nil {
@@ -94,16 +107,35 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 }
 
 func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) error {
-	// A consumer that needs longer for a batch than the cluster did is not catching up,
-	// and must not keep garbage collection waiting.
-	defer time.AfterFunc(until.Timestamp().Time().Sub(c.checkpoint.Time()), c.releasePin).Stop()
-	if err := c.events.beginBatch(c.checkpoint, until.Timestamp()); err != nil {
+	// A feed that needs longer for a batch than the cluster did is not catching up, and
+	// must not keep garbage collection waiting.
+	c.writeBudget = until.Timestamp().Time().Sub(c.checkpoint.Time())
+	defer time.AfterFunc(c.writeBudget+maxClusterDelay, c.releasePin).Stop()
+	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Timestamp()); err != nil {
 		return err
 	}
-	if err := c.index.VisitChanges(ctx, until, c.checkpoint, c.query); err != nil {
-		return err
+	eventCount, err := writeEvents(ctx, c, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
+		return c.index.SplitChanges(ctx, until, c.checkpoint, c.query)
+	}, c.options.HasTotals)
+	if err == nil {
+		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Timestamp(), eventCount)
 	}
-	return c.events.endBatch(until.Timestamp())
+	return err
+}
+
+// Write sends content, and charges the time that this takes to writeBudget.
+func (c *changeStream) Write(content []byte) (int, error) {
+	defer func(startTime time.Time) { c.writeBudget -= time.Since(startTime) }(time.Now())
+	defer time.AfterFunc(c.writeBudget, c.releasePin).Stop()
+	return c.output.Write(content)
+}
+
+// keepCheckpoint pins the end of the last batch for the rest of writeBudget, so that a consumer
+// can catch up in steps from any distance.
+func (c *changeStream) keepCheckpoint(timestamp client.Timestamp) {
+	c.cursorPins.extendPin(timestamp, min(c.writeBudget, cursorPinTimeout))
+	c.releaseAfter(min(c.writeBudget, pinOverlap), c.releasePin)
+	c.releasePin = func() {}
 }
 
 // pinCheckpoint moves the checkpoint and its pin to timestamp.

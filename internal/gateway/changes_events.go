@@ -1,59 +1,65 @@
 package gateway
 
 import (
-	"fmt"
+	"context"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// eventEncoder writes the lines of a change feed. Each starts with its type, on
-// which api.Watcher relies.
+// eventEncoder encodes the events of one part of a batch. Each line of a feed starts
+// with its type, on which api.Watcher relies.
 type eventEncoder struct {
-	output    *exportWriter
-	buffer    []byte
+	ctx       context.Context
 	hasTotals bool
-	// eventCount counts the events of the current batch.
+	buffer    []byte
+	// chunks receives whole lines. Once it is closed, eventCount and err are final.
+	chunks     chan []byte
 	eventCount int64
+	err        error
 }
 
-// buildQuery returns the query that encodes the changes which options selects.
-func (e *eventEncoder) buildQuery(options api.ChangeOptions) linkindex.ChangeQuery {
-	e.hasTotals = options.HasTotals
+func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
+	return linkindex.ChangeHandlers{
+		OnLink: e.addLink, OnCount: e.addCount, OnDomain: e.addDomain,
+		OnCluster: func(cluster linkindex.Cluster) error {
+			return e.addEvent(appendRowEvent(e.buffer, api.EventCluster, appendClusterLine, cluster))
+		},
+		OnPage: func(page *crawl.Change) error {
+			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendLine, page))
+		},
+	}
+}
+
+// buildChangeQuery returns the query of the changes that options selects. Its handlers must not be called.
+func buildChangeQuery(options api.ChangeOptions) linkindex.ChangeQuery {
 	query := linkindex.ChangeQuery{Domain: options.Domain, URLPrefix: options.URLPrefix, ReadsTotals: options.HasTotals}
+	handlers := new(eventEncoder).getHandlers()
 	for _, view := range options.Views {
 		switch view {
 		case api.FeedInlinks:
-			query.OnLink = e.addLink
+			query.OnLink = handlers.OnLink
 		case api.FeedInlinkCounts:
-			query.OnCount = e.addCount
+			query.OnCount = handlers.OnCount
 		case api.FeedDomains:
-			query.OnDomain = e.addDomain
+			query.OnDomain = handlers.OnDomain
 		case api.FeedClusters:
-			query.OnCluster = func(cluster linkindex.Cluster) error {
-				return e.addEvent(appendRowEvent(e.buffer, api.EventCluster, appendClusterLine, cluster))
-			}
+			query.OnCluster = handlers.OnCluster
 		case api.FeedPages:
-			query.OnPage = func(page *crawl.Change) error {
-				return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendLine, page))
-			}
+			query.OnPage = handlers.OnPage
 		}
 	}
 	return query
 }
 
-func (e *eventEncoder) beginBatch(since, until client.Timestamp) error {
-	e.eventCount = 0
-	e.buffer = fmt.Appendf(e.buffer, `{"type":%q,"since":"%s","until":"%s"}`+"\n", api.EventBegin, since, until)
-	return e.flushBuffer()
-}
-
-func (e *eventEncoder) endBatch(until client.Timestamp) error {
-	e.buffer = fmt.Appendf(e.buffer, `{"type":%q,"checkpoint":"%s","events":%d}`+"\n", api.EventCheckpoint, until, e.eventCount)
-	return e.flushBuffer()
+func (e *eventEncoder) encodePart(part linkindex.ChangePart) {
+	defer close(e.chunks)
+	e.buffer = allocateEventChunk()
+	if e.err = part(e.ctx, e.getHandlers()); e.err == nil {
+		e.err = sendUnlessCanceled(e.ctx, e.chunks, e.buffer)
+	}
 }
 
 func (e *eventEncoder) addLink(kind linkindex.LinkChangeKind, link linkindex.Inlink) error {
@@ -96,14 +102,9 @@ func appendRowEvent[Row any](buffer []byte, eventType string, appendLine func([]
 // addEvent takes e.buffer with one more line.
 func (e *eventEncoder) addEvent(buffer []byte) error {
 	e.eventCount++
-	if e.buffer = buffer; len(buffer) < exportChunkBytes {
+	if e.buffer = buffer; len(buffer) < eventChunkBytes {
 		return nil
 	}
-	return e.flushBuffer()
-}
-
-func (e *eventEncoder) flushBuffer() error {
-	_, err := e.output.Write(e.buffer)
-	e.buffer = e.buffer[:0]
-	return err
+	e.buffer = allocateEventChunk()
+	return sendUnlessCanceled(e.ctx, e.chunks, buffer)
 }

@@ -6,14 +6,17 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // shortRetention is long enough for a transaction on a busy machine.
@@ -114,8 +117,8 @@ type retentionFixture struct {
 	cluster *client.Client
 }
 
-func startRetentionFixture(t *testing.T) *retentionFixture {
-	cluster := clustertest.Start(t, clustertest.Options{Retention: shortRetention})
+func startRetentionFixture(t *testing.T, serverOptions ...grpc.ServerOption) *retentionFixture {
+	cluster := clustertest.Start(t, clustertest.Options{Retention: shortRetention, GetServerOptions: func(string) []grpc.ServerOption { return serverOptions }})
 	startWorker(t, cluster)
 	f := &retentionFixture{startGateway(t, cluster, defaultIngestLimits), cluster.NewClient()}
 	// A new coordinator collects nothing for a while.
@@ -216,4 +219,82 @@ func TestFeedContinuesExportThatOutlastsRetention(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	require.Equal(t, largePageCount*largePageLinkCount, changedCount)
 	waitUntil(t, func() bool { return f.getSafePoint() > since })
+}
+
+// Each step starts further back than the retention, after a pause of the consumer.
+func TestConsumerCatchesUpInStepsFromBeyondRetention(t *testing.T) {
+	t.Parallel()
+	f := startRetentionFixture(t)
+	first, err := f.cluster.NewSnapshot(t.Context())
+	require.NoError(t, err)
+	release, err := first.Pin(t.Context())
+	require.NoError(t, err)
+	defer release()
+	f.waitForAge(first.Timestamp(), 3*shortRetention)
+	second := f.allocateTimestamp()
+	f.waitForAge(second, shortRetention)
+	readStep := func(since, until client.Timestamp) {
+		require.NoError(t, f.NewWatcher(api.ChangeOptions{Since: since, Until: until}).ReadLines(t.Context(), func([]byte, bool) error { return nil }))
+	}
+	readStep(first.Timestamp(), second)
+	release()
+	f.waitForAge(f.allocateTimestamp(), shortRetention)
+	readStep(second, second+1)
+	waitUntil(t, func() bool { return f.getSafePoint() > second+1 })
+}
+
+// delayingStream answers each scan that found changes with PENDING, while isDelaying is set.
+type delayingStream struct {
+	grpc.ServerStream
+	isDelaying *atomic.Bool
+}
+
+func (s delayingStream) SendMsg(message any) error {
+	if batch, isBatch := message.(*pb.ResponseBatch); isBatch && s.isDelaying.Load() {
+		for index, response := range batch.Responses {
+			if len(response.GetRead().GetChanges()) > 0 {
+				batch.Responses[index] = &pb.Response{Id: response.Id, Failure: &pb.Failure{Code: pb.Failure_PENDING}}
+			}
+		}
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
+func TestSlowStoreDoesNotCostConsumerItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	var isDelaying atomic.Bool
+	f := startRetentionFixture(t, grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		return handler(server, delayingStream{stream, &isDelaying})
+	}))
+	watcher := f.NewWatcher(api.ChangeOptions{Views: []string{api.FeedInlinkCounts}})
+	hasIngested := false
+	err := watcher.ReadLines(t.Context(), func(line []byte, _ bool) error {
+		if !hasIngested {
+			hasIngested = true
+			isDelaying.Store(true)
+			f.waitForAge(f.indexLines(formatLine("http://b.org/", 1, linkToTarget)).Timestamp, 3*shortRetention)
+			isDelaying.Store(false)
+		} else if strings.Contains(string(line), targetURL) {
+			return io.EOF
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, io.EOF)
+}
+
+// The batch has more parts than are encoded at once, and each has several chunks.
+func TestBatchIsSameAfterShardsSplit(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	startWorker(t, cluster)
+	f := &retentionFixture{startGateway(t, cluster, defaultIngestLimits), cluster.NewClient()}
+	since := f.allocateTimestamp()
+	f.indexLargePages(1)
+	path := fmt.Sprintf("/v1/changes?totals=true&since=%s&until=%s", since, f.allocateTimestamp())
+	_, expected := f.sendRaw(http.MethodGet, path, "")
+	require.Equal(t, largePageCount*largePageLinkCount, strings.Count(expected, api.EventLinkAdded))
+	require.True(t, strings.HasSuffix(expected, fmt.Sprintf(`"events":%d}`+"\n", strings.Count(expected, "\n")-2)))
+	require.NoError(t, f.cluster.Split(t.Context(), "ln", "com.target/h/15\x00\x02com.a/h/00"))
+	_, actual := f.sendRaw(http.MethodGet, path, "")
+	require.True(t, expected == actual, "the batch has %d bytes after the split, and %d before", len(actual), len(expected))
 }

@@ -41,9 +41,10 @@ func newCursorPins(ctx context.Context, cluster *client.Client) *cursorPins {
 	}
 }
 
-// extendPin does not wait for the coordinator. A snapshot that it cannot pin stays
-// readable for the retention period, and the next request tries again.
-func (p *cursorPins) extendPin(snapshot client.Timestamp) {
+// extendPin keeps snapshot for at least timeout. It does not wait for the coordinator. A
+// snapshot that it cannot pin stays readable for the retention period, and the next
+// request tries again.
+func (p *cursorPins) extendPin(snapshot client.Timestamp, timeout time.Duration) {
 	if time.Since(snapshot.Time()) < minPinnedAge {
 		return
 	}
@@ -55,7 +56,9 @@ func (p *cursorPins) extendPin(snapshot client.Timestamp) {
 		}
 		go p.holdPin(snapshot)
 	}
-	p.expiryBySnapshot[snapshot] = time.Now().Add(cursorPinTimeout)
+	if expiry := time.Now().Add(timeout); !expiry.Before(p.expiryBySnapshot[snapshot]) {
+		p.expiryBySnapshot[snapshot] = expiry
+	}
 }
 
 func (p *cursorPins) holdPin(snapshot client.Timestamp) {

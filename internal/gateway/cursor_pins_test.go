@@ -52,11 +52,11 @@ func TestCursorPinsAreBoundedAndExpire(t *testing.T) {
 			require.Equal(t, expected, pinCount.Load())
 		}
 		for snapshot := range client.Timestamp(2 * maxCursorPins) {
-			pins.extendPin(snapshot)
+			pins.extendPin(snapshot, cursorPinTimeout)
 			synctest.Wait()
 		}
 		requirePinsAfter(cursorPinTimeout/2, maxCursorPins)
-		pins.extendPin(1)
+		pins.extendPin(1, cursorPinTimeout)
 		requirePinsAfter(cursorPinTimeout/2, 1)
 		requirePinsAfter(cursorPinTimeout/2, 0)
 	})

@@ -46,7 +46,7 @@ func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, er
 	}
 	paginateInlinks(list, query, snapshot.Timestamp)
 	if list.NextCursor != "" && query.after != "" {
-		s.cursorPins.extendPin(snapshot.Timestamp)
+		s.cursorPins.extendPin(snapshot.Timestamp, cursorPinTimeout)
 	}
 	return api.InlinksResponse{Target: query.url, InlinkList: *list, Snapshot: snapshot}, nil
 }
@@ -99,7 +99,7 @@ func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any,
 	}
 	paginateMembers(cluster, query, snapshot.Timestamp)
 	if cluster.NextCursor != "" && query.after != "" {
-		s.cursorPins.extendPin(snapshot.Timestamp)
+		s.cursorPins.extendPin(snapshot.Timestamp, cursorPinTimeout)
 	}
 	return api.DuplicatesResponse{URL: query.url, Cluster: *cluster, Snapshot: snapshot}, nil
 }

@@ -3,24 +3,76 @@ package lsm
 import (
 	"cmp"
 	"math"
+	"slices"
 )
 
-// intervalCursor omits the keys of a run with a timestamp outside an interval. A run
+// maxSkippedKeys bounds the omitted keys that a cursor steps over at once. A run may
+// have none but those, and a scan must not read it beyond the key at which the scan stops.
+const maxSkippedKeys = 64
+
+// timestampRange has the least and the greatest timestamp of some keys. The least is
+// inverted, so that the zero value describes no key.
+type timestampRange struct{ invertedMin, max uint64 }
+
+func (r *timestampRange) extend(other timestampRange) {
+	r.invertedMin, r.max = max(r.invertedMin, other.invertedMin), max(r.max, other.max)
+}
+
+func (r timestampRange) overlaps(other timestampRange) bool {
+	return ^r.invertedMin <= other.max && ^other.invertedMin <= r.max
+}
+
+func newTimestampRange(minTimestamp, maxTimestamp uint64) timestampRange {
+	return timestampRange{^minTimestamp, maxTimestamp}
+}
+
+func (o *IteratorOptions) hasInterval() bool { return o.AfterTimestamp != 0 || o.MaxTimestamp != 0 }
+
+// getInterval returns the timestamps that are not omitted.
+func (o *IteratorOptions) getInterval() timestampRange {
+	return newTimestampRange(o.AfterTimestamp+min(o.AfterTimestamp, 1), cmp.Or(o.MaxTimestamp, math.MaxUint64))
+}
+
+// chunkSpan is the chunks of a memtable from first on, except the last excludedCount.
+// The zero value is all of them.
+type chunkSpan struct{ first, excludedCount int }
+
+// findChunks returns a span that has every key of interval. Entries arrive nearly in
+// the order of their timestamps, so it has few others.
+func (m *memtable) findChunks(interval timestampRange) (span chunkSpan) {
+	span.first = slices.IndexFunc(m.fullChunkTimestamps, interval.overlaps)
+	if span.first < 0 {
+		span.first = len(m.fullChunkTimestamps)
+	}
+	if !interval.overlaps(m.lastChunkTimestamps) {
+		span.excludedCount++
+		for end := len(m.fullChunkTimestamps); end > span.first && !interval.overlaps(m.fullChunkTimestamps[end-1]); end-- {
+			span.excludedCount++
+		}
+	}
+	return span
+}
+
+// intervalCursor steps over most keys of a run with a timestamp outside an interval. A run
 // that has one key inside may have many outside, which cost far less here than in the heap.
 type intervalCursor struct {
 	cursor
-	entry                        *entry
-	schema                       *Schema
-	afterTimestamp, maxTimestamp uint64
+	entry    *entry
+	schema   *Schema
+	interval timestampRange
+	// isOmitted is set if the cursor has stopped at a key outside the interval.
+	isOmitted bool
 }
 
 func (c *intervalCursor) advance() bool { return c.cursor.advance() && c.skipOmittedKeys() }
 
 func (c *intervalCursor) skipOmittedKeys() bool {
-	for {
-		if timestamp, _ := c.schema.Describe(c.entry.key); (timestamp > c.afterTimestamp || c.afterTimestamp == 0) && timestamp <= c.maxTimestamp {
+	for skippedCount := 0; ; skippedCount++ {
+		timestamp, _ := c.schema.Describe(c.entry.key)
+		if c.isOmitted = !c.interval.overlaps(newTimestampRange(timestamp, timestamp)); !c.isOmitted || skippedCount == maxSkippedKeys {
 			return true
-		} else if !c.cursor.advance() {
+		}
+		if !c.cursor.advance() {
 			return false
 		}
 	}
@@ -28,15 +80,23 @@ func (c *intervalCursor) skipOmittedKeys() bool {
 
 // filterByTimestamp applies AfterTimestamp and MaxTimestamp to the items of a seek.
 func (it *Iterator) filterByTimestamp(items []heapItem) []heapItem {
-	if it.options.AfterTimestamp == 0 && it.options.MaxTimestamp == 0 {
+	if !it.options.hasInterval() {
 		return items
 	}
 	kept := items[:0]
 	for _, item := range items {
-		filtered := &intervalCursor{item.cursor, item.entry, it.schema, it.options.AfterTimestamp, cmp.Or(it.options.MaxTimestamp, math.MaxUint64)}
+		filtered := &intervalCursor{cursor: item.cursor, entry: item.entry, schema: it.schema, interval: it.options.getInterval()}
 		if item.cursor = filtered; filtered.skipOmittedKeys() {
 			kept = append(kept, item)
 		}
 	}
 	return kept
+}
+
+// skipOmittedEntries moves past the omitted keys at which cursors have stopped.
+func (it *Iterator) skipOmittedEntries() bool {
+	for it.options.hasInterval() && it.IsValid() && it.heap.items[0].cursor.(*intervalCursor).isOmitted {
+		it.heap.advance()
+	}
+	return it.IsValid()
 }

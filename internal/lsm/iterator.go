@@ -47,18 +47,20 @@ var iteratorPool = sync.Pool{New: func() any { return new(Iterator) }}
 func (v *View) NewIterator(options IteratorOptions) *Iterator {
 	it := iteratorPool.Get().(*Iterator)
 	it.options, it.schema = options, v.schema
-	isSelected := func(maxTimestamp uint64) bool {
-		return options.AfterTimestamp == 0 || maxTimestamp > options.AfterTimestamp
-	}
+	interval := options.getInterval()
 	for _, table := range v.memtables {
+		var chunks chunkSpan
+		if options.hasInterval() {
+			chunks = table.findChunks(interval)
+		}
 		for _, run := range table.runs {
-			if isSelected(run.maxTimestamp) {
-				it.memoryCursors = append(it.memoryCursors, memoryCursor{schema: v.schema, table: table, run: run})
+			if interval.overlaps(run.timestamps) {
+				it.memoryCursors = append(it.memoryCursors, memoryCursor{schema: v.schema, table: table, run: run, chunks: chunks})
 			}
 		}
 	}
 	for _, run := range v.Runs {
-		if isSelected(run.file.maxTimestamp) {
+		if interval.overlaps(newTimestampRange(0, run.file.maxTimestamp)) {
 			it.fileCursors = append(it.fileCursors, fileCursor{run: run, err: &it.err, afterTimestamp: options.AfterTimestamp})
 		}
 	}
@@ -112,13 +114,13 @@ func (it *Iterator) seek(target seekTarget) bool {
 	}
 	it.heap.items = it.filterByTimestamp(items)
 	it.heap.build()
-	return it.IsValid()
+	return it.skipOmittedEntries()
 }
 
 // Next moves a valid iterator to the next key.
 func (it *Iterator) Next() bool {
 	it.heap.advance()
-	return it.IsValid()
+	return it.skipOmittedEntries()
 }
 
 // IsValid reports whether the iterator is at an entry.

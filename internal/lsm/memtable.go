@@ -25,9 +25,9 @@ const (
 type location struct{ chunk, offset uint32 }
 
 type memoryRun struct {
-	locations    []location
-	maxTimestamp uint64
-	groups       groupIndex
+	locations  []location
+	timestamps timestampRange
+	groups     groupIndex
 }
 
 // memtable holds entries in arrival order, and sorted runs of their locations.
@@ -36,6 +36,9 @@ type memoryRun struct {
 // only appended to, and runs are never modified.
 type memtable struct {
 	chunks [][]byte
+	// fullChunkTimestamps has an element for each chunk but the last.
+	fullChunkTimestamps []timestampRange
+	lastChunkTimestamps timestampRange
 	// runs are in descending order of length.
 	runs    []*memoryRun
 	summary Summary
@@ -65,7 +68,8 @@ type memtableBuilder struct {
 	// are in no run yet.
 	sequence, unsorted []location
 	lastKey            []byte
-	maxTimestamp       uint64
+	// timestamps covers the entries since the last build.
+	timestamps timestampRange
 }
 
 func (b *memtableBuilder) add(schema *Schema, key, value []byte) {
@@ -74,6 +78,9 @@ func (b *memtableBuilder) add(schema *Schema, key, value []byte) {
 	}
 	length := entryHeaderBytes + len(key) + len(value)
 	if len(b.chunks) == 0 || b.usedBytes+length > len(b.chunks[len(b.chunks)-1]) {
+		if len(b.chunks) > 0 {
+			b.fullChunkTimestamps, b.lastChunkTimestamps = append(b.fullChunkTimestamps, b.lastChunkTimestamps), timestampRange{}
+		}
 		chunk := make([]byte, max(length, min(minChunkBytes+int(b.heapBytes)/4, maxChunkBytes)))
 		b.chunks, b.usedBytes, b.heapBytes = append(b.chunks, chunk), 0, b.heapBytes+int64(len(chunk))
 	}
@@ -87,7 +94,8 @@ func (b *memtableBuilder) add(schema *Schema, key, value []byte) {
 	b.heapBytes += locationBytes
 
 	timestamp, isDeletion := schema.Describe(key)
-	b.maxTimestamp = max(b.maxTimestamp, timestamp)
+	b.timestamps.extend(newTimestampRange(timestamp, timestamp))
+	b.lastChunkTimestamps.extend(newTimestampRange(timestamp, timestamp))
 	b.summary.Total.record(key, value)
 	b.summary.recordUncollected(key, value, isDeletion)
 }
@@ -96,7 +104,7 @@ func (b *memtableBuilder) endSequence() {
 	if len(b.sequence) < minSequenceLength {
 		b.unsorted = append(b.unsorted, b.sequence...)
 	} else {
-		b.addRun(&memoryRun{locations: slices.Clone(b.sequence), maxTimestamp: b.maxTimestamp})
+		b.addRun(&memoryRun{locations: slices.Clone(b.sequence), timestamps: b.timestamps})
 	}
 	b.sequence, b.lastKey = b.sequence[:0], nil
 }
@@ -106,10 +114,10 @@ func (b *memtableBuilder) build() *memtable {
 	if b.endSequence(); len(b.unsorted) > 0 {
 		slices.SortFunc(b.unsorted, func(first, second location) int { return bytes.Compare(b.getKey(first), b.getKey(second)) })
 		distinct := slices.CompactFunc(b.unsorted, func(first, second location) bool { return bytes.Equal(b.getKey(first), b.getKey(second)) })
-		b.addRun(&memoryRun{locations: slices.Clone(distinct), maxTimestamp: b.maxTimestamp})
+		b.addRun(&memoryRun{locations: slices.Clone(distinct), timestamps: b.timestamps})
 		b.unsorted = b.unsorted[:0]
 	}
-	b.maxTimestamp = 0
+	b.timestamps = timestampRange{}
 	result := b.memtable
 	return &result
 }
@@ -147,7 +155,8 @@ func (m *memtable) mergeRuns(inputs []*memoryRun) *memoryRun {
 		cursors[index] = memoryCursor{table: m, run: input}
 		cursors[index].seek(&seekTarget{})
 		heap.items = append(heap.items, heapItem{&cursors[index].entry, &cursors[index]})
-		length, merged.maxTimestamp = length+len(input.locations), max(merged.maxTimestamp, input.maxTimestamp)
+		length += len(input.locations)
+		merged.timestamps.extend(input.timestamps)
 	}
 	merged.locations = make([]location, 0, length)
 	for heap.build(); len(heap.items) > 0; heap.advance() {
@@ -163,6 +172,8 @@ type memoryCursor struct {
 	schema *Schema
 	table  *memtable
 	run    *memoryRun
+	// The cursor omits the entries of other chunks, without the cache miss of reading them.
+	chunks chunkSpan
 	// locations are those of the run that the last seek can reach.
 	locations []location
 	index     int
@@ -178,8 +189,15 @@ func (c *memoryCursor) seek(target *seekTarget) bool {
 	return c.advance()
 }
 
+func (c *memoryCursor) hasChunk(l location) bool {
+	return int(l.chunk) >= c.chunks.first && int(l.chunk) < len(c.table.chunks)-c.chunks.excludedCount
+}
+
 func (c *memoryCursor) advance() bool {
-	if c.index++; c.index >= len(c.locations) {
+	for c.index++; c.index < len(c.locations) && !c.hasChunk(c.locations[c.index]); {
+		c.index++
+	}
+	if c.index >= len(c.locations) {
 		return false
 	}
 	c.key, c.value = c.table.getEntry(c.locations[c.index])

@@ -10,7 +10,10 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 )
 
-const minChangeBufferBytes = 4 << 10
+const (
+	minChangeBufferBytes = 4 << 10
+	maxSplitRows         = 64
+)
 
 // ChangeOptions selects the versions that ScanChanges reads.
 type ChangeOptions struct {
@@ -24,7 +27,8 @@ type ChangeOptions struct {
 }
 
 // ScanChanges returns the writes to the reader's rows in an interval of commit
-// timestamps. If it stops early, resumeRow is the first row that it has not read.
+// timestamps. If it stops early, resumeRow is the first row that it has not read, and
+// splitRows estimates where the next scans should start so that each reads somewhat less.
 //
 // A cell has a set or a delete for its last version in the interval, preceded by one
 // for its first if those are two versions. A reference is a set of the value that it
@@ -32,9 +36,9 @@ type ChangeOptions struct {
 //
 // Except to follow a reference, it reads only the runs that have a key above
 // options.Since. It must be the last read of r.
-func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []byte) {
+func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []byte, splitRows [][]byte) {
 	if options.Since == options.Until {
-		return nil, nil
+		return nil, nil, nil
 	}
 	var column, rowPrefix, row, previousRow []byte
 	if len(options.Column) > 0 {
@@ -60,7 +64,7 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 		rowPrefixLength := getRowPrefixLength(key)
 		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
 			if finishRow(); len(changes) >= options.MaxBytes || columnCount >= maxScannedColumns {
-				return changes, DecodeRow(key)
+				return changes, DecodeRow(key), r.listSplitRows(columnCount*3/4 + 1)
 			}
 			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
 		}
@@ -79,7 +83,16 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 		}
 	}
 	finishRow()
-	return changes, nil
+	return changes, nil, nil
+}
+
+func (r *Reader) listSplitRows(partKeyCount int) [][]byte {
+	rows := r.iterator.ListSplitKeys(partKeyCount, maxSplitRows)
+	for index, prefix := range rows {
+		// A prefix of a key may end inside an escaped pair.
+		rows[index] = DecodeRow(bytes.TrimRight(prefix, "\x01"))
+	}
+	return rows
 }
 
 // advanceInColumn moves to the next key, and reports whether that is in the current column.

@@ -1,11 +1,13 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +22,7 @@ func (m *modelledEngine) scanChangesInPages(options ChangeOptions) (changes []st
 	for start := []byte{}; start != nil; {
 		m.read(start, func(reader *Reader) {
 			var batch Batch
-			batch, start = reader.ScanChanges(options)
+			batch, start, _ = reader.ScanChanges(options)
 			for row, mutations := range batch.All() {
 				for mutation := range mutations.All() {
 					changes = append(changes, formatChange(string(row), mutation))
@@ -82,4 +84,21 @@ func TestReferenceIsChangeWithValueFromBeforeInterval(t *testing.T) {
 	m.commitMutation("row", Mutation{Operation: OperationCopy, Column: []byte("copy"), Value: reference})
 	expected := []string{formatChange("row", Mutation{Operation: OperationSet, Column: []byte("copy"), Value: []byte("old")})}
 	require.Equal(t, expected, m.scanChangesInPages(ChangeOptions{Since: since, Until: m.lastTimestamp, MaxBytes: math.MaxInt}))
+}
+
+// A row extends the one before, so the separator between them ends inside an escaped pair.
+func TestSplitRowsAreDecodedFromKeyPrefixes(t *testing.T) {
+	t.Parallel()
+	m := newModelledEngine(t)
+	for index := range 1 << 10 {
+		row := fmt.Sprintf("%03d", index/7) + strings.Repeat("\x00", index%7)
+		m.commitMutation(row, Mutation{Operation: OperationSet, Column: []byte("c"), Value: make([]byte, index%53)})
+	}
+	m.collectGarbage(0)
+	m.read(nil, func(reader *Reader) {
+		_, resumeRow, splitRows := reader.ScanChanges(ChangeOptions{Until: m.lastTimestamp, MaxBytes: 400})
+		require.Greater(t, len(splitRows), 10)
+		require.True(t, slices.IsSortedFunc(append([][]byte{resumeRow}, splitRows[1:]...), bytes.Compare), "%q", splitRows)
+		require.Regexp(t, `^[0-9\x00]+$`, string(bytes.Join(splitRows, nil)))
+	})
 }

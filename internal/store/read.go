@@ -13,7 +13,7 @@ const (
 	// maxResponseBytes is the size at which a read stops and lets the client continue.
 	maxResponseBytes = 2 << 20
 	// maxChangeBytes is that size for a scan of changes, of which a client holds several.
-	maxChangeBytes = 256 << 10
+	maxChangeBytes = 512 << 10
 	// maxStableSums bounds the cached sums of one shard.
 	maxStableSums = 256
 )
@@ -118,7 +118,7 @@ func validateRead(c call, request *pb.ReadRequest) error {
 
 func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, isStable bool) {
 	if request.SinceTimestamp != 0 {
-		response.Changes, response.ResumeRow = reader.ScanChanges(mvcc.ChangeOptions{
+		response.Changes, response.ResumeRow, response.SplitRows = reader.ScanChanges(mvcc.ChangeOptions{
 			Column: request.Column, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
 		})
 		return

@@ -1197,7 +1197,11 @@ type ReadResponse struct {
 	// For a scan with a sum_column: the counter, without its address.
 	Sum *Cell `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	// For a scan of changes: an encoded mvcc.Batch.
-	Changes       []byte `protobuf:"bytes,15,opt,name=changes,proto3" json:"changes,omitempty"`
+	Changes []byte `protobuf:"bytes,15,opt,name=changes,proto3" json:"changes,omitempty"`
+	// For a scan of changes that stopped early: row keys that cut the remaining
+	// rows into ranges of about one response each, which can be read in parallel.
+	// They are estimates, and may repeat or lie outside those rows.
+	SplitRows     [][]byte `protobuf:"bytes,16,rep,name=split_rows,json=splitRows,proto3" json:"split_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1270,6 +1274,13 @@ func (x *ReadResponse) GetSum() *Cell {
 func (x *ReadResponse) GetChanges() []byte {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetSplitRows() [][]byte {
+	if x != nil {
+		return x.SplitRows
 	}
 	return nil
 }
@@ -2601,7 +2612,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0fmax_value_bytes\x18\a \x01(\rR\rmaxValueBytes\x12\x1d\n" +
 	"\n" +
 	"sum_column\x18\b \x01(\fR\tsumColumn\x12'\n" +
-	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\"\xcc\x01\n" +
+	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\"\xeb\x01\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
@@ -2610,7 +2621,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"resume_row\x18\x04 \x01(\fR\tresumeRow\x12 \n" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
-	"\achanges\x18\x0f \x01(\fR\achanges\"o\n" +
+	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
+	"\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\"o\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +

@@ -10,15 +10,25 @@ import (
 	"github.com/cutwater/cutwater/client"
 )
 
-// Each row fills a response, so the leader changes between two pages of one shard.
+// Two rows fill a response, so the leader changes while pages of one shard are requested.
 func TestChangeScanContinuesAfterLeaderChange(t *testing.T) {
 	t.Parallel()
+	checkChangeScanAcrossLeaderChange(t, 5)
+}
+
+// The rows exceed the scan's read-ahead, so the new leader serves the last pages.
+func TestChangeScanRequestsPagesFromNewLeader(t *testing.T) {
+	t.Parallel()
+	checkChangeScanAcrossLeaderChange(t, 10)
+}
+
+func checkChangeScanAcrossLeaderChange(t *testing.T, rowsPerPrefix int) {
 	forEachLeaderChange(t, func(t *testing.T, f *fixture, changeLeader func()) {
 		f.setCells("before", "t:b", "t:m0", "t:z")
 		since := client.Timestamp(f.allocateTimestamp())
 		var expected []string
 		for _, prefix := range []string{"t:a", "t:m", "t:p"} {
-			for index := range 5 {
+			for index := range rowsPerPrefix {
 				expected = append(expected, fmt.Sprint(prefix, index))
 			}
 		}

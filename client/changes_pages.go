@@ -1,0 +1,109 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// changeScanWindow is the number of pages that a scan of changes requests ahead.
+	changeScanWindow = 8
+	// maxChangePages also counts the pages that later splits have moved out of the window.
+	maxChangePages = 12
+)
+
+// changePiece is a range of rows, of which one request reads the first page.
+type changePiece struct {
+	start, end          []byte
+	isRequested, isDone bool
+
+	// The request's goroutine sets these.
+	changes mvcc.Batch
+	// remainingStarts cut the rows that the page lacks into pieces.
+	remainingStarts [][]byte
+	err             error
+}
+
+// readPage reads from whichever shard holds the start of the piece by now.
+func (p *changePiece) readPage(ctx context.Context, router *routing.Router, request *pb.ReadRequest) {
+	var coveredEnd []byte
+	response, err := router.Call(ctx, p.start, func(shardEnd []byte) *pb.Request {
+		coveredEnd = routing.MinRow(shardEnd, p.end)
+		return &pb.Request{Start: p.start, End: coveredEnd, Body: &pb.Request_Read{Read: request}}
+	})
+	page := response.GetRead()
+	p.changes, p.err = page.GetChanges(), err
+	if previous := page.GetResumeRow(); len(previous) > 0 {
+		p.remainingStarts = append(p.remainingStarts, bytes.Clone(previous))
+		for _, row := range page.SplitRows {
+			if bytes.Compare(previous, row) < 0 && bytes.Compare(row, coveredEnd) < 0 {
+				p.remainingStarts, previous = append(p.remainingStarts, bytes.Clone(row)), row
+			}
+		}
+	}
+	if bytes.Compare(coveredEnd, p.end) < 0 {
+		p.remainingStarts = append(p.remainingStarts, coveredEnd)
+	}
+}
+
+func (p *changePiece) listRemainingPieces() []*changePiece {
+	pieces := make([]*changePiece, len(p.remainingStarts))
+	for index, end := len(pieces)-1, p.end; index >= 0; index-- {
+		pieces[index], end = &changePiece{start: p.remainingStarts[index], end: end}, p.remainingStarts[index]
+	}
+	return pieces
+}
+
+// visitChangePages passes the pages of [start, end) that are not empty to visit, in
+// order, until it returns false. It requests the next pages in parallel, in one shard too.
+func visitChangePages(ctx context.Context, router *routing.Router, start, end []byte, request *pb.ReadRequest, visit func(mvcc.Batch) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+	// pieces cover the rows from the next page up to start.
+	var pieces []*changePiece
+	// The first piece is requested even if pageCount is at its limit.
+	answered, pageCount := make(chan *changePiece, maxChangePages+1), 0
+	for ctx.Err() == nil {
+		for len(pieces) < changeScanWindow && bytes.Compare(start, end) < 0 {
+			shardEnd, err := router.FindShardEnd(ctx, start)
+			if err != nil {
+				return err
+			}
+			piece := &changePiece{start: start, end: routing.MinRow(shardEnd, end)}
+			pieces, start = append(pieces, piece), piece.end
+		}
+		if len(pieces) == 0 {
+			return nil
+		}
+		for index, piece := range pieces[:min(len(pieces), changeScanWindow)] {
+			if !piece.isRequested && (index == 0 || pageCount < maxChangePages) {
+				piece.isRequested, pageCount = true, pageCount+1
+				requests.Go(func() {
+					piece.readPage(ctx, router, request)
+					answered <- piece
+				})
+			}
+		}
+		if first := pieces[0]; first.isDone && len(answered) == 0 {
+			pieces, pageCount = slices.Delete(pieces, 0, 1), pageCount-1
+			if len(first.changes) > 0 && !visit(first.changes) {
+				return nil
+			}
+			continue
+		}
+		piece := <-answered
+		if piece.isDone = true; piece.err != nil {
+			return piece.err
+		}
+		pieces = slices.Insert(pieces, slices.Index(pieces, piece)+1, piece.listRemainingPieces()...)
+	}
+	return context.Cause(ctx)
+}

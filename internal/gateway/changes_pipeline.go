@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"iter"
+	"sync"
+
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+const (
+	// maxQueuedParts is how many parts of a batch are encoded ahead of the one being sent.
+	maxQueuedParts = 4
+	// A part is sent in chunks, and its encoder waits once maxQueuedChunks are unsent.
+	// Nearly every part has fewer.
+	eventChunkBytes, maxQueuedChunks = 256 << 10, 5
+	// eventChunkCapacity leaves room for the line that fills a chunk.
+	eventChunkCapacity = eventChunkBytes + 8<<10
+)
+
+var eventChunkPool = sync.Pool{New: func() any { return new([eventChunkCapacity]byte) }}
+
+// writeEvents encodes the parts of split in parallel, writes their lines to output in order, and
+// returns the number of lines.
+func writeEvents(ctx context.Context, output io.Writer, split func(context.Context) iter.Seq2[linkindex.ChangePart, error], hasTotals bool) (eventCount int64, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	encoders := make(chan *eventEncoder, maxQueuedParts)
+	var scanError error
+	tasks.Go(func() {
+		defer close(encoders)
+		for part, err := range split(ctx) {
+			encoder := &eventEncoder{ctx: ctx, hasTotals: hasTotals, chunks: make(chan []byte, maxQueuedChunks)}
+			if scanError = err; scanError == nil {
+				scanError = sendUnlessCanceled(ctx, encoders, encoder)
+			}
+			if scanError != nil {
+				return
+			}
+			tasks.Go(func() { encoder.encodePart(part) })
+		}
+	})
+	for encoder := range encoders {
+		for chunk := range encoder.chunks {
+			if _, err := output.Write(chunk); err != nil {
+				return 0, err
+			}
+			releaseEventChunk(chunk)
+		}
+		if encoder.err != nil {
+			return 0, encoder.err
+		}
+		eventCount += encoder.eventCount
+	}
+	return eventCount, scanError
+}
+
+func sendUnlessCanceled[Value any](ctx context.Context, channel chan<- Value, value Value) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func allocateEventChunk() []byte { return eventChunkPool.Get().(*[eventChunkCapacity]byte)[:0] }
+
+// releaseEventChunk drops a chunk that a long line has made grow.
+func releaseEventChunk(chunk []byte) {
+	if cap(chunk) == eventChunkCapacity {
+		eventChunkPool.Put((*[eventChunkCapacity]byte)(chunk[:eventChunkCapacity]))
+	}
+}
