@@ -57,7 +57,7 @@ That is too noisy to rank them. The periodic `fdatasync` stays because it bounds
 
 With both changes, three runs on 3 million pages made 1,307, 1,394 and 1,400 changes per CPU-second, at a p99 freshness of 1.9, 3.7 and 2.6 s. The slow seconds come in bursts of 10 to 30 s, which fits three replicas collecting the same shards at once. Not tried: making a compaction pause in proportion to its last `fdatasync`.
 
-Skipping deleted cells works at 4 million, and not at 10 million, where every query took 1.9 s for the 8 s measured. The cause was not isolated. A shard remembers 128 spans of 100,000 cells, and a leader change forgets them.
+[deleted-cells.md](deleted-cells.md) has the scans that stayed slow after 10 million deletions.
 
 One of six runs of `bench --saturate --duration 15s --preload 20000` (`384b0a5`, seed 1623) had not ended after about 5 minutes, mostly idle. Its output was not kept, and the cause is unknown.
 

@@ -16,45 +16,89 @@ const (
 	maxGapCount  = 128
 )
 
-// gap is a span of whole rows in which a scan found nothing at timestamp. Whatever
-// exists there at a later timestamp has a key above timestamp.
+// gap is a span of whole rows in which a scan found nothing. Whatever exists there at
+// firstTimestamp or later has a key above lastTimestamp.
 type gap struct {
 	// selector is the family and the escaped column that the scan read.
 	selector     string
 	lower, upper []byte
-	timestamp    uint64
+	// firstTimestamp is that of the newest deletion, and lastTimestamp a stable one.
+	firstTimestamp, lastTimestamp uint64
+}
+
+func (g *gap) overlaps(selector string, lower, upper []byte) bool {
+	return g.selector == selector && bytes.Compare(g.lower, upper) < 0 && bytes.Compare(g.upper, lower) > 0
 }
 
 // Gaps remembers where scans of one shard stepped over many deleted cells, so that
 // later scans read only what was written there since. Deleted cells otherwise slow
-// every scan until garbage collection. The zero value is ready to use.
+// every scan until garbage collection. A gap stays true whichever replica leads, and
+// whichever shard has its rows. The zero value is ready to use.
 type Gaps struct {
 	mutex sync.Mutex
-	// gaps is oldest first.
-	gaps []*gap
+	// gaps is in the order of addition. Those of one selector are disjoint. The slice
+	// is replaced, never modified.
+	gaps []gap
 }
 
-func (g *Gaps) add(added *gap) {
+// CopyFrom replaces the gaps by those of other.
+func (g *Gaps) CopyFrom(other *Gaps) {
+	gaps := other.listAll()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.gaps = slices.DeleteFunc(g.gaps, func(old *gap) bool {
-		return old.selector == added.selector && old.timestamp <= added.timestamp &&
-			bytes.Compare(old.lower, added.lower) >= 0 && bytes.Compare(old.upper, added.upper) <= 0
-	})
-	g.gaps = append(g.gaps[max(0, len(g.gaps)+1-maxGapCount):], added)
+	g.gaps = gaps
 }
 
-// list returns the gaps that a scan can use, by lower bound.
-func (g *Gaps) list(selector []byte, span lsm.IteratorOptions, timestamp uint64) (usable []*gap) {
+func (g *Gaps) listAll() []gap {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, candidate := range g.gaps {
-		if candidate.selector == string(selector) && candidate.timestamp <= timestamp &&
-			bytes.Compare(candidate.lower, span.Upper) < 0 && bytes.Compare(candidate.upper, span.Lower) > 0 {
+	return g.gaps
+}
+
+// add joins the pages of a long scan, so that a span of any length is one gap.
+func (g *Gaps) add(added gap) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	kept := make([]gap, 0, len(g.gaps)+2)
+	for _, old := range g.gaps {
+		if !old.overlaps(added.selector, added.lower, added.upper) {
+			kept = append(kept, old)
+			continue
+		}
+		if old.firstTimestamp > added.lastTimestamp && old.lastTimestamp > added.lastTimestamp {
+			// A scan of an old snapshot must not displace what current ones use.
+			return
+		}
+		below, above := old, old
+		below.upper, above.lower = added.lower, added.upper
+		for _, remainder := range []gap{below, above} {
+			if bytes.Compare(remainder.lower, remainder.upper) < 0 {
+				kept = append(kept, remainder)
+			}
+		}
+	}
+	// The joined gap has the lesser lastTimestamp, so deletions above that would be read again.
+	if index := slices.IndexFunc(kept, func(old gap) bool {
+		return old.selector == added.selector && bytes.Equal(old.upper, added.lower) &&
+			max(old.firstTimestamp, added.firstTimestamp) <= min(old.lastTimestamp, added.lastTimestamp)
+	}); index >= 0 {
+		previous := kept[index]
+		added = gap{added.selector, previous.lower, added.upper, max(previous.firstTimestamp, added.firstTimestamp), min(previous.lastTimestamp, added.lastTimestamp)}
+		kept = slices.Delete(kept, index, index+1)
+	}
+	g.gaps = append(kept[max(0, len(kept)+1-maxGapCount):], added)
+}
+
+// list returns the parts of the gaps that a scan can use, in key order.
+func (g *Gaps) list(selector []byte, span lsm.IteratorOptions, timestamp uint64) (usable []gap) {
+	for _, candidate := range g.listAll() {
+		if candidate.firstTimestamp <= timestamp && candidate.overlaps(string(selector), span.Lower, span.Upper) {
+			candidate.lower = slices.MaxFunc([][]byte{candidate.lower, span.Lower}, bytes.Compare)
+			candidate.upper = slices.MinFunc([][]byte{candidate.upper, span.Upper}, bytes.Compare)
 			usable = append(usable, candidate)
 		}
 	}
-	slices.SortFunc(usable, func(first, second *gap) int { return bytes.Compare(first.lower, second.lower) })
+	slices.SortFunc(usable, func(first, second gap) int { return bytes.Compare(first.lower, second.lower) })
 	return usable
 }
 
@@ -64,13 +108,16 @@ type gapScan struct {
 	options  *ScanOptions
 	selector []byte
 	// ahead has the gaps that the scan has not passed. changes reads the first one.
-	ahead   []*gap
+	ahead   []gap
 	changes *lsm.Iterator
+	// entered is the last gap for which changes was opened.
+	entered *gap
 
 	// The scan has found nothing from emptyFrom on, at a cost of emptySteps. A nil
-	// emptyFrom stands for the next row.
-	emptyFrom  []byte
-	emptySteps int
+	// emptyFrom stands for the next row. deletionTimestamp is the newest deletion there.
+	emptyFrom         []byte
+	emptySteps        int
+	deletionTimestamp uint64
 	// stepCount is the cost of the whole scan.
 	stepCount int
 	buffer    []byte
@@ -84,6 +131,11 @@ func (r *Reader) startGapScan(options *ScanOptions, selector []byte) gapScan {
 	return s
 }
 
+// recordDeletion is called for a column that is empty from timestamp on.
+func (s *gapScan) recordDeletion(timestamp uint64) {
+	s.deletionTimestamp = max(s.deletionTimestamp, timestamp)
+}
+
 func (s *gapScan) countSteps(count int) {
 	s.stepCount, s.emptySteps = s.stepCount+count, s.emptySteps+count
 }
@@ -93,7 +145,7 @@ func (s *gapScan) countSteps(count int) {
 func (s *gapScan) enterRow(rowPrefix []byte) (isSkipped bool) {
 	if s.emptyFrom == nil {
 		s.buffer = append(s.buffer[:0], rowPrefix...)
-		s.emptyFrom, s.emptySteps = s.buffer, 0
+		s.emptyFrom, s.emptySteps, s.deletionTimestamp = s.buffer, 0, 0
 	}
 	for len(s.ahead) > 0 && bytes.Compare(s.ahead[0].upper, rowPrefix) <= 0 {
 		s.closeChanges()
@@ -102,10 +154,11 @@ func (s *gapScan) enterRow(rowPrefix []byte) (isSkipped bool) {
 	if len(s.ahead) == 0 || bytes.Compare(s.ahead[0].lower, rowPrefix) > 0 {
 		return false
 	}
-	target := s.findChangedRow(s.ahead[0], rowPrefix)
+	target := s.findChangedRow(&s.ahead[0], rowPrefix)
 	if bytes.Compare(target, rowPrefix) <= 0 {
 		return false
 	}
+	s.recordDeletion(s.ahead[0].firstTimestamp)
 	s.reader.advanceTo(append(s.reader.seekKey[:0], target...))
 	return true
 }
@@ -114,13 +167,13 @@ func (s *gapScan) enterRow(rowPrefix []byte) (isSkipped bool) {
 // that key have not been written since the gap was found.
 func (s *gapScan) findChangedRow(current *gap, rowPrefix []byte) []byte {
 	if s.changes == nil {
-		s.changes = s.reader.view.NewIterator(lsm.IteratorOptions{Upper: current.upper, AfterTimestamp: current.timestamp})
+		s.changes = s.reader.view.NewIterator(lsm.IteratorOptions{Upper: current.upper, AfterTimestamp: current.lastTimestamp})
+		s.entered = current
 		s.changes.Seek(rowPrefix)
 		s.countSteps(gapSkipSteps)
 	}
 	for ; s.changes.IsValid(); s.changes.Next() {
-		key := dataKey(s.changes.GetKey())
-		if bytes.Compare(key, rowPrefix) >= 0 && (key.getTimestamp() > current.timestamp || s.stepCount >= maxScannedColumns) {
+		if key := s.changes.GetKey(); bytes.Compare(key, rowPrefix) >= 0 {
 			return key[:getRowPrefixLength(key)]
 		}
 		s.countSteps(1)
@@ -130,16 +183,24 @@ func (s *gapScan) findChangedRow(current *gap, rowPrefix []byte) []byte {
 
 // endEmptyRows is called when the row at upper has a cell, and when the scan ends there.
 func (s *gapScan) endEmptyRows(upper []byte) {
-	if s.emptyFrom != nil && s.emptySteps >= minGapSteps && s.options.Gaps != nil && s.options.IsStable {
-		s.reader.foundGaps = append(s.reader.foundGaps, foundGap{s.options.Gaps, &gap{string(s.selector), bytes.Clone(s.emptyFrom), bytes.Clone(upper), s.options.Timestamp}})
+	lower, lastTimestamp := s.emptyFrom, min(s.options.Timestamp, s.options.StableTimestamp)
+	if s.emptyFrom = nil; lower == nil || s.options.Gaps == nil || lastTimestamp == 0 {
+		return
 	}
-	s.emptyFrom = nil
+	// A gap that is still empty gets a newer timestamp, so that the search for changes
+	// does not read the deletions again once they are merged with later writes.
+	isRenewal := s.entered != nil && s.entered.lastTimestamp < lastTimestamp &&
+		bytes.Compare(lower, s.entered.lower) <= 0 && bytes.Compare(upper, s.entered.upper) >= 0
+	if s.emptySteps >= minGapSteps || isRenewal {
+		found := gap{string(s.selector), bytes.Clone(lower), bytes.Clone(upper), s.deletionTimestamp, lastTimestamp}
+		s.reader.foundGaps = append(s.reader.foundGaps, foundGap{s.options.Gaps, found})
+	}
 }
 
 // foundGap waits for Reader.Close: a failed read also looks empty.
 type foundGap struct {
 	gaps *Gaps
-	*gap
+	gap
 }
 
 func (s *gapScan) closeChanges() {

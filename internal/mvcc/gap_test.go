@@ -40,7 +40,8 @@ func TestGapsChangeNoScan(t *testing.T) {
 				options.Column = []byte("other")
 			}
 			expected := m.scanInPages(options)
-			options.Gaps, options.IsStable = gaps, true
+			// Some scans are ahead of the stable timestamp.
+			options.Gaps, options.StableTimestamp = gaps, m.lastTimestamp-uint64(random.IntN(2)*random.IntN(50))
 			require.Equal(t, expected, m.scanInPages(options), "round %d at %d", round, timestamp)
 		}
 		m.setRow(random.IntN(8)*rowCount/8+random.IntN(2), []Operation{OperationSet, OperationDelete, OperationDelete}[random.IntN(3)])
@@ -55,15 +56,64 @@ func TestScanSkipsGapThatStableScanFound(t *testing.T) {
 	t.Parallel()
 	// Each row also has two outcome records in one column.
 	m, gaps := newEngineWithDeletedRows(t, maxScannedColumns*3/4), &Gaps{}
-	countPages := func(isStable bool) (pageCount int) {
+	countPages := func(stableTimestamp uint64) (pageCount int) {
 		for start := []byte{}; start != nil; pageCount++ {
 			m.read(start, func(reader *Reader) {
-				_, start = reader.Scan(ScanOptions{Family: FamilyCell, Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, IsStable: isStable})
+				_, start = reader.Scan(ScanOptions{Family: FamilyCell, Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: stableTimestamp})
 			})
 		}
 		return pageCount
 	}
-	require.Equal(t, []int{2, 2, 1}, []int{countPages(false), countPages(true), countPages(false)})
+	require.Equal(t, []int{2, 2, 1}, []int{countPages(0), countPages(m.lastTimestamp), countPages(0)})
+}
+
+// Concurrent scans at different timestamps each find every page of a long span.
+func TestPagesOfAnySpanBecomeOneGap(t *testing.T) {
+	t.Parallel()
+	const pageCount, deletionTimestamp = 10 * maxGapCount, 10
+	gaps, getBound := &Gaps{}, func(page int) []byte { return fmt.Appendf(nil, "%05d", page) }
+	for page := range pageCount {
+		for _, timestamp := range []uint64{30, 20, 40} {
+			gaps.add(gap{"c", getBound(page), getBound(page + 1), deletionTimestamp, timestamp})
+		}
+	}
+	expected := []gap{{"c", getBound(0), getBound(pageCount), deletionTimestamp, 20}}
+	require.Equal(t, expected, gaps.gaps)
+
+	gaps.add(gap{"c", getBound(1), getBound(2), 1, deletionTimestamp - 1})
+	require.Equal(t, expected, gaps.gaps, "a scan from before the deletions displaced the gap")
+}
+
+func (m *modelledEngine) countCells(gaps *Gaps, timestamp uint64) (cellCount int) {
+	m.read(nil, func(reader *Reader) {
+		cells, _ := reader.Scan(ScanOptions{Family: FamilyCell, Timestamp: timestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: m.lastTimestamp})
+		cellCount = len(cells)
+	})
+	return cellCount
+}
+
+func TestGapHidesNoCommitAboveStableTimestamp(t *testing.T) {
+	t.Parallel()
+	m, gaps := newEngineWithDeletedRows(t, 2*minGapSteps), &Gaps{}
+	timestamp := m.lastTimestamp + 100
+	require.Equal(t, 1, m.countCells(gaps, timestamp))
+	require.Len(t, gaps.gaps, 1)
+	m.setRow(minGapSteps, OperationSet)
+	require.Equal(t, 2, m.countCells(gaps, timestamp))
+}
+
+// The renewing scan sees none of the deletions, which a scan of an older snapshot must not skip.
+func TestRenewedGapKeepsTimestampOfItsDeletions(t *testing.T) {
+	t.Parallel()
+	m, gaps := newEngineWithDeletedRows(t, 2*minGapSteps), &Gaps{}
+	deletionTimestamp := m.lastTimestamp - 2
+	for range 2 {
+		m.setRow(2*minGapSteps, OperationSet)
+		require.Equal(t, 1, m.countCells(gaps, m.lastTimestamp))
+		require.Len(t, gaps.gaps, 1)
+		require.Equal(t, []uint64{deletionTimestamp, m.lastTimestamp}, []uint64{gaps.gaps[0].firstTimestamp, gaps.gaps[0].lastTimestamp})
+	}
+	require.Equal(t, 1, m.countCells(gaps, deletionTimestamp-1))
 }
 
 // tryScan returns the number of cells in one page of a stable scan.
@@ -71,7 +121,7 @@ func (m *modelledEngine) tryScan(gaps *Gaps, column string) (cellCount int, err 
 	view := m.tree.OpenView()
 	defer view.Close()
 	reader := NewReader(view, nil, MaxRow)
-	cells, _ := reader.Scan(ScanOptions{Family: FamilyCell, Column: []byte(column), Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, IsStable: true})
+	cells, _ := reader.Scan(ScanOptions{Family: FamilyCell, Column: []byte(column), Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: m.lastTimestamp})
 	return len(cells), reader.Close()
 }
 

@@ -123,10 +123,10 @@ type ScanOptions struct {
 	Timestamp uint64
 	// The scan stops at the first row boundary after it reaches either limit.
 	MaxCells, MaxBytes int
-	// Gaps, if set, lets the scan skip deleted cells. It adds to them if IsStable is
-	// set, which says that nothing more can commit at or below Timestamp.
-	Gaps     *Gaps
-	IsStable bool
+	// Gaps, if set, lets the scan skip deleted cells. It adds to them unless
+	// StableTimestamp, at or below which nothing more can commit, is zero.
+	Gaps            *Gaps
+	StableTimestamp uint64
 }
 
 // Scan returns the existing cells or non-zero counters of the reader's rows.
@@ -157,7 +157,10 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 		suffix := r.columnPrefix[rowPrefixLength:]
 		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || suffix[1] != ReservedColumnPrefix)
 		if isSelected && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), options.Timestamp, kindRollup)) {
-			if cell := r.readColumn(options.Family); cell != nil {
+			timestamp := r.getKey().getTimestamp()
+			if cell := r.readColumn(options.Family); cell == nil {
+				gaps.recordDeletion(timestamp)
+			} else {
 				gaps.endEmptyRows(rowPrefix)
 				cell.Row = DecodeRow(rowPrefix)
 				cell.Column, _ = cutEscaped(suffix[1:])

@@ -43,7 +43,6 @@ type leader struct {
 	// Each of these is set while its background job is running.
 	isAdvancingStable, isRollingUp, isScanning, isBackfilling atomic.Bool
 	latches                                                   latchTable
-	gaps                                                      mvcc.Gaps
 
 	mutex           sync.Mutex
 	stableTimestamp uint64

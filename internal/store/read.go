@@ -71,7 +71,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 			isLongSum = true
 			l.requestRollup(row, column)
 		}
-		l.fillResponse(reader, request, response, response.Timestamp <= stable)
+		l.fillResponse(reader, request, response, stable)
 	})
 	if err == nil && isStableSum && isLongSum {
 		l.storeStableSum(request.Keys[0], stable, response.Cells[0])
@@ -116,7 +116,7 @@ func validateRead(c call, request *pb.ReadRequest) error {
 	}
 }
 
-func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, isStable bool) {
+func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, stableTimestamp uint64) {
 	if request.SinceTimestamp != 0 {
 		response.Changes, response.ResumeRow, response.SplitRows = reader.ScanChanges(mvcc.ChangeOptions{
 			Column: request.Column, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
@@ -130,7 +130,7 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 	if len(request.Keys) == 0 {
 		response.Cells, response.ResumeRow = reader.Scan(mvcc.ScanOptions{
 			Family: family, Column: request.Column, Timestamp: response.Timestamp, MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
-			Gaps: &l.gaps, IsStable: isStable,
+			Gaps: &l.replica.gaps, StableTimestamp: stableTimestamp,
 		})
 		return
 	}

@@ -23,6 +23,7 @@ type replica struct {
 	state atomic.Pointer[pb.ShardState]
 	// leader is nil unless this replica leads.
 	leader atomic.Pointer[leader]
+	gaps   mvcc.Gaps
 
 	// applyMutex is held while entries are applied. The apply goroutine may read
 	// writer without it.

@@ -104,7 +104,10 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 				standing = multiraft.NewGroupStanding()
 			}
 			a.store.indexReplica(a.replica)
-			return a.store.startReplica(command.RightShardId, standing, wasLeader)
+			if err = a.store.startReplica(command.RightShardId, standing, wasLeader); err == nil {
+				a.store.findReplica(command.Row).gaps.CopyFrom(&a.gaps)
+			}
+			return err
 		})
 	})
 }
