@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -22,11 +20,7 @@ type writeBuffer struct {
 	writes []write
 	// The first sortedCount writes are sorted, with at most one for each target.
 	sortedCount int
-	// runs and spareWrites are scratch space of mergeRuns; rows and bounds, of encode.
-	runs        []sortedRun
-	spareWrites []write
-	rows        [][]byte
-	bounds      []rowBound
+	scratchSpace
 	// readVersions has the stored versions that a copy may refer to, by the address
 	// of their value.
 	readVersions map[*byte]readVersion
@@ -34,6 +28,13 @@ type writeBuffer struct {
 	copiedValues map[uint32][]byte
 	// err is the first invalid write. Commit reports it.
 	err error
+}
+
+// scratchSpace is the memory of sorting and encoding, which is reused with the buffer.
+type scratchSpace struct {
+	runs                    []sortedRun
+	spareWrites, tiedWrites []write
+	encoded                 encodedRows
 }
 
 const (
@@ -52,8 +53,8 @@ var (
 
 // release makes the buffer available for reuse. Nothing may refer to it afterwards.
 func (b *writeBuffer) release() {
-	clear(b.rows)
-	*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], runs: b.runs, spareWrites: b.spareWrites, rows: b.rows[:0], bounds: b.bounds}
+	clear(b.encoded.rows)
+	*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], scratchSpace: b.scratchSpace}
 	switch arenaBytes := int64(cap(b.arena)); {
 	case arenaBytes < minLargeArenaBytes:
 		writeBufferPool.Put(b)
@@ -73,7 +74,7 @@ func (b *writeBuffer) growArena(byteCount int) {
 		case large := <-largeBuffers:
 			pooledArenaBytes.Add(-int64(cap(large.arena)))
 			b.arena, b.writes = append(large.arena, b.arena...), append(large.writes, b.writes...)
-			b.runs, b.spareWrites, b.rows, b.bounds = large.runs, large.spareWrites, large.rows, large.bounds
+			b.scratchSpace = large.scratchSpace
 		default:
 		}
 	}
@@ -162,33 +163,34 @@ func (b *writeBuffer) appendCopy(key Key, reference mvcc.Reference, value []byte
 }
 
 // sortWrites keeps the last set or delete of each cell, and one sum for each counter.
-func (b *writeBuffer) sortWrites() {
-	if b.sortedCount == len(b.writes) {
-		return
-	}
-	b.mergeRuns()
-	combined := b.writes[:0]
+// It visits the result in order.
+func (b *writeBuffer) sortWrites(visit func(write)) {
+	combined := slices.Grow(b.spareWrites[:0], len(b.writes))
+	// last is the newest write of its target so far. sum has the older deltas.
+	var last write
 	var sum mvcc.Vector
-	for low, high := 0, 0; low < len(b.writes); low = high {
-		for high++; high < len(b.writes) && b.hasSameTarget(b.writes[low], b.writes[high]); {
-			high++
-		}
-		last := b.writes[high-1]
-		if last.operation == mvcc.OperationAdd && high-low > 1 {
-			sum = sum[:0]
-			for _, w := range b.writes[low:high] {
-				sum = sum.AddEncoded(b.getMutation(w).Value)
-			}
+	endTarget := func() {
+		if len(sum) > 0 {
 			address := b.arena[last.offset:][:int(last.rowLength)+int(last.columnLength)]
-			last.offset = uint32(len(b.arena))
+			sum, last.offset = sum.AddEncoded(b.getMutation(last).Value), uint32(len(b.arena))
 			b.arena = sum.AppendEncoded(append(b.arena, address...))
-			last.valueLength = uint32(len(b.arena)-len(address)) - last.offset
+			sum, last.valueLength = sum[:0], uint32(len(b.arena)-len(address))-last.offset
 		}
-		if last.operation != mvcc.OperationAdd || last.valueLength > 0 {
+		if last.rowLength > 0 && (last.operation != mvcc.OperationAdd || last.valueLength > 0) {
 			combined = append(combined, last)
+			visit(last)
 		}
 	}
-	b.writes, b.sortedCount = combined, len(combined)
+	b.visitSorted(func(w write) {
+		if !b.hasSameTarget(last, w) {
+			endTarget()
+		} else if w.operation == mvcc.OperationAdd {
+			sum = sum.AddEncoded(b.getMutation(last).Value)
+		}
+		last = w
+	})
+	endTarget()
+	b.writes, b.spareWrites, b.sortedCount = combined, b.writes, len(combined)
 }
 
 // listWritesFrom returns the sorted writes at or after a cell.
@@ -196,7 +198,9 @@ func (b *writeBuffer) listWritesFrom(row, column []byte) []write {
 	if b == nil {
 		return nil
 	}
-	b.sortWrites()
+	if b.sortedCount < len(b.writes) {
+		b.sortWrites(func(write) {})
+	}
 	index, _ := slices.BinarySearchFunc(b.writes, row, func(w write, row []byte) int {
 		return cmp.Or(bytes.Compare(b.getRow(w), row), bytes.Compare(b.getMutation(w).Column, column))
 	})
@@ -268,85 +272,4 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte,
 		return stored
 	}
 	return append(merged, stored...)
-}
-
-// encodedRows divides the sorted writes of a buffer into rows. It aliases the buffer,
-// so a request must have copies of its rows: the request can outlive the buffer.
-type encodedRows struct {
-	buffer *writeBuffer
-	rows   [][]byte
-	// bounds has the start of each row, and the end of the last.
-	bounds []rowBound
-	// primaryIndex is a row that sets or deletes a cell, or else the first that has more
-	// than read locks. It is negative if there is no such row.
-	primaryIndex int
-}
-
-type rowBound struct {
-	writeIndex int
-	// byteCount is at least the size of the batch of the rows before the bound.
-	byteCount int
-}
-
-func (b *writeBuffer) encode() (*encodedRows, error) {
-	if b.err != nil {
-		return nil, b.err
-	}
-	b.sortWrites()
-	const maxMutationFramingBytes, maxRowFramingBytes = 7, 10
-	encoded := &encodedRows{buffer: b, rows: b.rows[:0], bounds: append(b.bounds[:0], rowBound{}), primaryIndex: -1}
-	// sharedLength is what the current row shares with the previous one.
-	byteCount, mutationBytes, sharedLength := 0, 0, 0
-	// Large transactions all begin in the same shard, which would decide every one of
-	// them and answer every check of their locks.
-	const minRandomPrimaryWrites = 64
-	lastPrimaryWrite, firstWrittenRow := 0, -1
-	if len(b.writes) >= minRandomPrimaryWrites {
-		lastPrimaryWrite = rand.N(len(b.writes))
-	}
-	for index, w := range b.writes {
-		if (encoded.primaryIndex < 0 || index <= lastPrimaryWrite) && w.operation.GetTargetKind() == mvcc.OperationSet {
-			encoded.primaryIndex = len(encoded.rows)
-		}
-		if firstWrittenRow < 0 && w.operation != mvcc.OperationReadLock {
-			firstWrittenRow = len(encoded.rows)
-		}
-		mutationBytes += int(w.columnLength) + int(w.valueLength) + maxMutationFramingBytes
-		row := b.getRow(w)
-		var nextRow []byte
-		if index+1 < len(b.writes) {
-			nextRow = b.getRow(b.writes[index+1])
-		}
-		nextSharedLength := lsm.CountSharedBytes(row, nextRow)
-		if nextSharedLength == len(row) && len(nextRow) == len(row) {
-			continue
-		}
-		if mutationBytes > MaxRowWriteBytes {
-			return nil, fmt.Errorf("%w: it writes %d bytes to the row of %s; the limit is %d", ErrTooLarge, mutationBytes, decodeKey(row, b.getMutation(w).Column), MaxRowWriteBytes)
-		}
-		byteCount += len(row) - sharedLength + mutationBytes + maxRowFramingBytes
-		mutationBytes, sharedLength = 0, nextSharedLength
-		encoded.rows, encoded.bounds = append(encoded.rows, slices.Clip(row)), append(encoded.bounds, rowBound{index + 1, byteCount})
-	}
-	b.rows, b.bounds, encoded.primaryIndex = encoded.rows, encoded.bounds, max(encoded.primaryIndex, firstWrittenRow)
-	return encoded, nil
-}
-
-// countBytes returns at least the size of the batch of rows[low:high].
-func (e *encodedRows) countBytes(low, high int) int {
-	return len(e.rows[low]) + e.bounds[high].byteCount - e.bounds[low].byteCount
-}
-
-// buildBatch returns the batch of rows[low:high], which does not alias the buffer.
-func (e *encodedRows) buildBatch(low, high int) mvcc.Batch {
-	batch, mutations := make(mvcc.Batch, 0, e.countBytes(low, high)), make(mvcc.Mutations, 0, 128)
-	var previousRow []byte
-	for index := low; index < high; index++ {
-		mutations = mutations[:0]
-		for _, w := range e.buffer.writes[e.bounds[index].writeIndex:e.bounds[index+1].writeIndex] {
-			mutations = mutations.Append(e.buffer.getMutation(w))
-		}
-		batch, previousRow = batch.Append(previousRow, e.rows[index], mutations), e.rows[index]
-	}
-	return batch
 }

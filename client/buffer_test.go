@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 )
 
-func TestMergeRunsMatchesStableSort(t *testing.T) {
+func TestVisitSortedMatchesStableSort(t *testing.T) {
 	anyRow := rapid.StringMatching(`(a{12}|a{13}|a{14}|a{30})?[\x00ab]{0,3}`)
 	anyOperation := rapid.SampledFrom([]mvcc.Operation{mvcc.OperationSet, mvcc.OperationDelete, mvcc.OperationAdd})
 	rapid.Check(t, func(t *rapid.T) {
@@ -29,8 +29,9 @@ func TestMergeRunsMatchesStableSort(t *testing.T) {
 				bytes.Compare(buffer.getMutation(first).Column, buffer.getMutation(second).Column),
 				cmp.Compare(first.operation.GetTargetKind(), second.operation.GetTargetKind()))
 		})
-		buffer.mergeRuns()
-		require.Equal(t, expected, buffer.writes)
+		var actual []write
+		buffer.visitSorted(func(w write) { actual = append(actual, w) })
+		require.Equal(t, expected, actual)
 	})
 }
 
