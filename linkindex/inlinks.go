@@ -76,10 +76,12 @@ type InlinkCount struct {
 // a count before its link, since the transaction sorts ascending rows faster.
 type inlinkWriter struct {
 	transaction client.ReadWriter
-	rows        stringArena
-	value       []byte
-	// origin is that of the last target, and originKey its URL key.
-	origin, originKey string
+	// row and value are reused, since the transaction copies them.
+	row, value []byte
+	// origin is that of the last target. row starts with its URL key, of originKeyLength bytes.
+	origin          string
+	originKeyLength int
+	origins         stringArena
 }
 
 // The deltas are shared because a variadic call through an interface allocates.
@@ -105,24 +107,20 @@ func (w *inlinkWriter) removeLink(sourceKey, target string) {
 	w.transaction.Delete(linkKey)
 }
 
+// buildKeys returns keys that are valid until its next call. It does not keep target.
 func (w *inlinkWriter) buildKeys(sourceKey, target string) (linkKey, countKey client.Key) {
-	builder := w.rows.beginString(len(target) + len(inlinkSeparator) + len(sourceKey) + 1)
 	if !hasOrigin(target, w.origin) {
-		w.origin = getOrigin(target)
-		writeURLKey(builder, w.origin)
-		w.originKey = w.rows.endString()
-	} else {
-		builder.WriteString(w.originKey)
+		w.origin = w.origins.copyString(getOrigin(target))
+		writeURLKey(w.origins.beginString(len(w.origin)), w.origin)
+		w.row = append(w.row[:0], w.origins.endString()...)
+		w.originKeyLength = len(w.row)
 	}
-	builder.WriteString(target[len(w.origin):])
-	targetKey := w.rows.endString()
-	builder.WriteString(inlinkSeparator)
-	countRow := w.rows.endString()
-	marker, rest := cutRelativeSourceKey(targetKey, sourceKey)
-	builder.WriteByte(marker)
-	builder.WriteString(rest)
-	return client.Key{Table: inlinkTable, Row: w.rows.endString(), Column: valueColumn},
-		client.Key{Table: inlinkTable, Row: countRow, Column: valueColumn}
+	w.row = append(w.row[:w.originKeyLength], target[len(w.origin):]...)
+	countRowLength := len(w.row) + len(inlinkSeparator)
+	marker, rest := cutRelativeSourceKey(aliasString(w.row), sourceKey)
+	w.row = append(append(append(w.row, inlinkSeparator...), marker), rest...)
+	row := aliasString(w.row)
+	return client.Key{Table: inlinkTable, Row: row, Column: valueColumn}, client.Key{Table: inlinkTable, Row: row[:countRowLength], Column: valueColumn}
 }
 
 func (w *inlinkWriter) setValue(linkKey client.Key, anchor []byte, rel crawl.Rel) {

@@ -88,7 +88,7 @@ func (d *inlinkDecoder) decodeLink(key client.Key, write client.Write) (Inlink, 
 	case write.IsDelete:
 		return Inlink{Target: d.target, Source: source}, nil
 	default:
-		return Inlink{Target: d.target, Source: source, Rel: crawl.Rel(write.Value[0]) &^ updateFlag, Anchor: d.texts.copyBytes(write.Value[1:])}, nil
+		return Inlink{Target: d.target, Source: source, Rel: crawl.Rel(write.Value[0]) &^ updateFlag, Anchor: d.texts.copyString(aliasString(write.Value[1:]))}, nil
 	}
 }
 

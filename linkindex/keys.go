@@ -3,6 +3,7 @@ package linkindex
 import (
 	"encoding/binary"
 	"strings"
+	"unsafe"
 )
 
 // The tables and columns. Names are short because every cell carries them.
@@ -179,7 +180,12 @@ func (a *stringArena) beginString(byteCount int) *strings.Builder {
 
 func (a *stringArena) endString() string { return a.chunk.String()[a.start:] }
 
-func (a *stringArena) copyBytes(content []byte) string {
-	a.beginString(len(content)).Write(content)
+func (a *stringArena) copyString(text string) string {
+	a.beginString(len(text)).WriteString(text)
 	return a.endString()
+}
+
+// aliasString returns a string that is valid until content is modified.
+func aliasString(content []byte) string {
+	return unsafe.String(unsafe.SliceData(content), len(content))
 }

@@ -79,6 +79,7 @@ func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 			sources[0] = targets[0] + rapid.StringMatching(`[a-c]{0,2}`).Draw(t, "suffix")
 		}
 		linkA, countA := writer.buildKeys(encodeURLKey(sources[0]), targets[0])
+		linkA.Row, countA.Row = strings.Clone(linkA.Row), strings.Clone(countA.Row)
 		linkB, countB := writer.buildKeys(encodeURLKey(sources[1]), targets[1])
 		require.Equal(t, encodeURLKey(targets[0])+inlinkSeparator, countA.Row)
 		require.Equal(t, encodeURLKey(targets[1])+inlinkSeparator, countB.Row)
@@ -132,7 +133,7 @@ func TestArenaStringsSurviveLaterAllocations(t *testing.T) {
 	var expected, actual []string
 	for index := range 200 {
 		text := strings.Repeat(string(rune('a'+index%26)), index*index)
-		expected, actual = append(expected, text), append(actual, arena.copyBytes([]byte(text)))
+		expected, actual = append(expected, text), append(actual, arena.copyString(text))
 	}
 	require.Equal(t, expected, actual)
 }

@@ -66,7 +66,6 @@ type pageDiffer struct {
 	transaction client.ReadWriter
 	domains     *domain.Resolver
 	inlinks     inlinkWriter
-	targets     stringArena
 	// writtenBytes estimates the size of the writes so far.
 	writtenBytes int
 
@@ -74,6 +73,7 @@ type pageDiffer struct {
 	// Links are sorted, so consecutive targets usually have the same origin.
 	lastOrigin      string
 	lastOriginDelta *domainDelta
+	origins         stringArena
 
 	// The page being indexed.
 	row             string
@@ -144,15 +144,19 @@ func (d *pageDiffer) diffLinks() error {
 		}
 		switch {
 		case order < 0:
-			target := d.copyTarget(&d.indexed)
+			target := d.takeTarget(&d.indexed)
 			d.inlinks.removeLink(d.row, target)
 			d.addDomainLinks(target, -1)
 		case order > 0:
-			target := d.copyTarget(&d.source)
+			target := d.takeTarget(&d.source)
 			d.inlinks.addLink(d.row, target, d.source.anchor, d.source.rel)
 			d.addDomainLinks(target, 1)
 		case d.indexed.rel != d.source.rel || !bytes.Equal(d.indexed.anchor, d.source.anchor):
-			d.inlinks.updateLink(d.row, d.copyTarget(&d.source), d.source.anchor, d.source.rel)
+			d.inlinks.updateLink(d.row, d.takeTarget(&d.source), d.source.anchor, d.source.rel)
+		}
+		// Equal targets decode equal bytes to equal links, so the rest has not changed.
+		if order == 0 && d.indexed.unreadLinkCount == d.source.unreadLinkCount && bytes.Equal(d.indexed.unread, d.source.unread) {
+			break
 		}
 		if order <= 0 {
 			hasOld = d.indexed.readLink()
@@ -164,10 +168,11 @@ func (d *pageDiffer) diffLinks() error {
 	return cmp.Or(d.indexed.err, d.source.err)
 }
 
-// copyTarget returns the current target of page and accounts for its writes.
-func (d *pageDiffer) copyTarget(page *pageDecoder) string {
+// takeTarget accounts for the writes of the current link of page, and returns its
+// target, which is valid until the next link is read.
+func (d *pageDiffer) takeTarget(page *pageDecoder) string {
 	d.writtenBytes += 2*len(page.target) + len(d.row) + len(page.anchor)
-	return d.targets.copyBytes(page.target)
+	return aliasString(page.target)
 }
 
 func (d *pageDiffer) addDomainLinks(target string, linkCount int64) {
@@ -182,13 +187,14 @@ func (d *pageDiffer) addDomainLinks(target string, linkCount int64) {
 // getDomainDelta returns the same pointer for all URLs of one domain.
 func (d *pageDiffer) getDomainDelta(url string) *domainDelta {
 	if !hasOrigin(url, d.lastOrigin) {
-		name := d.domains.GetDomain(urlnorm.GetHost(url))
+		d.lastOrigin = d.origins.copyString(getOrigin(url))
+		name := d.domains.GetDomain(urlnorm.GetHost(d.lastOrigin))
 		delta := d.domainDeltas[name]
 		if delta == nil {
 			delta = new(domainDelta)
 			d.domainDeltas[name] = delta
 		}
-		d.lastOrigin, d.lastOriginDelta = getOrigin(url), delta
+		d.lastOriginDelta = delta
 	}
 	return d.lastOriginDelta
 }
