@@ -247,7 +247,7 @@ func (b *writeBuffer) overlayCell(family mvcc.Family, address, stored *pb.Cell) 
 }
 
 // overlayScan merges the buffered writes to the rows [start, end) into a page.
-func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte, stored []*pb.Cell) []*pb.Cell {
+func (b *writeBuffer) overlayScan(family mvcc.Family, start, end []byte, rows Range, stored []*pb.Cell) []*pb.Cell {
 	var merged []*pb.Cell
 	for _, w := range b.listWritesFrom(start, nil) {
 		mutation := b.getMutation(w)
@@ -255,7 +255,7 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end, column []byte,
 		if bytes.Compare(cell.Row, end) >= 0 {
 			break
 		}
-		isSelected := bytes.Equal(cell.Column, column) || (len(column) == 0 && cell.Column[0] != mvcc.ReservedColumnPrefix)
+		isSelected := string(cell.Column) == rows.Column || (rows.Column == "" && (rows.IncludesReserved || cell.Column[0] != mvcc.ReservedColumnPrefix))
 		if !isSelected || !isInFamily(mutation, family) {
 			continue
 		}

@@ -72,6 +72,8 @@ type Range struct {
 	End string
 	// Column is empty for all columns.
 	Column string
+	// IncludesReserved adds the reserved columns to a Scan or ScanCounters of all columns.
+	IncludesReserved bool
 	// Limit is the greatest number of results, or zero for no limit.
 	Limit int
 }

@@ -187,7 +187,7 @@ func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Fami
 				pageSize = min(rows.Limit-resultCount, maxScanPageSize)
 			}
 			var cells []*pb.Cell
-			cells, start, err = r.scanPage(ctx, family, start, end, []byte(rows.Column), pageSize, sum)
+			cells, start, err = r.scanPage(ctx, family, start, end, rows, pageSize, sum)
 			for _, cell := range cells {
 				key := Key{Table: rows.Table, Row: string(cell.Row[len(rows.Table)+1:]), Column: rows.Column}
 				if rows.Column == "" {
@@ -206,12 +206,12 @@ func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Fami
 }
 
 // scanPage returns the cells of the rows [start, next), which lie in one shard.
-func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end, column []byte, limit int, sum *pendingSum) (cells []*pb.Cell, next []byte, err error) {
+func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end []byte, rows Range, limit int, sum *pendingSum) (cells []*pb.Cell, next []byte, err error) {
 	needsSum := sum != nil && sum.result == nil
 	response, err := r.router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
 		next = routing.MinRow(shardEnd, end)
 		request := r.clock.newRequest(family == mvcc.FamilyCounter)
-		request.Column, request.Limit = column, uint32(limit)
+		request.Column, request.IncludesReserved, request.Limit = []byte(rows.Column), rows.IncludesReserved, uint32(limit)
 		if needsSum {
 			request.SumColumn = sum.column
 		}
@@ -230,5 +230,5 @@ func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end, c
 	if len(response.Read.ResumeRow) > 0 {
 		next = response.Read.ResumeRow
 	}
-	return r.writes.overlayScan(family, start, next, column, response.Read.Cells), next, nil
+	return r.writes.overlayScan(family, start, next, rows, response.Read.Cells), next, nil
 }

@@ -429,6 +429,68 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/scan:
+    get:
+      operationId: scanTable
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: List the raw cells, counters, locks or notifications of a table
+      description: Rows, columns and values are written with the escapes of a Go string, in parameters too. Cells and counters are read at a fresh snapshot by default; locks and notifications, as they are now.
+      parameters:
+        - {name: table, in: query, required: true, schema: {type: string, minLength: 1}, example: pg}
+        - {name: kind, in: query, schema: {type: string, enum: [cells, counters, locks, notifications], default: cells}}
+        - {name: start, in: query, description: The first row., schema: {type: string}}
+        - {name: end, in: query, description: The row before which to stop., schema: {type: string}}
+        - {name: prefix, in: query, description: The first bytes of every row. It excludes `start` and `end`., schema: {type: string}}
+        - {name: column, in: query, description: The only column to list., schema: {type: string}}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page of entries, which also ends after 8 MiB.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ScanResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/observers:
+    get:
+      operationId: listObservers
+      security: [{token: [read]}]
+      tags: [operations]
+      summary: List the registered observers
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The observers, by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ObserversResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/remove-observer:
+    post:
+      operationId: removeObserver
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Unregister an observer other than the link index's, and drop its notifications
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string, minLength: 1}, example: rd_pages}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: No shard has the observer.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/drain:
     post:
       operationId: drainStore
@@ -945,6 +1007,47 @@ components:
         blocked_count: {$ref: "#/components/schemas/Count", description: Pages whose last run failed. They are not part of `backlog`.}
         quarantined_count: {$ref: "#/components/schemas/Count", description: Those of them that are quarantined.}
         blocked_rows: {type: array, items: {$ref: "#/components/schemas/BlockedRow"}, description: The oldest 20 of each shard.}
+    ScanResponse:
+      type: object
+      required: [entries]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Timestamp", description: Absent for locks and notifications.}
+        entries:
+          type: array
+          items:
+            type: object
+            required: [row, column]
+            properties:
+              row: {type: string}
+              column: {type: string}
+              timestamp: {$ref: "#/components/schemas/Timestamp", description: "The commit of a cell, the start of a lock's transaction, or that of a notification."}
+              value: {type: string, description: Of a cell.}
+              sums: {type: array, items: {type: integer, format: int64}, description: Of a counter.}
+              operation: {type: string, enum: [set, delete, copy, add, notify, read], description: Of a lock.}
+              primary: {type: string, description: "The row that decides a lock, as `table:row`."}
+              observer: {type: string, description: Of a notification.}
+              state: {type: string, enum: [ready, claimed, blocked, quarantined], description: Of a notification.}
+              cause: {type: string, description: Why a row is blocked or quarantined.}
+        next_cursor: {type: string, description: Absent on the last page.}
+    ObserversResponse:
+      type: object
+      required: [observers]
+      properties:
+        observers:
+          type: array
+          items:
+            type: object
+            required: [name, table, column, processed, backfilling, backlog, blocked_count, quarantined_count]
+            properties:
+              name: {type: string}
+              table: {type: string}
+              column: {type: string}
+              processed: {$ref: "#/components/schemas/Timestamp", description: The watermark of the observed column. It is 0 during a backfill.}
+              backfilling: {type: boolean}
+              backlog: {$ref: "#/components/schemas/Count"}
+              blocked_count: {$ref: "#/components/schemas/Count"}
+              quarantined_count: {$ref: "#/components/schemas/Count"}
+              error: {type: string, description: Why the progress could not be read.}
     ShardState:
       type: string
       enum: [unavailable, degraded, moving, healthy]

@@ -13,6 +13,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
@@ -28,6 +29,8 @@ var typeBySchemaName = map[string]any{
 	"InlinksResponse":    api.InlinksResponse{},
 	"LookupRequest":      api.LookupRequest{},
 	"LookupResponse":     api.LookupResponse{},
+	"ObserversResponse":  api.ObserversResponse{},
+	"ScanResponse":       api.ScanResponse{},
 	"OverviewResponse":   api.OverviewResponse{},
 	"ShardsResponse":     api.ShardsResponse{},
 	"PageResponse":       api.PageResponse{},
@@ -128,6 +131,10 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	for _, target := range []string{
 		"/v1/ready",
 		"/v1/status",
+		"/v1/observers",
+		"/v1/scan?table=pg&limit=1",
+		"/v1/scan?table=dm&kind=counters",
+		"/v1/scan?table=pg&kind=locks",
 		"/v1/overview?since_ms=1",
 		"/v1/shards?filter=pg&state=healthy&order=size&offset=1&limit=2",
 		"/v1/count?url=http://target.com/&indexed_through=" + timestamp,
@@ -161,6 +168,9 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 			require.Subset(t, slices.Collect(maps.Keys(properties)), slices.Collect(maps.Keys(row)), fileName)
 		}
 	}
+
+	require.NoError(t, cluster.NewClient().Subscribe(t.Context(), client.Subscription{Observer: "other", Table: "t", Column: "c"}))
+	send(http.MethodPost, "/v1/remove-observer?name=other", "", "")
 
 	spare := cluster.AddStore()
 	// A new coordinator refuses the command until it has heard from the stores.

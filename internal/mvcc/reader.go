@@ -118,9 +118,10 @@ func (r *Reader) ComputeRollup(row, column []byte, timestamp uint64) *pb.KeyValu
 // ScanOptions selects what a scan returns.
 type ScanOptions struct {
 	Family Family
-	// Column is empty for all columns that are not reserved.
-	Column    []byte
-	Timestamp uint64
+	// Column is empty for all columns: the reserved ones only with IncludesReserved.
+	Column           []byte
+	IncludesReserved bool
+	Timestamp        uint64
 	// The scan stops at the first row boundary after it reaches either limit.
 	MaxCells, MaxBytes int
 	// Gaps, if set, lets the scan skip deleted cells. It adds to them unless
@@ -138,6 +139,10 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 	}
 	var rowPrefix []byte
 	byteCount := 0
+	if options.IncludesReserved {
+		// A gap may have reserved cells.
+		options.Gaps = nil
+	}
 	r.startScan()
 	gaps := r.startGapScan(&options, selector)
 	defer gaps.closeChanges()
@@ -155,7 +160,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		suffix := r.columnPrefix[rowPrefixLength:]
-		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || suffix[1] != ReservedColumnPrefix)
+		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || options.IncludesReserved || suffix[1] != ReservedColumnPrefix)
 		if isSelected && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), options.Timestamp, kindRollup)) {
 			timestamp := r.getKey().getTimestamp()
 			if cell := r.readColumn(options.Family); cell == nil {

@@ -130,7 +130,7 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 	if len(request.Keys) == 0 {
 		response.Cells, response.ResumeRow = reader.Scan(mvcc.ScanOptions{
 			Family: family, Column: request.Column, Timestamp: response.Timestamp, MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
-			Gaps: &l.replica.gaps, StableTimestamp: stableTimestamp,
+			Gaps: &l.replica.gaps, StableTimestamp: stableTimestamp, IncludesReserved: request.IncludesReserved,
 		})
 		return
 	}

@@ -1088,8 +1088,10 @@ type ReadRequest struct {
 	// If not zero, a scan returns the changes to both cells and counters that
 	// committed in (since_timestamp, timestamp], and ignores limit.
 	SinceTimestamp uint64 `protobuf:"varint,15,opt,name=since_timestamp,json=sinceTimestamp,proto3" json:"since_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A scan of all columns returns the reserved ones too.
+	IncludesReserved bool `protobuf:"varint,60,opt,name=includes_reserved,json=includesReserved,proto3" json:"includes_reserved,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1183,6 +1185,13 @@ func (x *ReadRequest) GetSinceTimestamp() uint64 {
 		return x.SinceTimestamp
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIncludesReserved() bool {
+	if x != nil {
+		return x.IncludesReserved
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -2600,7 +2609,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12-\n" +
-	"\x12original_timestamp\x18\x05 \x01(\x04R\x11originalTimestamp\"\xb1\x02\n" +
+	"\x12original_timestamp\x18\x05 \x01(\x04R\x11originalTimestamp\"\xde\x02\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1d\n" +
@@ -2612,7 +2621,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0fmax_value_bytes\x18\a \x01(\rR\rmaxValueBytes\x12\x1d\n" +
 	"\n" +
 	"sum_column\x18\b \x01(\fR\tsumColumn\x12'\n" +
-	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\"\xeb\x01\n" +
+	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\x12+\n" +
+	"\x11includes_reserved\x18< \x01(\bR\x10includesReserved\"\xeb\x01\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +

@@ -410,6 +410,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.Limit = m.Limit
 	r.MaxValueBytes = m.MaxValueBytes
 	r.SinceTimestamp = m.SinceTimestamp
+	r.IncludesReserved = m.IncludesReserved
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*Cell, len(rhs))
 		for k, v := range rhs {
@@ -1766,6 +1767,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if this.SinceTimestamp != that.SinceTimestamp {
+		return false
+	}
+	if this.IncludesReserved != that.IncludesReserved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3323,6 +3327,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesReserved {
+		i--
+		if m.IncludesReserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SinceTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceTimestamp))
@@ -5031,6 +5047,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	}
 	if m.SinceTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceTimestamp))
+	}
+	if m.IncludesReserved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7744,6 +7763,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12745,6 +12784,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

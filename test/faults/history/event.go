@@ -50,11 +50,12 @@ type Allocation struct {
 // Range selects the rows [Start, End) of a table. An empty End is the end of the
 // table, an empty Column is every column, and a zero Limit is no limit.
 type Range struct {
-	Table  string `json:"table"`
-	Start  string `json:"start,omitempty"`
-	End    string `json:"end,omitempty"`
-	Column string `json:"column,omitempty"`
-	Limit  int    `json:"limit,omitempty"`
+	Table            string `json:"table"`
+	Start            string `json:"start,omitempty"`
+	End              string `json:"end,omitempty"`
+	Column           string `json:"column,omitempty"`
+	IncludesReserved bool   `json:"includes_reserved,omitempty"`
+	Limit            int    `json:"limit,omitempty"`
 }
 
 func (r *Range) isWholeTable() bool { return r != nil && r.Start == "" && r.End == "" && r.Limit == 0 }

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+func newObserversCommand() *cobra.Command {
+	command, options := newClientCommand(&cobra.Command{
+		Use:   "observers",
+		Short: "List the registered observers with their lag and backlog",
+		Args:  requireNoArguments,
+	}, printObservers)
+	options.timeout = defaultQueryTimeout
+	addDurationFlag(command, &options.timeout, "timeout", "fail after this long; 0 means never")
+	return command
+}
+
+func printObservers(ctx context.Context, connection *connection, _ []string) error {
+	response, err := callGateway(ctx, connection, connection.gateway.ListObservers)
+	if err != nil {
+		return err
+	}
+	return connection.printResult(response, func(rows table) {
+		rows.addRow("OBSERVER", "TABLE", "COLUMN", "BACKLOG", "BLOCKED", "QUARANTINED", "LAG")
+		for _, status := range response.Observers {
+			rows.addRow(status.Name, status.Table, status.Column, status.Backlog, status.BlockedCount, status.QuarantinedCount, describeLag(status))
+		}
+	})
+}
+
+func describeLag(status api.ObserverStatus) string {
+	switch {
+	case status.Error != "":
+		return "unknown: " + status.Error
+	case status.IsBackfilling:
+		return "backfilling"
+	default:
+		return formatDuration(max(time.Since(status.Processed.Time()), 0))
+	}
+}
+
+func newRemoveObserverCommand() *cobra.Command {
+	command, options := newClientCommand(&cobra.Command{
+		Use:   "remove-observer NAME",
+		Short: "Unregister an observer that a program has added",
+		Long: `Unregister the observer NAME and drop its pending notifications. What it has
+written stays, and is no longer updated. Stop its workers first. An observer without
+a worker stops ingest once its backlog is at the limit.`,
+		Example: "  cutwater remove-observer rd_pages",
+		Args:    requireOneArgument("NAME"),
+	}, func(ctx context.Context, connection *connection, arguments []string) error {
+		name := arguments[0]
+		_, err := callGateway(ctx, connection, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, connection.gateway.RemoveObserver(ctx, name)
+		})
+		if err != nil {
+			return fmt.Errorf("remove-observer: %w", err)
+		}
+		return connection.printResult(map[string]string{"observer": name, "state": "removed"}, func(rows table) { rows.addRow(name + " is removed") })
+	})
+	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
+	return command
+}

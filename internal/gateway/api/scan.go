@@ -1,0 +1,91 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// The kinds of entry that a scan lists.
+const (
+	ScanCells         = "cells"
+	ScanCounters      = "counters"
+	ScanLocks         = "locks"
+	ScanNotifications = "notifications"
+)
+
+// ListScanKinds returns the kinds, the default first.
+func ListScanKinds() []string { return []string{ScanCells, ScanCounters, ScanLocks, ScanNotifications} }
+
+// ScanRange selects entries of one table. Its bytes, like those of a ScanEntry, are
+// written with the escapes of a Go string. Prefix excludes Start and End.
+type ScanRange struct {
+	Kind, Table, Start, End, Prefix, Column string
+}
+
+// ScanEntry is a cell, a counter, a lock or a notification.
+type ScanEntry struct {
+	Row    string `json:"row"`
+	Column string `json:"column"`
+	// Timestamp is the commit of a cell, the start of a lock's transaction, or that of a notification.
+	Timestamp client.Timestamp `json:"timestamp,omitempty"`
+	Value     *string          `json:"value,omitempty"`
+	Sums      []int64          `json:"sums,omitempty"`
+	// Operation and Primary, which is "table:row", describe a lock.
+	Operation string `json:"operation,omitempty"`
+	Primary   string `json:"primary,omitempty"`
+	Observer  string `json:"observer,omitempty"`
+	State     string `json:"state,omitempty"`
+	Cause     string `json:"cause,omitempty"`
+}
+
+// ScanResponse is one page of a scan. Locks and notifications have no snapshot.
+type ScanResponse struct {
+	Snapshot   client.Timestamp `json:"snapshot,omitempty"`
+	Entries    []ScanEntry      `json:"entries"`
+	NextCursor string           `json:"next_cursor,omitempty"`
+}
+
+// ObserverStatus describes one registered observer.
+type ObserverStatus struct {
+	Name   string `json:"name"`
+	Table  string `json:"table"`
+	Column string `json:"column"`
+	// Processed is zero during a backfill.
+	Processed        client.Timestamp `json:"processed"`
+	IsBackfilling    bool             `json:"backfilling"`
+	Backlog          int              `json:"backlog"`
+	BlockedCount     int              `json:"blocked_count"`
+	QuarantinedCount int              `json:"quarantined_count"`
+	// Error says why the progress could not be read.
+	Error string `json:"error,omitempty"`
+}
+
+// ObserversResponse lists the observers by name.
+type ObserversResponse struct {
+	Observers []ObserverStatus `json:"observers"`
+}
+
+// Scan returns one page of the raw entries of a range.
+func (c *Client) Scan(ctx context.Context, rows ScanRange, options ListOptions) (*ScanResponse, error) {
+	query := url.Values{}
+	for name, value := range map[string]string{"kind": rows.Kind, "table": rows.Table, "start": rows.Start, "end": rows.End, "prefix": rows.Prefix, "column": rows.Column} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return call[ScanResponse](ctx, c, http.MethodGet, "/v1/scan", options.encodeQuery(query), nil)
+}
+
+// ListObservers returns every registered observer with its progress.
+func (c *Client) ListObservers(ctx context.Context) (*ObserversResponse, error) {
+	return call[ObserversResponse](ctx, c, http.MethodGet, "/v1/observers", nil, nil)
+}
+
+// RemoveObserver unregisters an observer, and drops its notifications.
+func (c *Client) RemoveObserver(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/remove-observer", url.Values{"name": {name}}, nil)
+	return err
+}

@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// maxScanPageBytes is the size of escaped text after which a page takes no further entry.
+const maxScanPageBytes = 8 << 20
+
+// scanQuery asks for one page of raw entries.
+type scanQuery struct {
+	kind    string
+	rows    client.Range
+	limit   int
+	options api.ReadOptions
+	// identity binds a cursor to the kind and the range.
+	identity string
+	// skipCount is the number of entries of the row rows.Start that earlier pages had.
+	skipCount int
+}
+
+func (s *service) handleScan(ctx context.Context, incoming *request) (any, error) {
+	query, err := incoming.getScanQuery()
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.readScanPage(ctx, query)
+	if errors.Is(err, client.ErrInvalidKey) {
+		return nil, newInvalidRequestError("parameter table: %v", err)
+	}
+	return response, err
+}
+
+func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanResponse, error) {
+	switch query.kind {
+	case api.ScanLocks:
+		return fillScanPage(query, 0, s.cluster.ScanLocks(ctx, query.rows), func(lock client.Lock) (client.Key, api.ScanEntry) {
+			return lock.Key, api.ScanEntry{Timestamp: lock.StartTimestamp, Operation: lock.Operation, Primary: lock.Primary.Table + ":" + escapeBytes(lock.Primary.Row)}
+		})
+	case api.ScanNotifications:
+		return fillScanPage(query, 0, s.cluster.ScanNotifications(ctx, query.rows), func(n client.Notification) (client.Key, api.ScanEntry) {
+			return n.Key, api.ScanEntry{Timestamp: n.Timestamp, Observer: escapeBytes(n.Observer), State: n.State, Cause: n.Cause}
+		})
+	}
+	snapshot, err := s.openSnapshot(ctx, query.options)
+	if err != nil {
+		return nil, err
+	}
+	if query.skipCount > 0 {
+		s.cursorPins.extendPin(snapshot.Timestamp(), cursorPinTimeout)
+	}
+	if query.kind == api.ScanCounters {
+		return fillScanPage(query, snapshot.Timestamp(), snapshot.ScanCounters(ctx, query.rows), func(counter client.Counter) (client.Key, api.ScanEntry) {
+			return counter.Key, api.ScanEntry{Sums: counter.Values}
+		})
+	}
+	return fillScanPage(query, snapshot.Timestamp(), snapshot.Scan(ctx, query.rows), func(cell client.Cell) (client.Key, api.ScanEntry) {
+		return cell.Key, api.ScanEntry{Timestamp: cell.Timestamp, Value: new(escapeBytes(string(cell.Value)))}
+	})
+}
+
+// fillScanPage returns the first results of scan. Its cursor has the last row, and the
+// number of that row's entries so far.
+func fillScanPage[Result any](query scanQuery, snapshot client.Timestamp, scan iter.Seq2[Result, error], convert func(Result) (client.Key, api.ScanEntry)) (*api.ScanResponse, error) {
+	response := &api.ScanResponse{Snapshot: snapshot, Entries: []api.ScanEntry{}}
+	row, rowEntryCount, byteCount := query.rows.Start, 0, 0
+	for result, err := range scan {
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Entries) == query.limit || byteCount >= maxScanPageBytes {
+			response.NextCursor = encodeCursor(query.kind, query.identity, snapshot, string(binary.BigEndian.AppendUint32(nil, uint32(rowEntryCount)))+row)
+			break
+		}
+		key, entry := convert(result)
+		if key.Row != row {
+			row, rowEntryCount = key.Row, 0
+		}
+		if rowEntryCount++; row == query.rows.Start && rowEntryCount <= query.skipCount {
+			continue
+		}
+		entry.Row, entry.Column = escapeBytes(key.Row), escapeBytes(key.Column)
+		if byteCount += len(entry.Row); entry.Value != nil {
+			byteCount += len(*entry.Value)
+		}
+		response.Entries = append(response.Entries, entry)
+	}
+	return response, nil
+}
+
+func (r *request) getScanQuery() (query scanQuery, err error) {
+	kind, kindError := r.getChoice("kind", api.ListScanKinds())
+	rows, rangeError := r.getScanRange()
+	limit, limitError := r.getInteger("limit", api.DefaultListLimit, 1, api.MaxListLimit)
+	options, optionsError := r.getReadOptions()
+	if err := cmp.Or(kindError, rangeError, limitError, optionsError); err != nil {
+		return query, err
+	}
+	query = scanQuery{kind: cmp.Or(kind, api.ScanCells), rows: rows, limit: int(limit), options: options}
+	query.identity = fmt.Sprintf("table %s in [%q, %q), column %q", rows.Table, rows.Start, rows.End, rows.Column)
+	if (kind == api.ScanLocks || kind == api.ScanNotifications) && options != (api.ReadOptions{}) {
+		return query, newInvalidRequestError("%s are listed as they are now, so no snapshot can be selected", kind)
+	}
+	if cursor := r.parameters.Get("cursor"); cursor != "" {
+		snapshot, position, err := decodeCursor(cursor, query.kind, query.identity)
+		if err != nil || len(position) < 4 {
+			return query, cmp.Or(err, newInvalidRequestError("parameter cursor is too short"))
+		}
+		query.options, query.skipCount, query.rows.Start = api.ReadOptions{Exact: snapshot}, int(binary.BigEndian.Uint32([]byte(position))), position[4:]
+	}
+	query.rows.Limit = query.skipCount + query.limit + 1
+	return query, nil
+}
+
+func (r *request) getScanRange() (client.Range, error) {
+	table, tableError := r.getRequired("table")
+	start, startError := r.getBytes("start")
+	end, endError := r.getBytes("end")
+	prefix, prefixError := r.getBytes("prefix")
+	column, columnError := r.getBytes("column")
+	rows := client.Range{Table: table, Start: start, End: end}
+	if prefix != "" {
+		if rows = client.NewPrefixRange(table, prefix); start != "" || end != "" {
+			return rows, newInvalidRequestError("parameter prefix excludes start and end")
+		}
+	}
+	rows.Column, rows.IncludesReserved = column, true
+	return rows, cmp.Or(tableError, startError, endError, prefixError, columnError)
+}
+
+// escapeBytes returns printable text, with the escapes of a Go string but for quotes.
+func escapeBytes(raw string) string {
+	quoted := strconv.Quote(raw)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
+
+// getBytes inverts escapeBytes for a parameter.
+func (r *request) getBytes(name string) (string, error) {
+	var raw []byte
+	for text := r.parameters.Get(name); text != ""; {
+		if text[0] != '\\' {
+			raw, text = append(raw, text[0]), text[1:]
+			continue
+		}
+		character, isRune, rest, err := strconv.UnquoteChar(text, '"')
+		if err != nil {
+			return "", newInvalidRequestError(`parameter %s has the invalid escape %.4q, expected one such as \x00 or \\`, name, text)
+		}
+		if text = rest; isRune {
+			raw = append(raw, string(character)...)
+		} else {
+			raw = append(raw, byte(character))
+		}
+	}
+	return string(raw), nil
+}
