@@ -67,7 +67,7 @@ linters:
     #   cmd
     #   internal/cli
     #   internal/bench
-    #   internal/launcher
+    #   internal/launcher, internal/backup
     #   internal/gateway
     #   linkindex, combine
     #   observer
@@ -89,7 +89,7 @@ linters:
             - {pkg: github.com/cutwater/cutwater/cmd, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}
         launcher:
-          files: ["${config-path}/internal/launcher/**", "!$test"]
+          files: ["${config-path}/internal/launcher/**", "${config-path}/internal/backup/**", "!$test"]
           deny:
             - {pkg: github.com/cutwater/cutwater/cmd, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}
@@ -101,6 +101,7 @@ linters:
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/bench, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/launcher, desc: imports point down the layer list}
+            - {pkg: github.com/cutwater/cutwater/internal/backup, desc: imports point down the layer list}
         linkindex:
           files: ["${config-path}/linkindex/**", "!$test"]
           list-mode: lax

@@ -41,19 +41,28 @@ func (c *Client) ListRanges(ctx context.Context, table string) ([]Range, error) 
 	if err != nil {
 		return nil, err
 	}
-	shards, err := c.router.ListShards(ctx, start, end)
+	boundaries, err := c.listBoundaries(ctx, start, end)
 	if err != nil {
 		return nil, err
 	}
 	ranges := []Range{{Table: table}}
-	for _, shard := range shards {
-		if bytes.Compare(shard.Start, start) > 0 {
-			boundary := string(shard.Start[len(start):])
-			ranges[len(ranges)-1].End = boundary
-			ranges = append(ranges, Range{Table: table, Start: boundary})
-		}
+	for _, rowKey := range boundaries {
+		boundary := string(rowKey[len(start):])
+		ranges[len(ranges)-1].End = boundary
+		ranges = append(ranges, Range{Table: table, Start: boundary})
 	}
 	return ranges, nil
+}
+
+// listBoundaries returns the row keys between start and end at which a shard starts.
+func (c *Client) listBoundaries(ctx context.Context, start, end []byte) (boundaries [][]byte, err error) {
+	shards, err := c.router.ListShards(ctx, start, end)
+	for _, shard := range shards {
+		if bytes.Compare(shard.Start, start) > 0 {
+			boundaries = append(boundaries, shard.Start)
+		}
+	}
+	return boundaries, err
 }
 
 // Drain moves all replicas off a store, and returns once it has none. The store

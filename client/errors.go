@@ -18,7 +18,8 @@ var (
 	ErrUndetermined = errors.New("transaction outcome is undetermined")
 	// ErrOverloaded reports that observers or compactions lag too far behind.
 	ErrOverloaded = errors.New("cluster is overloaded")
-	// ErrUnavailable reports that a shard has had no leader for several seconds.
+	// ErrUnavailable reports that a shard has had no leader for several seconds, or
+	// is being restored.
 	ErrUnavailable = routing.ErrUnavailable
 	// ErrIncompatibleCluster reports that the protocol version or the TLS settings of
 	// every coordinator do not match those of the client.
@@ -97,6 +98,8 @@ func convertError(err error) error {
 		return conflict
 	case failure.Code == pb.Failure_OVERLOADED:
 		return fmt.Errorf("%w: %s", ErrOverloaded, failure.Message)
+	case failure.Code == pb.Failure_RESTORING:
+		return fmt.Errorf("%w: %s", ErrUnavailable, failure.Message)
 	case failure.Code == pb.Failure_TOO_OLD:
 		return fmt.Errorf("%w: %s", ErrSnapshotTooOld, failure.Message)
 	default:

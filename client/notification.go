@@ -48,14 +48,18 @@ func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error
 	if err != nil {
 		return err
 	}
+	return convertError(c.router.CallSpan(ctx, start, end, &pb.Request{Body: &pb.Request_Observe{Observe: subscription.buildColumn()}}, nil))
+}
+
+func (s Subscription) buildColumn() *pb.ObservedColumn {
 	column := &pb.ObservedColumn{
-		Observer: subscription.Observer, TablePrefix: start, Column: []byte(subscription.Column),
-		BackfillTimestamp: uint64(subscription.BackfillTimestamp), BackfillColumn: []byte(subscription.BackfillColumn),
+		Observer: s.Observer, TablePrefix: encodeRowKey(s.Table, ""), Column: []byte(s.Column),
+		BackfillTimestamp: uint64(s.BackfillTimestamp), BackfillColumn: []byte(s.BackfillColumn),
 	}
-	if subscription.IsBackfilling && subscription.BackfillTimestamp != 0 {
-		column.BackfillRow = start
+	if s.IsBackfilling && s.BackfillTimestamp != 0 {
+		column.BackfillRow = column.TablePrefix
 	}
-	return convertError(c.router.CallSpan(ctx, start, end, &pb.Request{Body: &pb.Request_Observe{Observe: column}}, nil))
+	return column
 }
 
 // Unsubscribe removes an observer and its notifications. It is safe to repeat.

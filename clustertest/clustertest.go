@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
@@ -38,6 +39,8 @@ type Options struct {
 	MaxBacklog                              int
 	Clock                                   func() time.Time
 
+	// GetDisk returns the disk with which the node with a name starts. The default is empty.
+	GetDisk func(nodeName string) *vfs.MemFS
 	// GetServerOptions and GetDialOptions return the gRPC options of the node with
 	// a name. Interceptors can delay, drop and rewrite its messages.
 	GetServerOptions func(nodeName string) []grpc.ServerOption

@@ -33,6 +33,9 @@ func (c *Cluster) newNode(name string, run func(context.Context, node.Config) er
 		c.t.Fatal(err)
 	}
 	n := &Node{Name: name, Address: listener.Addr().String(), Disk: vfs.NewCrashableMem(), cluster: c, run: run, port: &reservedPort{Listener: listener}}
+	if c.options.GetDisk != nil {
+		n.Disk = c.options.GetDisk(name)
+	}
 	go n.port.forwardConnections()
 	return n
 }

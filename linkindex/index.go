@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
@@ -20,39 +21,72 @@ import (
 	"github.com/cutwater/cutwater/observer"
 )
 
-// schemaVersion covers the tables, the key encodings and the view rules.
-const schemaVersion = "1"
+// SchemaVersion covers the tables, the key encodings and the view rules.
+const SchemaVersion = "1"
 
 // ErrIncompatibleSchema reports that the cluster holds an index that this
 // version of the package cannot use.
 var ErrIncompatibleSchema = errors.New("link index schema is incompatible")
 
 var (
-	schemaVersionKey = client.Key{Table: metadataTable, Row: "schema_version", Column: valueColumn}
-	suffixListKey    = client.Key{Table: metadataTable, Row: "suffix_list", Column: valueColumn}
+	schemaVersionKey = client.Key{Table: MetadataTable, Row: "schema_version", Column: valueColumn}
+	suffixListKey    = client.Key{Table: MetadataTable, Row: "suffix_list", Column: valueColumn}
 )
 
 // Index is a handle on the link index of a cluster. It holds no per-page state
 // and is safe for concurrent use.
 type Index struct {
-	cluster           *client.Client
+	cluster  *client.Client
+	metadata atomic.Pointer[metadata]
+}
+
+// metadata is what an Index caches of the metadata table. Only a restore changes it.
+type metadata struct {
 	domains           *domain.Resolver
 	creationTimestamp client.Timestamp
+	// restoreTimestamp is the last restore that the client knew of before the read.
+	restoreTimestamp client.Timestamp
 }
 
 // Open returns the link index of cluster and creates it on first use. Any number
 // of processes may call it concurrently. The first one stores its Public Suffix
 // List in the cluster, and every process computes domains from that copy.
 func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
-	suffixList, creationTimestamp, err := initializeMetadata(ctx, cluster)
-	if err != nil {
-		return nil, fmt.Errorf("open link index: %w", err)
+	x := &Index{cluster: cluster}
+	if err := x.Reload(ctx); err != nil {
+		return nil, err
 	}
-	domains, err := domain.NewResolver(suffixList)
+	// In a restored cluster the first read is news of the restore.
+	return x, x.Refresh(ctx)
+}
+
+// Reload reads the suffix list and the creation timestamp again. A restore replaces both.
+func (x *Index) Reload(ctx context.Context) error {
+	loaded := &metadata{restoreTimestamp: x.cluster.GetRestoreTimestamp()}
+	suffixList, creationTimestamp, err := initializeMetadata(ctx, x.cluster)
 	if err != nil {
-		return nil, fmt.Errorf("open link index: %w: stored suffix list: %w", ErrIncompatibleSchema, err)
+		return fmt.Errorf("open link index: %w", err)
 	}
-	return &Index{cluster: cluster, domains: domains, creationTimestamp: creationTimestamp}, nil
+	if loaded.domains, err = domain.NewResolver(suffixList); err != nil {
+		return fmt.Errorf("open link index: %w: stored suffix list: %w", ErrIncompatibleSchema, err)
+	}
+	loaded.creationTimestamp = creationTimestamp
+	for {
+		// Of concurrent calls, one that read before a restore must not be the last to store.
+		current := x.metadata.Load()
+		if (current != nil && current.creationTimestamp > creationTimestamp) || x.metadata.CompareAndSwap(current, loaded) {
+			return nil
+		}
+	}
+}
+
+// Refresh calls Reload if any read of the index's client has met a new restore, and
+// otherwise sends no request. Domains computed after it match those reads.
+func (x *Index) Refresh(ctx context.Context) error {
+	if x.cluster.GetRestoreTimestamp() == x.metadata.Load().restoreTimestamp {
+		return nil
+	}
+	return x.Reload(ctx)
 }
 
 // initializeMetadata returns the stored suffix list and its commit timestamp. If there
@@ -74,10 +108,10 @@ func initializeMetadata(ctx context.Context, cluster *client.Client) (suffixList
 				return err
 			}
 			suffixList = domain.GetDefaultSuffixList()
-			transaction.Set(schemaVersionKey, []byte(schemaVersion))
+			transaction.Set(schemaVersionKey, []byte(SchemaVersion))
 			transaction.Set(suffixListKey, suffixList)
-		case version != schemaVersion:
-			return fmt.Errorf("%w: stored version is %q, expected %q", ErrIncompatibleSchema, version, schemaVersion)
+		case version != SchemaVersion:
+			return fmt.Errorf("%w: stored version is %q, expected %q", ErrIncompatibleSchema, version, SchemaVersion)
 		case !cells[1].Exists:
 			return fmt.Errorf("%w: no suffix list is stored", ErrIncompatibleSchema)
 		default:
@@ -112,12 +146,12 @@ func splitTables(ctx context.Context, cluster *client.Client) error {
 	return nil
 }
 
-// GetCreationTimestamp returns when the index was created in this cluster, which
-// distinguishes it from any other index.
-func (x *Index) GetCreationTimestamp() client.Timestamp { return x.creationTimestamp }
+// GetCreationTimestamp returns when the index was created in this cluster or restored
+// into it, which distinguishes it from any other index.
+func (x *Index) GetCreationTimestamp() client.Timestamp { return x.metadata.Load().creationTimestamp }
 
 // GetDomain returns the registrable domain of a normalized host.
-func (x *Index) GetDomain(host string) string { return x.domains.GetDomain(host) }
+func (x *Index) GetDomain(host string) string { return x.metadata.Load().domains.GetDomain(host) }
 
 // GetURLDomain returns the registrable domain of a normalized URL.
-func (x *Index) GetURLDomain(url string) string { return x.domains.GetDomain(urlnorm.GetHost(url)) }
+func (x *Index) GetURLDomain(url string) string { return x.GetDomain(urlnorm.GetHost(url)) }

@@ -6,9 +6,11 @@ import (
 	"unsafe"
 )
 
-// The tables and columns. Names are short because every cell carries them.
+// MetadataTable has the schema version and the suffix list. It is all that Open writes.
+const MetadataTable = "linkindex"
+
+// The other tables, and the columns. Names are short because every cell carries them.
 const (
-	metadataTable      = "linkindex"
 	pageTable          = "pg"
 	inlinkTable        = "ln"
 	clusterMemberTable = "cm"

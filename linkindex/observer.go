@@ -35,17 +35,14 @@ func (x *Index) Observer() observer.Observer {
 // its source version. It reads only those rows, and writes only rows that belong
 // to one of the pages and counter deltas, so runs on different pages never conflict.
 func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, rows []string) error {
-	keys := make([]client.Key, 0, 2*len(rows))
-	for _, row := range rows {
-		keys = append(keys,
-			client.Key{Table: pageTable, Row: row, Column: sourceColumn},
-			client.Key{Table: pageTable, Row: row, Column: indexedColumn})
-	}
-	cells, err := transaction.BatchGet(ctx, keys)
+	cells, err := readVersions(ctx, transaction, rows)
 	if err != nil {
 		return err
 	}
-	differ := newPageDiffer(transaction, x.domains)
+	if err := x.Refresh(ctx); err != nil {
+		return err
+	}
+	differ := newPageDiffer(transaction, x.metadata.Load().domains)
 	for index, row := range rows {
 		if differ.writtenBytes > maxBatchWriteBytes {
 			return fmt.Errorf("%w: the first %d of %d pages write more than %d bytes",
@@ -57,6 +54,17 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 	}
 	differ.flushDomainDeltas()
 	return nil
+}
+
+// readVersions returns the source cell and then the indexed cell of each of rows.
+func readVersions(ctx context.Context, reader client.Reader, rows []string) ([]client.Cell, error) {
+	keys := make([]client.Key, 0, 2*len(rows))
+	for _, row := range rows {
+		keys = append(keys,
+			client.Key{Table: pageTable, Row: row, Column: sourceColumn},
+			client.Key{Table: pageTable, Row: row, Column: indexedColumn})
+	}
+	return reader.BatchGet(ctx, keys)
 }
 
 type domainDelta [domainFieldCount]int64

@@ -64,26 +64,40 @@ type Report struct {
 // snapshot and compares them with the stored views. It also reports each page
 // that has an unindexed source version at or below the watermark. It works under
 // load, scans shards in parallel, and its memory does not grow with the data.
-func (x *Index) Verify(ctx context.Context) (*Report, error) {
+func (x *Index) Verify(ctx context.Context) (report *Report, err error) {
+	err = x.withPinnedSnapshot(ctx, func(snapshot *client.Snapshot, processed client.Timestamp) error {
+		report, err = x.verifySnapshot(ctx, snapshot, processed, defaultMaxCollectedRows)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("verify: %w", err)
+	}
+	return report, nil
+}
+
+// withPinnedSnapshot runs check on a new snapshot, which reflects every change up to processed.
+func (x *Index) withPinnedSnapshot(ctx context.Context, check func(snapshot *client.Snapshot, processed client.Timestamp) error) error {
 	watermark, err := observer.GetWatermark(ctx, x.cluster, x.Observer())
 	if err != nil {
-		return nil, fmt.Errorf("verify: read watermark: %w", err)
+		return fmt.Errorf("read watermark: %w", err)
+	}
+	if err := x.Refresh(ctx); err != nil {
+		return err
 	}
 	// A timestamp allocated now is above watermark.Visible.
 	snapshot, err := x.cluster.NewSnapshot(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("verify: %w", err)
+		return err
 	}
 	release, err := snapshot.Pin(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("verify: pin snapshot %s: %w", snapshot.Timestamp(), err)
+		return fmt.Errorf("pin snapshot %s: %w", snapshot.Timestamp(), err)
 	}
 	defer release()
-	report, err := x.verifySnapshot(ctx, snapshot, watermark.Processed, defaultMaxCollectedRows)
-	if err != nil {
-		return nil, fmt.Errorf("verify snapshot %s: %w", snapshot.Timestamp(), err)
+	if err := check(snapshot, watermark.Processed); err != nil {
+		return fmt.Errorf("snapshot %s: %w", snapshot.Timestamp(), err)
 	}
-	return report, nil
+	return nil
 }
 
 func (x *Index) verifySnapshot(ctx context.Context, snapshot *client.Snapshot, processed client.Timestamp, maxCollectedRows int64) (*Report, error) {
@@ -93,12 +107,8 @@ func (x *Index) verifySnapshot(ctx context.Context, snapshot *client.Snapshot, p
 	if err != nil {
 		return nil, err
 	}
-	report.Snapshot, report.Processed = snapshot.Timestamp(), processed
 	if buckets := digest.listDifferingBuckets(); len(buckets) > 0 {
-		counts := report.RowCounts
-		// A recomputed link can name three rows that are not stored, and a page three.
-		rowCount := 3*(scanner.linkCount+counts.Pages) + counts.Inlinks + counts.InlinkCounts + 2*counts.Clusters + counts.Domains
-		if err := nameDifferences(ctx, scanner, digest, rowCount, maxCollectedRows, report); err != nil {
+		if err := nameDifferences(ctx, scanner, digest, scanner.estimateRowCount(report.RowCounts), maxCollectedRows, report); err != nil {
 			return nil, err
 		}
 	}
@@ -125,16 +135,16 @@ func nameDifferences(ctx context.Context, scanner *viewScanner, digest *digest, 
 	if limit := int(min(maxCollectedRows/rowsPerBucket, MaxDifferences)); len(buckets) > limit {
 		buckets, report.IsTruncated = buckets[:limit], true
 	}
-	collector := newRowCollector(digest, buckets)
+	collector := newRowCollector(newBucketFilter(digest, buckets))
 	if _, err := scanner.scanViews(ctx, collector, false); err != nil {
 		return err
 	}
-	differences := collector.listDifferences()
-	if len(differences) == 0 {
+	rows := collector.listDifferingRows()
+	if len(rows) == 0 {
 		return errors.New("row digests differ, but a second scan of the same snapshot found no differing row")
 	}
-	for _, difference := range differences {
-		report.addDifference(difference)
+	for _, row := range rows {
+		report.addDifference(row.describe())
 	}
 	return nil
 }

@@ -119,24 +119,38 @@ func (d *digest) listDifferingBuckets() (buckets []int) {
 	return buckets
 }
 
-// rowCollector holds both sides of every row in some buckets of a digest.
-type rowCollector struct {
+// bucketFilter selects the rows in some buckets of a digest.
+type bucketFilter struct {
 	digest     *digest
 	isSelected [bucketCount]bool
-	mutex      sync.Mutex
-	rows       map[rowID]*[2]rowValue
 }
 
-func newRowCollector(digest *digest, buckets []int) *rowCollector {
-	collector := &rowCollector{digest: digest, rows: map[rowID]*[2]rowValue{}}
+func newBucketFilter(digest *digest, buckets []int) *bucketFilter {
+	filter := &bucketFilter{digest: digest}
 	for _, bucket := range buckets {
-		collector.isSelected[bucket] = true
+		filter.isSelected[bucket] = true
 	}
-	return collector
+	return filter
+}
+
+func (f *bucketFilter) selectRow(id rowID) (rowHash uint64, isSelected bool) {
+	rowHash, bucket, isIncluded := f.digest.locateRow(id)
+	return rowHash, isIncluded && f.isSelected[bucket]
+}
+
+// rowCollector holds both sides of every row that a filter selects.
+type rowCollector struct {
+	filter *bucketFilter
+	mutex  sync.Mutex
+	rows   map[rowID]*[2]rowValue
+}
+
+func newRowCollector(filter *bucketFilter) *rowCollector {
+	return &rowCollector{filter: filter, rows: map[rowID]*[2]rowValue{}}
 }
 
 func (c *rowCollector) addRow(side side, id rowID, value rowValue) {
-	if _, bucket, isIncluded := c.digest.locateRow(id); !isIncluded || !c.isSelected[bucket] {
+	if _, isSelected := c.filter.selectRow(id); !isSelected {
 		return
 	}
 	c.mutex.Lock()
@@ -153,18 +167,28 @@ func (c *rowCollector) addRow(side side, id rowID, value rowValue) {
 	}
 }
 
-func (c *rowCollector) listDifferences() (differences []Difference) {
+func (c *rowCollector) listDifferingRows() (rows []differingRow) {
 	for id, sides := range c.rows {
 		if sides[expectedSide] != sides[actualSide] {
-			differences = append(differences, Difference{
-				View:     id.view,
-				Row:      formatRowID(id),
-				Expected: formatRowValue(id.view, sides[expectedSide]),
-				Actual:   formatRowValue(id.view, sides[actualSide]),
-			})
+			rows = append(rows, differingRow{id, sides})
 		}
 	}
-	return differences
+	return rows
+}
+
+// differingRow is a well-formed row of a view that is missing, extra or altered.
+type differingRow struct {
+	id    rowID
+	sides *[2]rowValue
+}
+
+func (r differingRow) describe() Difference {
+	return Difference{
+		View:     r.id.view,
+		Row:      formatRowID(r.id),
+		Expected: formatRowValue(r.id.view, r.sides[expectedSide]),
+		Actual:   formatRowValue(r.id.view, r.sides[actualSide]),
+	}
 }
 
 func formatRowID(id rowID) string {

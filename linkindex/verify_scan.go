@@ -32,6 +32,23 @@ type viewScanner struct {
 	processed client.Timestamp
 	// linkCount is the number of recomputed links in the last scan.
 	linkCount int64
+	// onDefect, if set, is called concurrently for every defect.
+	onDefect func(defect)
+}
+
+// defect is a difference that a scan finds without a digest: a malformed cell or
+// counter, or a page whose source version should be indexed and is not.
+type defect struct {
+	Difference
+	key client.Key
+}
+
+func (d defect) describe() Difference { return d.Difference }
+
+// estimateRowCount bounds the rows that either side of the last scan named.
+func (s *viewScanner) estimateRowCount(counts RowCounts) int64 {
+	// A recomputed link can name three rows that are not stored, and a page three.
+	return 3*(s.linkCount+counts.Pages) + counts.Inlinks + counts.InlinkCounts + 2*counts.Clusters + counts.Domains
 }
 
 // scanViews scans every table. The report holds the row counts, the malformed
@@ -48,7 +65,7 @@ func (s *viewScanner) scanViews(ctx context.Context, sink rowSink, checkSources 
 		}
 	}
 	var mutex sync.Mutex
-	report := &Report{}
+	report := &Report{Snapshot: s.snapshot.Timestamp(), Processed: s.processed}
 	s.linkCount = 0
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(verifyScansPerCore*runtime.GOMAXPROCS(0), maxVerifyScans))
@@ -86,15 +103,17 @@ func newRowValue(numbers ...int64) (value rowValue) {
 	return value
 }
 
+func newLinkValue(anchor string, rel crawl.Rel) rowValue {
+	return rowValue{numbers: [domainFieldCount]int64{1, int64(rel)}, anchor: anchor}
+}
+
 func (s *rangeScan) scanRange(ctx context.Context) error {
 	snapshot, counts := s.scanner.snapshot, &s.report.RowCounts
 	switch s.rows.Table {
 	case inlinkTable:
 		err := forEachRow(s, ViewInlinks, scanInlinks(ctx, snapshot, s.rows), func(link Inlink) {
 			counts.Inlinks++
-			value := newRowValue(1, int64(link.Rel))
-			value.anchor = link.Anchor
-			s.sink.addRow(actualSide, rowID{ViewInlinks, link.Target, link.Source}, value)
+			s.sink.addRow(actualSide, rowID{ViewInlinks, link.Target, link.Source}, newLinkValue(link.Anchor, link.Rel))
 		})
 		if err != nil {
 			return err
@@ -135,10 +154,16 @@ func forEachRow[Row any](s *rangeScan, view string, rows iter.Seq2[Row, error], 
 	return nil
 }
 
+func (s *rangeScan) reportDefect(key client.Key, difference Difference) {
+	if s.report.addDifference(difference); s.scanner.onDefect != nil {
+		s.scanner.onDefect(defect{difference, key})
+	}
+}
+
 func (s *rangeScan) reportIfMalformed(view string, err error) bool {
 	malformed, ok := errors.AsType[*MalformedRowError](err)
 	if ok {
-		s.report.addDifference(Difference{View: view, Row: GetRowURL(malformed.Key.Row), Actual: malformed.Error()})
+		s.reportDefect(malformed.Key, Difference{View: view, Row: GetRowURL(malformed.Key.Row), Actual: malformed.Error()})
 	}
 	return ok
 }
@@ -196,9 +221,7 @@ func (s *rangeScan) recomputePage(page *crawl.Change) {
 	}
 	var internalLinkCount int64
 	for _, link := range page.Links {
-		value := newRowValue(1, int64(link.Rel))
-		value.anchor = link.Anchor
-		addExpected(rowID{ViewInlinks, link.URL, page.URL}, value)
+		addExpected(rowID{ViewInlinks, link.URL, page.URL}, newLinkValue(link.Anchor, link.Rel))
 		addExpected(rowID{view: ViewInlinkCounts, key: link.URL}, newRowValue(1))
 		if targetDomain := s.scanner.index.GetURLDomain(link.URL); targetDomain == sourceDomain {
 			internalLinkCount++
@@ -264,7 +287,7 @@ func winsOver(source, indexed client.Cell) bool {
 }
 
 func (s *rangeScan) reportUnindexedSource(source, indexed client.Cell) {
-	s.report.addDifference(Difference{
+	s.reportDefect(indexed.Key, Difference{
 		View: ViewPages, Row: GetRowURL(indexed.Row), Expected: formatPageCell(source), Actual: formatPageCell(indexed),
 	})
 }

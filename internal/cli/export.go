@@ -60,17 +60,11 @@ after all five are complete.`,
 }
 
 func exportFiles(ctx context.Context, connection *connection, outputDirectory string, fileNames []string, options api.ReadOptions) (*exportResult, error) {
-	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
-		return nil, err
-	}
-	directory, err := os.Open(outputDirectory)
+	directory, err := lockOutputDirectory(outputDirectory, "export")
 	if err != nil {
 		return nil, err
 	}
 	defer directory.Close()
-	if !tryLockFile(directory) {
-		return nil, errors.New("another export is writing to this directory")
-	}
 	stagingDirectory := filepath.Join(outputDirectory, stagingDirectoryName)
 	if err := os.MkdirAll(stagingDirectory, 0o777); err != nil {
 		return nil, err
@@ -96,6 +90,18 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		return nil, err
 	}
 	return result, publishExport(stagingDirectory, directory, fileNames)
+}
+
+// lockOutputDirectory creates path, and locks it until the result is closed.
+func lockOutputDirectory(path, commandName string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o777); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err == nil && !tryLockFile(directory) {
+		return nil, errors.Join(fmt.Errorf("another %s is writing to this directory", commandName), directory.Close())
+	}
+	return directory, err
 }
 
 // tryLockFile locks file until it is closed. It returns false only if another holder

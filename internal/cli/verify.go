@@ -21,7 +21,10 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Recompute the views from the pages and compare",
 		Long: `Recompute all four views from the pages at one snapshot, and name the rows that
 differ. Also check that every version at or below the watermark is indexed. The
-exit code is 1 if anything differs. The command works under load.`,
+exit code is 1 if anything differs. The command works under load.
+
+With --repair, correct every row that differs and then verify. That also works
+under load, and is safe to interrupt or to run twice at once.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		response, err := verifyViews(ctx, connection, verifyOptions)
@@ -32,6 +35,7 @@ exit code is 1 if anything differs. The command works under load.`,
 		return errors.Join(describeVerifyFailure(response), err)
 	})
 	command.Flags().BoolVar(&verifyOptions.CompareReplicas, "replicas", false, "also compare the replicas of every shard")
+	command.Flags().BoolVar(&verifyOptions.Repair, "repair", false, "correct the rows that differ")
 	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
 	return command
 }
@@ -48,9 +52,14 @@ func verifyViews(ctx context.Context, connection *connection, options api.Verify
 }
 
 func addVerifyRows(rows table, response *api.VerifyResponse, options api.VerifyOptions) {
+	for _, difference := range response.Repaired {
+		rows.addRow("repaired " + formatDifference(difference))
+	}
+	if options.Repair {
+		rows.addRow("made " + formatCount(response.RepairedCount, "correction"))
+	}
 	for _, difference := range response.Differences {
-		rows.addRow(fmt.Sprintf("%s: %s: expected %s, found %s",
-			difference.View, difference.Row, cmp.Or(difference.Expected, "no row"), cmp.Or(difference.Actual, "no row")))
+		rows.addRow(formatDifference(difference))
 	}
 	for _, mismatch := range response.ReplicaMismatches {
 		var checksums []string
@@ -70,6 +79,10 @@ func addVerifyRows(rows table, response *api.VerifyResponse, options api.VerifyO
 	if options.CompareReplicas {
 		rows.addRow("the replicas of every shard are equal")
 	}
+}
+
+func formatDifference(difference api.Difference) string {
+	return fmt.Sprintf("%s: %s: expected %s, found %s", difference.View, difference.Row, cmp.Or(difference.Expected, "no row"), cmp.Or(difference.Actual, "no row"))
 }
 
 func formatRowCounts(counts api.RowCounts) string {

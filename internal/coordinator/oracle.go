@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,20 @@ func (o *oracle) raiseCeiling(ceiling uint64) error {
 	defer o.mutex.Unlock()
 	o.ceiling = max(o.ceiling, ceiling)
 	return nil
+}
+
+// AdvanceOracle implements pb.CoordinatorServer.
+func (c *coordinator) AdvanceOracle(_ context.Context, request *pb.AdvanceOracleRequest) (*pb.Empty, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	l.oracle.mutex.Lock()
+	l.oracle.last = max(l.oracle.last, request.Timestamp)
+	l.oracle.mutex.Unlock()
+	// An allocation commits a ceiling above the timestamp, for later terms.
+	_, err = l.oracle.allocate(1)
+	return &pb.Empty{}, err
 }
 
 // AllocateTimestamps implements pb.CoordinatorServer.

@@ -43,6 +43,12 @@ type changeStream struct {
 }
 
 func (s *service) handleChanges(ctx context.Context, incoming *request) (any, error) {
+	// This may be the gateway's first request since a restore replaced the suffix list.
+	if incoming.parameters.Has("domain") {
+		if err := s.index.Reload(ctx); err != nil {
+			return nil, err
+		}
+	}
 	options, err := s.getChangeOptions(incoming)
 	if err != nil {
 		return nil, err

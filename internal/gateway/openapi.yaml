@@ -346,6 +346,149 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/repair:
+    post:
+      operationId: repairViews
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: Correct the rows that differ from their recomputation, and verify
+      parameters:
+        - name: replicas
+          in: query
+          description: Also compare the replicas of every shard.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The repair ran to its end. Check `ok`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VerifyResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/begin:
+    post:
+      operationId: beginBackup
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: Pin a snapshot and cut all tables into ranges
+      description: |
+        A backup calls this twice. It reads every range of the first response with that
+        response's snapshot as `since`. It then calls again, and reads every range with the
+        same `since` and the new `snapshot`.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The start of one pass.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/chunk:
+    get:
+      operationId: readBackupChunk
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: Read the next chunk of a range
+      parameters:
+        - name: cursor
+          in: query
+          required: true
+          description: One of `cursors`, or the last `Cutwater-Next-Cursor`.
+          schema: {type: string}
+        - name: since
+          in: query
+          required: true
+          description: The snapshot of the first pass. It stays pinned for a minute after the request.
+          schema: {$ref: "#/components/schemas/Timestamp"}
+        - name: snapshot
+          in: query
+          description: The snapshot of the second pass.
+          schema: {$ref: "#/components/schemas/Timestamp"}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One Zstandard frame, or nothing.
+          headers:
+            Cutwater-Next-Cursor: {required: true, description: "The cursor of the rest of the range, or `end`.", schema: {type: string}}
+          content: {application/zstd: {}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/restore/begin:
+    post:
+      operationId: beginRestore
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: Close an empty cluster to all but the chunks of one backup
+      parameters:
+        - $ref: "#/components/parameters/backup"
+        - name: snapshot
+          in: query
+          required: true
+          description: That of the backup. Later timestamps are above it.
+          schema: {$ref: "#/components/schemas/Timestamp"}
+        - name: schema_version
+          in: query
+          required: true
+          description: That of the backup.
+          schema: {type: string}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Until the restore is finished, reads and writes fail with `unavailable`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/restore/chunk:
+    post:
+      operationId: importBackupChunk
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: Write one chunk, in any order and any number of times
+      parameters:
+        - $ref: "#/components/parameters/backup"
+        - name: split
+          in: query
+          description: Start a shard at the first row of the chunk.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content: {application/zstd: {}}
+      responses:
+        "200":
+          description: The chunk is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/restore/finish:
+    post:
+      operationId: finishRestore
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: Serve the imported chunks, which must be all of the backup
+      parameters:
+        - $ref: "#/components/parameters/backup"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FinishRestoreRequest"}}}
+      responses:
+        "200":
+          description: The cluster serves.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -532,6 +675,12 @@ components:
       scheme: bearer
       description: Required by a gateway that serves HTTPS. Scope `admin` includes `write`, which includes `read`.
   parameters:
+    backup:
+      name: backup
+      in: query
+      required: true
+      description: The `id` in the manifest of the backup.
+      schema: {type: string, minLength: 1, maxLength: 64}
     timeout:
       name: timeout
       in: query
@@ -623,17 +772,18 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, snapshot_too_old, overloaded, internal, unavailable, timeout]
+              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, restore_refused, snapshot_too_old, overloaded, internal, unavailable, timeout]
               description: |
                 - `invalid_request` (400): a bad parameter or body, or an operator command that the cluster refuses
                 - `unauthorized` (401): the token is missing or unknown
                 - `forbidden` (403): a token of too low a scope, a browser's cross-origin request, or a foreign Host on a loopback address
                 - `not_found` (404), `method_not_allowed` (405): no such endpoint, export file or method
                 - `blocked` (409): the pages in `blocked_rows` hold the watermark back
+                - `restore_refused` (409): the cluster has data, or is not restoring that backup
                 - `snapshot_too_old` (410): garbage collection has passed the snapshot or cursor
                 - `overloaded` (429): a queue or concurrency limit is full
                 - `internal` (500): stored data is malformed, or a bug
-                - `unavailable` (503): the gateway is starting or stopping, or a shard has no leader
+                - `unavailable` (503): the gateway is starting or stopping, or a shard has no leader or is being restored
                 - `timeout` (504): the request's `timeout` expired
             message: {type: string, minLength: 1}
             blocked_rows: {type: array, items: {$ref: "#/components/schemas/BlockedRow"}}
@@ -901,6 +1051,37 @@ components:
         - {type: object, required: [type], properties: {type: {const: page}}}
         - $ref: "#/components/schemas/PageChange"
 
+    BackupResponse:
+      type: object
+      required: [snapshot, schema_version, cursors, observers]
+      properties:
+        snapshot: {$ref: "#/components/schemas/Timestamp"}
+        schema_version: {type: string, description: That of the link index.}
+        cursors: {type: array, items: {type: string}, description: "The start of each range, which may be read concurrently."}
+        observers: {type: array, items: {$ref: "#/components/schemas/Observer"}}
+    FinishRestoreRequest:
+      type: object
+      required: [observers]
+      properties:
+        observers: {type: array, items: {$ref: "#/components/schemas/Observer"}}
+    Observer:
+      type: object
+      required: [name, table, column_base64]
+      properties:
+        name: {type: string}
+        table: {type: string}
+        column_base64: {type: string}
+        backfill_timestamp: {$ref: "#/components/schemas/Timestamp"}
+        backfill_column_base64: {type: string}
+        backfilling: {type: boolean, description: A restore starts the backfill again.}
+    Difference:
+      type: object
+      required: [view, row, expected, actual]
+      properties:
+        view: {type: string}
+        row: {type: string}
+        expected: {type: string, description: Empty for an extra row.}
+        actual: {type: string, description: Empty for a missing row.}
     VerifyResponse:
       allOf:
         - type: object
@@ -918,17 +1099,10 @@ components:
                 clusters: {$ref: "#/components/schemas/Count"}
                 domains: {$ref: "#/components/schemas/Count"}
             pending_pages: {$ref: "#/components/schemas/Count", description: "Pages above the watermark and not yet indexed, which is no error."}
-            differences:
-              type: array
-              items:
-                type: object
-                required: [view, row, expected, actual]
-                properties:
-                  view: {type: string}
-                  row: {type: string}
-                  expected: {type: string, description: Empty for an extra row.}
-                  actual: {type: string, description: Empty for a missing row.}
+            differences: {type: array, items: {$ref: "#/components/schemas/Difference"}}
             differences_truncated: {type: boolean}
+            repaired_count: {$ref: "#/components/schemas/Count", description: The corrections that a repair made.}
+            repaired: {type: array, items: {$ref: "#/components/schemas/Difference"}, description: The first 100 of them.}
             replica_mismatches:
               type: array
               items:

@@ -20,24 +20,26 @@ import (
 
 // typeBySchemaName has the Go type of every JSON body.
 var typeBySchemaName = map[string]any{
-	"CountResponse":      api.CountResponse{},
-	"DomainResponse":     api.DomainResponse{},
-	"DuplicatesResponse": api.DuplicatesResponse{},
-	"Empty":              struct{}{},
-	"ErrorResponse":      api.ErrorResponse{},
-	"IngestResponse":     api.IngestResponse{},
-	"InlinksResponse":    api.InlinksResponse{},
-	"LookupRequest":      api.LookupRequest{},
-	"LookupResponse":     api.LookupResponse{},
-	"ObserversResponse":  api.ObserversResponse{},
-	"ScanResponse":       api.ScanResponse{},
-	"OverviewResponse":   api.OverviewResponse{},
-	"ShardsResponse":     api.ShardsResponse{},
-	"PageResponse":       api.PageResponse{},
-	"StatusResponse":     api.StatusResponse{},
-	"VerifyResponse":     api.VerifyResponse{},
-	"ReadyResponse":      api.ReadyResponse{},
-	"WaitResponse":       api.WaitResponse{},
+	"BackupResponse":       api.BackupResponse{},
+	"FinishRestoreRequest": api.FinishRestoreRequest{},
+	"CountResponse":        api.CountResponse{},
+	"DomainResponse":       api.DomainResponse{},
+	"DuplicatesResponse":   api.DuplicatesResponse{},
+	"Empty":                struct{}{},
+	"ErrorResponse":        api.ErrorResponse{},
+	"IngestResponse":       api.IngestResponse{},
+	"InlinksResponse":      api.InlinksResponse{},
+	"LookupRequest":        api.LookupRequest{},
+	"LookupResponse":       api.LookupResponse{},
+	"ObserversResponse":    api.ObserversResponse{},
+	"ScanResponse":         api.ScanResponse{},
+	"OverviewResponse":     api.OverviewResponse{},
+	"ShardsResponse":       api.ShardsResponse{},
+	"PageResponse":         api.PageResponse{},
+	"StatusResponse":       api.StatusResponse{},
+	"VerifyResponse":       api.VerifyResponse{},
+	"ReadyResponse":        api.ReadyResponse{},
+	"WaitResponse":         api.WaitResponse{},
 }
 
 // listOperations returns the document's operations by "METHOD path".
@@ -120,12 +122,25 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 		return responseBody
 	}
 
+	var begun api.BackupResponse
+	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/backup/begin", "", "")), &begun))
+	snapshot := begun.Snapshot.String()
+	var chunks []string
+	for _, cursor := range begun.Cursors {
+		chunks = append(chunks, send(http.MethodGet, "/v1/backup/chunk?since="+snapshot+"&snapshot="+snapshot+"&cursor="+cursor, "", ""))
+	}
+	send(http.MethodPost, "/v1/restore/begin?backup=b&schema_version="+begun.SchemaVersion+"&snapshot="+snapshot, "", "")
+	for _, chunk := range slices.DeleteFunc(chunks, func(chunk string) bool { return chunk == "" }) {
+		send(http.MethodPost, "/v1/restore/chunk?backup=b&split=false", "application/zstd", chunk)
+	}
+	send(http.MethodPost, "/v1/restore/finish?backup=b", "application/json", `{"observers":[{"name":"links","table":"pg","column_base64":"cw=="}]}`)
+
 	send(http.MethodPost, "/v1/ingest", "application/octet-stream", "not JSON\n")
 	var ingested api.IngestResponse
 	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/ingest", jsonLinesMediaType,
 		strings.Join(sampleLines, "")+formatLine("http://c.net/", 1, `"html":"<a href=/a rel=sponsored>A</a>"`))), &ingested))
 	timestamp := ingested.CommitTimestamp.String()
-	for _, target := range []string{"/v1/wait?timeout=1m30s&through=" + timestamp, "/v1/verify?replicas=true"} {
+	for _, target := range []string{"/v1/wait?timeout=1m30s&through=" + timestamp, "/v1/verify?replicas=true", "/v1/repair?replicas=false"} {
 		send(http.MethodPost, target, "", "")
 	}
 	for _, target := range []string{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -19,9 +20,12 @@ const (
 	statusCoordinatorTimeout = 5 * time.Second
 )
 
-func (s *service) handleReady(context.Context, *request) (any, error) {
+func (s *service) handleReady(ctx context.Context, _ *request) (any, error) {
 	if s.isStopping.Load() {
 		return nil, errShuttingDown
+	}
+	if err := s.index.Refresh(ctx); err != nil {
+		return nil, err
 	}
 	return api.ReadyResponse{IndexID: s.index.GetCreationTimestamp()}, nil
 }
@@ -72,23 +76,36 @@ func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) 
 }
 
 func (s *service) handleVerify(ctx context.Context, incoming *request) (any, error) {
+	return s.runVerification(ctx, incoming, func(ctx context.Context) (*linkindex.RepairReport, error) {
+		report, err := s.index.Verify(ctx)
+		return &linkindex.RepairReport{Report: report}, err
+	})
+}
+
+func (s *service) handleRepair(ctx context.Context, incoming *request) (any, error) {
+	return s.runVerification(ctx, incoming, s.index.Repair)
+}
+
+func (s *service) runVerification(ctx context.Context, incoming *request, verify func(context.Context) (*linkindex.RepairReport, error)) (any, error) {
 	compareReplicas, err := incoming.getBool("replicas")
 	if err != nil {
 		return nil, err
 	}
-	report, err := s.index.Verify(ctx)
+	report, err := verify(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if report.RepairedCount > 0 {
+		s.logger.Warn("repaired the index", "row_count", report.RepairedCount)
 	}
 	response := api.VerifyResponse{
 		Processed:            report.Processed,
 		RowCounts:            api.RowCounts(report.RowCounts),
 		PendingPages:         report.PendingPages,
-		Differences:          make([]api.Difference, len(report.Differences)),
+		Differences:          convertDifferences(report.Differences),
 		DifferencesTruncated: report.IsTruncated,
-	}
-	for index, difference := range report.Differences {
-		response.Differences[index] = api.Difference(difference)
+		RepairedCount:        report.RepairedCount,
+		Repaired:             convertDifferences(report.Repaired),
 	}
 	if compareReplicas {
 		if response.ReplicaMismatches, err = s.cluster.CompareReplicas(ctx); err != nil {
@@ -98,6 +115,14 @@ func (s *service) handleVerify(ctx context.Context, incoming *request) (any, err
 	response.OK = len(response.Differences) == 0 && len(response.ReplicaMismatches) == 0
 	response.Snapshot = describeSnapshot(report.Snapshot)
 	return response, nil
+}
+
+func convertDifferences(differences []linkindex.Difference) []api.Difference {
+	converted := make([]api.Difference, len(differences))
+	for index, difference := range differences {
+		converted[index] = api.Difference(difference)
+	}
+	return converted
 }
 
 func (s *service) handleDrain(ctx context.Context, incoming *request) (any, error) {

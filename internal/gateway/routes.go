@@ -112,6 +112,7 @@ func listRoutes() []route {
 	lookups.waiting = newConcurrencyLimit("lookups with indexed_through", 128)
 	waits := newConcurrencyLimit("waits and operator commands", 1024)
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
+	backups := newConcurrencyLimit("backup and restore requests", api.MaxBackupRequests)
 	reading := func(names ...string) []string {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through")
 	}
@@ -128,6 +129,12 @@ func listRoutes() []route {
 		{get, "/v1/export/{file}", read, (*service).handleExport, reading(), 0, newConcurrencyLimit("export streams", 40)},
 		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
 		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, newConcurrencyLimit("verifications", 4)},
+		{post, "/v1/repair", admin, (*service).handleRepair, []string{"replicas"}, 0, newConcurrencyLimit("repairs", 2)},
+		{post, "/v1/backup/begin", admin, (*service).handleBeginBackup, nil, backupTimeout, backups},
+		{get, "/v1/backup/chunk", admin, (*service).handleBackupChunk, []string{"cursor", "since", "snapshot"}, backupTimeout, backups},
+		{post, "/v1/restore/begin", admin, (*service).handleBeginRestore, []string{"backup", "snapshot", "schema_version"}, 0, backups},
+		{post, "/v1/restore/chunk", admin, (*service).handleRestoreChunk, []string{"backup", "split"}, backupTimeout, backups},
+		{post, "/v1/restore/finish", admin, (*service).handleFinishRestore, []string{"backup"}, 0, backups},
 		{get, "/v1/status", read, (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
 		{get, "/v1/overview", read, (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
 		{get, "/v1/shards", read, (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},

@@ -45,7 +45,8 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 // waitUntilIndexed returns once every snapshot at or above s.floor reflects all
 // changes committed at or below through.
 func (s *service) waitUntilIndexed(ctx context.Context, through client.Timestamp) error {
-	if through <= s.processed.load() {
+	// A watermark from before a restore says nothing about the restored notifications.
+	if processed := s.processed.load(); through == 0 || (through <= processed && processed >= s.index.GetCreationTimestamp()) {
 		return nil
 	}
 	if err := s.refuseFutureTimestamp(ctx, through); err != nil {
@@ -91,6 +92,20 @@ func (s *service) openSnapshot(ctx context.Context, options api.ReadOptions) (*c
 // readViews runs read at the snapshot that options selects. read may run more
 // than once; the returned snapshot is that of its last run.
 func (s *service) readViews(ctx context.Context, options api.ReadOptions, read func(client.Reader) error) (api.Snapshot, error) {
+	for {
+		creation := s.index.GetCreationTimestamp()
+		snapshot, err := s.readViewsOnce(ctx, options, read)
+		if err == nil {
+			err = s.index.Refresh(ctx)
+		}
+		// After a restore, read may have computed domains from the replaced suffix list.
+		if err != nil || s.index.GetCreationTimestamp() == creation {
+			return snapshot, err
+		}
+	}
+}
+
+func (s *service) readViewsOnce(ctx context.Context, options api.ReadOptions, read func(client.Reader) error) (api.Snapshot, error) {
 	if options.Exact != 0 || options.Fresh {
 		snapshot, err := s.openSnapshot(ctx, options)
 		if err != nil {

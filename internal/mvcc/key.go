@@ -9,6 +9,7 @@
 //	'd' row 0 'n' column 0 ^timestamp kind   a delta or rollup of a counter
 //	'd' row 0 'o' 0 ^start kind              the outcome of a transaction
 //	'd' row 0 'r' column 0 ^timestamp kind   a committed read lock, as a tombstone
+//	'd' row 0 'w' column 0 ^timestamp kind   the trace of an OperationNotify
 //	'n' row 0 observer 0 timestamp           a notification
 //
 // Timestamps are big-endian; inverted ones sort newest first. Escaping replaces
@@ -37,7 +38,7 @@ const (
 	KeyspaceNotifications Keyspace = 'n'
 )
 
-// Family separates the cells, counters, transaction outcomes and read locks of a row.
+// Family separates the cells, counters, transaction outcomes and other records of a row.
 type Family byte
 
 // The families.
@@ -47,6 +48,8 @@ const (
 	familyOutcome Family = 'o'
 	// FamilyReadLock has only tombstones, which garbage collection drops at the safe point.
 	FamilyReadLock Family = 'r'
+	// familyNotify has only tombstones, from which a backup recovers notifications.
+	familyNotify Family = 'w'
 )
 
 // kind is the last byte of a data key. A rollup sorts before a delta with the

@@ -157,6 +157,7 @@ func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.O
 				w.setVersion(FamilyReadLock, mutation, timestamp, kindTombstone)
 				release.HasReadLocks = true
 			case OperationNotify:
+				w.setVersion(familyNotify, mutation, timestamp, kindTombstone)
 			}
 			for _, column := range observed {
 				if IsObserved(column, row, mutation) {

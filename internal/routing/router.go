@@ -31,6 +31,7 @@ type Router struct {
 	coordinators     *coordinators
 	timestampWaiters *queue.Queue[timestampWaiter]
 	lastTimestamp    atomic.Uint64
+	restoreTimestamp atomic.Uint64
 	relays           relaySelector
 	// timestampRetryMutex lets one batch at a time poll coordinators that have no leader.
 	timestampRetryMutex sync.Mutex
@@ -89,6 +90,15 @@ func (r *Router) UpdateDirectory(update *pb.Directory) {
 		directory.Stores[store.NodeId] = store
 	}
 	r.directory.Store(directory)
+}
+
+// GetRestoreTimestamp returns the greatest restore timestamp in any response so far.
+func (r *Router) GetRestoreTimestamp() uint64 { return r.restoreTimestamp.Load() }
+
+func (r *Router) recordRestoreTimestamp(timestamp uint64) {
+	for known := r.restoreTimestamp.Load(); known < timestamp; known = r.restoreTimestamp.Load() {
+		r.restoreTimestamp.CompareAndSwap(known, timestamp)
+	}
 }
 
 // CallStore sends a request once, to one store.

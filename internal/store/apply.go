@@ -55,7 +55,7 @@ func (a *applier) begin() {
 	a.state = &pb.ShardState{
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
-		Merge: old.Merge, Freeze: old.Freeze,
+		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore,
 	}
 }
 
@@ -133,6 +133,10 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 		return a.applySplit(effect.Split.CloneVT(), entry)
 	case *pb.Command_Merge:
 		return a.applyMerge(effect.Merge.CloneVT(), entry)
+	case *pb.Command_Restore:
+		entry.Result = a.applyRestoreStep(effect.Restore.CloneVT())
+	case *pb.Command_Import:
+		entry.Result = a.applyImport(effect.Import)
 	case *pb.Command_Checksum:
 		a.publish()
 		a.begin()

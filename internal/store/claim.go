@@ -75,6 +75,9 @@ func (s *store) takeBatch(request *pb.ClaimRequest) *pb.ClaimResponse {
 	lease.renew()
 	response := &pb.ClaimResponse{ClaimId: lease.id}
 	for _, l := range s.listLeaders() {
+		if isRestoring(l.replica.state.Load()) {
+			continue
+		}
 		l.mutex.Lock()
 		q := l.notifications[request.Observer]
 		if q != nil && len(q.due) > 0 && q.retryClaim == nil && !response.IsRetry {

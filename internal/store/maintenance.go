@@ -21,7 +21,9 @@ func (l *leader) maintain(now time.Time) {
 	for _, q := range l.notifications {
 		q.expire(now)
 	}
-	l.startBackfill()
+	if !isRestoring(state) {
+		l.startBackfill()
+	}
 	l.load.update(now, byteCount, l.store)
 	if len(l.rollups) > 0 && l.stableTimestamp != 0 {
 		l.startJob(&l.isRollingUp, l.writeRollups)

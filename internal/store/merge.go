@@ -116,7 +116,7 @@ func canMerge(left, right *pb.ShardDescriptor) bool {
 func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) error {
 	state, intent := a.state, command.Intent
 	switch step := command.Step; {
-	case step == pb.MergeCommand_BEGIN && !a.isMerging() && state.Shard.EqualVT(intent.Left) && canMerge(intent.Left, intent.Right):
+	case step == pb.MergeCommand_BEGIN && !a.isMerging() && !isRestoring(state) && state.Shard.EqualVT(intent.Left) && canMerge(intent.Left, intent.Right):
 		state.Merge = intent
 	case step == pb.MergeCommand_COMMIT && state.Merge.EqualVT(intent):
 		return a.store.withLifecycle(a.group.Stopping(), func() error { return a.absorbRight(intent) })
@@ -127,7 +127,7 @@ func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) e
 		a.advanceEpoch()
 		return a.changeEpoch(nil)
 	case step == pb.MergeCommand_FREEZE && state.Freeze.EqualVT(intent):
-	case step == pb.MergeCommand_FREEZE && !a.isMerging() && state.Shard.EqualVT(intent.Right):
+	case step == pb.MergeCommand_FREEZE && !a.isMerging() && !isRestoring(state) && state.Shard.EqualVT(intent.Right):
 		state.Freeze = intent
 		a.advanceEpoch()
 		return a.changeEpoch(nil)
@@ -141,7 +141,7 @@ func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) e
 			return a.changeEpoch(nil)
 		}
 	default:
-		entry.Result = pb.NewFailure(pb.Failure_INVALID, "shard %d cannot take merge step %s: it has changed, is merging, or is not colocated", a.id.Group, step)
+		entry.Result = pb.NewFailure(pb.Failure_INVALID, "shard %d cannot take merge step %s: it has changed, is merging or restoring, or is not colocated", a.id.Group, step)
 	}
 	return nil
 }

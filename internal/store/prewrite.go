@@ -17,7 +17,7 @@ func checkFence(state *pb.ShardState, startTimestamp uint64) error {
 	if startTimestamp < state.Fence {
 		return pb.NewFailure(pb.Failure_TOO_OLD, "transaction started at %d, below the garbage collection fence %d", startTimestamp, state.Fence)
 	}
-	return nil
+	return checkNotRestoring(state)
 }
 
 // prewrite locks rows for a transaction. Rows that it holds already stay as they

@@ -99,6 +99,9 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 	if err := l.await(c, l.hasStable); err != nil {
 		return err
 	}
+	if response.RestoreTimestamp, err = l.admitDuringRestore(c); err != nil {
+		return err
+	}
 	switch body := c.Body.(type) {
 	case *pb.Request_Read:
 		response.Read, err = l.readWithSum(c, body.Read)
@@ -124,6 +127,14 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 		err = l.move(body.Move)
 	case *pb.Request_TransferLeader:
 		err = l.transferLeadership(body.TransferLeader.ToNodeId)
+	case *pb.Request_Backup:
+		response.Backup, err = l.readBackupChunk(c, body.Backup)
+	case *pb.Request_Occupancy:
+		response.Occupancy, err = l.checkOccupancy(c, body.Occupancy)
+	case *pb.Request_Restore:
+		err = l.propose(&pb.Command{Effect: &pb.Command_Restore{Restore: body.Restore}}, nil)
+	case *pb.Request_Import:
+		err = l.importChunk(c, body.Import)
 	case *pb.Request_StartChecksum:
 		err = l.propose(&pb.Command{Effect: &pb.Command_Checksum{Checksum: body.StartChecksum}}, nil)
 		response.Shard = l.replica.getShard()

@@ -1092,6 +1092,50 @@ func (x *PinRequest) GetTimestamp() uint64 {
 	return 0
 }
 
+type AdvanceOracleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceOracleRequest) Reset() {
+	*x = AdvanceOracleRequest{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceOracleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceOracleRequest) ProtoMessage() {}
+
+func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceOracleRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceOracleRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AdvanceOracleRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type RetireStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1103,7 +1147,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1159,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1172,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -1158,7 +1202,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1214,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1227,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -1235,7 +1279,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1291,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1304,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -1317,7 +1361,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1373,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1386,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -1386,7 +1430,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1442,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1455,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -1459,7 +1503,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1515,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1528,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -1520,7 +1564,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1576,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1589,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -1625,7 +1669,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1681,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1694,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -1786,7 +1830,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"PinRequest\x12\x15\n" +
 	"\x06pin_id\x18\x01 \x01(\x06R\x05pinId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"A\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"4\n" +
+	"\x14AdvanceOracleRequest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"A\n" +
 	"\x12RetireStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"\xff\x01\n" +
@@ -1844,7 +1890,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\x12:\n" +
 	"\vfirst_shard\x18\x04 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x121\n" +
-	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards2\xeb\x04\n" +
+	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards2\xad\x05\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -1852,7 +1898,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0fAllocateShardID\x12\x0f.cutwater.Empty\x1a!.cutwater.AllocateShardIDResponse\x12D\n" +
 	"\tHeartbeat\x12\x1a.cutwater.HeartbeatRequest\x1a\x1b.cutwater.HeartbeatResponse\x12I\n" +
 	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
-	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12<\n" +
+	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12@\n" +
+	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12<\n" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x125\n" +
 	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
@@ -1868,7 +1915,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
@@ -1885,75 +1932,78 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*StoreLoad)(nil),               // 12: cutwater.StoreLoad
 	(*AssignmentResponse)(nil),      // 13: cutwater.AssignmentResponse
 	(*PinRequest)(nil),              // 14: cutwater.PinRequest
-	(*RetireStoreRequest)(nil),      // 15: cutwater.RetireStoreRequest
-	(*ClusterStatus)(nil),           // 16: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 17: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 18: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 19: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 20: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 21: cutwater.CoordinatorState
-	(*CoordinatorCommand)(nil),      // 22: cutwater.CoordinatorCommand
-	nil,                             // 23: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 24: cutwater.StoreStatus.EventsEntry
-	(*ShardLocation)(nil),           // 25: cutwater.ShardLocation
-	(*ShardDescriptor)(nil),         // 26: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 27: cutwater.Membership
-	(*TimestampRequest)(nil),        // 28: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),       // 29: cutwater.TimestampResponse
+	(*AdvanceOracleRequest)(nil),    // 15: cutwater.AdvanceOracleRequest
+	(*RetireStoreRequest)(nil),      // 16: cutwater.RetireStoreRequest
+	(*ClusterStatus)(nil),           // 17: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 18: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 19: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 20: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 21: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 22: cutwater.CoordinatorState
+	(*CoordinatorCommand)(nil),      // 23: cutwater.CoordinatorCommand
+	nil,                             // 24: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 25: cutwater.StoreStatus.EventsEntry
+	(*ShardLocation)(nil),           // 26: cutwater.ShardLocation
+	(*ShardDescriptor)(nil),         // 27: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 28: cutwater.Membership
+	(*TimestampRequest)(nil),        // 29: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),       // 30: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	3,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	25, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	26, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	4,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	26, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	27, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	3,  // 5: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	8,  // 6: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	23, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	24, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
 	2,  // 8: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
 	4,  // 9: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	26, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	26, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	27, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	27, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
 	12, // 12: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
 	2,  // 13: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
 	4,  // 14: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	18, // 15: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	19, // 16: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	20, // 17: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	17, // 18: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19, // 15: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	20, // 16: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	21, // 17: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	18, // 18: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
 	2,  // 19: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
 	2,  // 20: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
 	3,  // 21: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	24, // 22: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	25, // 22: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
 	2,  // 23: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
 	8,  // 24: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	27, // 25: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	28, // 25: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
 	4,  // 26: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	26, // 27: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	26, // 28: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	27, // 27: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	27, // 28: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
 	3,  // 29: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	26, // 30: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	26, // 31: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	27, // 30: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	27, // 31: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
 	0,  // 32: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	28, // 33: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	29, // 33: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
 	5,  // 34: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
 	0,  // 35: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
 	9,  // 36: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
 	11, // 37: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
 	14, // 38: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	15, // 39: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	0,  // 40: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,  // 41: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	29, // 42: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	6,  // 43: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	7,  // 44: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	10, // 45: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	13, // 46: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	0,  // 47: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	0,  // 48: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	16, // 49: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	41, // [41:50] is the sub-list for method output_type
-	32, // [32:41] is the sub-list for method input_type
+	15, // 39: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	16, // 40: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	0,  // 41: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,  // 42: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	30, // 43: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	6,  // 44: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	7,  // 45: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	10, // 46: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	13, // 47: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	0,  // 48: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	0,  // 49: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	0,  // 50: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	17, // 51: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	42, // [42:52] is the sub-list for method output_type
+	32, // [32:42] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -1974,7 +2024,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

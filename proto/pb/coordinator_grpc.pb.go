@@ -26,6 +26,7 @@ const (
 	Coordinator_Heartbeat_FullMethodName          = "/cutwater.Coordinator/Heartbeat"
 	Coordinator_AssignStores_FullMethodName       = "/cutwater.Coordinator/AssignStores"
 	Coordinator_PinSnapshot_FullMethodName        = "/cutwater.Coordinator/PinSnapshot"
+	Coordinator_AdvanceOracle_FullMethodName      = "/cutwater.Coordinator/AdvanceOracle"
 	Coordinator_RetireStore_FullMethodName        = "/cutwater.Coordinator/RetireStore"
 	Coordinator_GetStatus_FullMethodName          = "/cutwater.Coordinator/GetStatus"
 )
@@ -45,6 +46,8 @@ type CoordinatorClient interface {
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
 	AssignStores(ctx context.Context, in *AssignmentRequest, opts ...grpc.CallOption) (*AssignmentResponse, error)
 	PinSnapshot(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Makes every later timestamp greater than the given one.
+	AdvanceOracle(ctx context.Context, in *AdvanceOracleRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
@@ -130,6 +133,16 @@ func (c *coordinatorClient) PinSnapshot(ctx context.Context, in *PinRequest, opt
 	return out, nil
 }
 
+func (c *coordinatorClient) AdvanceOracle(ctx context.Context, in *AdvanceOracleRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_AdvanceOracle_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -165,6 +178,8 @@ type CoordinatorServer interface {
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	AssignStores(context.Context, *AssignmentRequest) (*AssignmentResponse, error)
 	PinSnapshot(context.Context, *PinRequest) (*Empty, error)
+	// Makes every later timestamp greater than the given one.
+	AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
 	GetStatus(context.Context, *Empty) (*ClusterStatus, error)
 	mustEmbedUnimplementedCoordinatorServer()
@@ -197,6 +212,9 @@ func (UnimplementedCoordinatorServer) AssignStores(context.Context, *AssignmentR
 }
 func (UnimplementedCoordinatorServer) PinSnapshot(context.Context, *PinRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PinSnapshot not implemented")
+}
+func (UnimplementedCoordinatorServer) AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdvanceOracle not implemented")
 }
 func (UnimplementedCoordinatorServer) RetireStore(context.Context, *RetireStoreRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireStore not implemented")
@@ -340,6 +358,24 @@ func _Coordinator_PinSnapshot_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_AdvanceOracle_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdvanceOracleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).AdvanceOracle(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_AdvanceOracle_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).AdvanceOracle(ctx, req.(*AdvanceOracleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_RetireStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RetireStoreRequest)
 	if err := dec(in); err != nil {
@@ -406,6 +442,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PinSnapshot",
 			Handler:    _Coordinator_PinSnapshot_Handler,
+		},
+		{
+			MethodName: "AdvanceOracle",
+			Handler:    _Coordinator_AdvanceOracle_Handler,
 		},
 		{
 			MethodName: "RetireStore",

@@ -81,6 +81,60 @@ func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
 	return file_cutwater_shard_proto_rawDescGZIP(), []int{18, 0}
 }
 
+type RestoreState_Phase int32
+
+const (
+	// Nothing has been imported, and the restore can still be aborted.
+	RestoreState_CLOSED    RestoreState_Phase = 0
+	RestoreState_IMPORTING RestoreState_Phase = 1
+	RestoreState_FINISHED  RestoreState_Phase = 2
+	// Only in a command: it removes a state whose phase is CLOSED.
+	RestoreState_ABORTED RestoreState_Phase = 3
+)
+
+// Enum value maps for RestoreState_Phase.
+var (
+	RestoreState_Phase_name = map[int32]string{
+		0: "CLOSED",
+		1: "IMPORTING",
+		2: "FINISHED",
+		3: "ABORTED",
+	}
+	RestoreState_Phase_value = map[string]int32{
+		"CLOSED":    0,
+		"IMPORTING": 1,
+		"FINISHED":  2,
+		"ABORTED":   3,
+	}
+)
+
+func (x RestoreState_Phase) Enum() *RestoreState_Phase {
+	p := new(RestoreState_Phase)
+	*p = x
+	return p
+}
+
+func (x RestoreState_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestoreState_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutwater_shard_proto_enumTypes[1].Descriptor()
+}
+
+func (RestoreState_Phase) Type() protoreflect.EnumType {
+	return &file_cutwater_shard_proto_enumTypes[1]
+}
+
+func (x RestoreState_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestoreState_Phase.Descriptor instead.
+func (RestoreState_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20, 0}
+}
+
 // ShardDescriptor says which rows a shard holds and where its replicas are.
 type ShardDescriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -280,8 +334,10 @@ type ShardState struct {
 	// The greatest commit timestamp of a read lock. A writer that started later
 	// looks for none.
 	MaxReadLockTimestamp uint64 `protobuf:"varint,12,opt,name=max_read_lock_timestamp,json=maxReadLockTimestamp,proto3" json:"max_read_lock_timestamp,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set from the start of a restore on.
+	Restore       *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -382,6 +438,13 @@ func (x *ShardState) GetMaxReadLockTimestamp() uint64 {
 		return x.MaxReadLockTimestamp
 	}
 	return 0
+}
+
+func (x *ShardState) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
 }
 
 // Checkpoint is a replica at one applied index, apart from its runs.
@@ -789,6 +852,8 @@ type Command struct {
 	//	*Command_Checksum
 	//	*Command_RemoveObserver
 	//	*Command_Backfill
+	//	*Command_Restore
+	//	*Command_Import
 	Effect        isCommand_Effect `protobuf_oneof:"effect"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -919,6 +984,24 @@ func (x *Command) GetBackfill() *BackfillCommand {
 	return nil
 }
 
+func (x *Command) GetRestore() *RestoreState {
+	if x != nil {
+		if x, ok := x.Effect.(*Command_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetImport() *ImportCommand {
+	if x != nil {
+		if x, ok := x.Effect.(*Command_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 type isCommand_Effect interface {
 	isCommand_Effect()
 }
@@ -959,6 +1042,14 @@ type Command_Backfill struct {
 	Backfill *BackfillCommand `protobuf:"bytes,13,opt,name=backfill,proto3,oneof"`
 }
 
+type Command_Restore struct {
+	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3,oneof"`
+}
+
+type Command_Import struct {
+	Import *ImportCommand `protobuf:"bytes,21,opt,name=import,proto3,oneof"`
+}
+
 func (*Command_Locking) isCommand_Effect() {}
 
 func (*Command_Maintenance) isCommand_Effect() {}
@@ -976,6 +1067,10 @@ func (*Command_Checksum) isCommand_Effect() {}
 func (*Command_RemoveObserver) isCommand_Effect() {}
 
 func (*Command_Backfill) isCommand_Effect() {}
+
+func (*Command_Restore) isCommand_Effect() {}
+
+func (*Command_Import) isCommand_Effect() {}
 
 // LockCommand has the locks and releases of concurrent requests, of any number of
 // transactions. Each takes effect on its own, the locks first.
@@ -1551,6 +1646,266 @@ func (x *ChecksumCommand) GetChecksumId() uint64 {
 	return 0
 }
 
+// RestoreState is a shard's part in a restore. Unless the phase is FINISHED, the
+// shard serves no read, prewrite or claim, and does not merge.
+type RestoreState struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Phase    RestoreState_Phase     `protobuf:"varint,1,opt,name=phase,proto3,enum=cutwater.RestoreState_Phase" json:"phase,omitempty"`
+	BackupId string                 `protobuf:"bytes,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// From IMPORTING on, the commit timestamp of all that is imported.
+	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The common prefix of the row keys that nodes read in order to start. They stay
+	// readable, and do not make a shard non-empty.
+	MetadataPrefix []byte `protobuf:"bytes,4,opt,name=metadata_prefix,json=metadataPrefix,proto3" json:"metadata_prefix,omitempty"`
+	// Only in a command with the phase FINISHED: the backup's observers.
+	ObservedColumns []*ObservedColumn `protobuf:"bytes,5,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RestoreState) Reset() {
+	*x = RestoreState{}
+	mi := &file_cutwater_shard_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreState) ProtoMessage() {}
+
+func (x *RestoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
+func (*RestoreState) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RestoreState) GetPhase() RestoreState_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return RestoreState_CLOSED
+}
+
+func (x *RestoreState) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *RestoreState) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RestoreState) GetMetadataPrefix() []byte {
+	if x != nil {
+		return x.MetadataPrefix
+	}
+	return nil
+}
+
+func (x *RestoreState) GetObservedColumns() []*ObservedColumn {
+	if x != nil {
+		return x.ObservedColumns
+	}
+	return nil
+}
+
+// BackupChunk is a part of a cluster's content at one snapshot. It is stored in
+// backups and in the Raft log.
+type BackupChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded mvcc.Batch of sets and copies. The reference of a copy has the
+	// timestamp zero, and stands for the backup's value of its column.
+	Cells []byte `protobuf:"bytes,1,opt,name=cells,proto3" json:"cells,omitempty"`
+	// An encoded mvcc.Batch with one add for each counter.
+	Counters      []byte                `protobuf:"bytes,2,opt,name=counters,proto3" json:"counters,omitempty"`
+	Notifications []*BackupNotification `protobuf:"bytes,3,rep,name=notifications,proto3" json:"notifications,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupChunk) Reset() {
+	*x = BackupChunk{}
+	mi := &file_cutwater_shard_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupChunk) ProtoMessage() {}
+
+func (x *BackupChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
+func (*BackupChunk) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BackupChunk) GetCells() []byte {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *BackupChunk) GetCounters() []byte {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *BackupChunk) GetNotifications() []*BackupNotification {
+	if x != nil {
+		return x.Notifications
+	}
+	return nil
+}
+
+type BackupNotification struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Observer string                 `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
+	Row      []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`
+	// The commit timestamp of the change, in the cluster that was backed up.
+	Timestamp     uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupNotification) Reset() {
+	*x = BackupNotification{}
+	mi := &file_cutwater_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupNotification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupNotification) ProtoMessage() {}
+
+func (x *BackupNotification) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupNotification.ProtoReflect.Descriptor instead.
+func (*BackupNotification) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *BackupNotification) GetObserver() string {
+	if x != nil {
+		return x.Observer
+	}
+	return ""
+}
+
+func (x *BackupNotification) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *BackupNotification) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type ImportCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BackupId      string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	Chunk         *BackupChunk           `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportCommand) Reset() {
+	*x = ImportCommand{}
+	mi := &file_cutwater_shard_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportCommand) ProtoMessage() {}
+
+func (x *ImportCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
+func (*ImportCommand) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ImportCommand) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *ImportCommand) GetChunk() *BackupChunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
 var File_cutwater_shard_proto protoreflect.FileDescriptor
 
 const file_cutwater_shard_proto_rawDesc = "" +
@@ -1571,7 +1926,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x06column\x18\x03 \x01(\fR\x06column\x12-\n" +
 	"\x12backfill_timestamp\x18\x04 \x01(\x04R\x11backfillTimestamp\x12!\n" +
 	"\fbackfill_row\x18\x05 \x01(\fR\vbackfillRow\x12'\n" +
-	"\x0fbackfill_column\x18\x06 \x01(\fR\x0ebackfillColumn\"\xb7\x03\n" +
+	"\x0fbackfill_column\x18\x06 \x01(\fR\x0ebackfillColumn\"\xe9\x03\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -1584,7 +1939,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\rmax_timestamp\x18\a \x01(\x04R\fmaxTimestamp\x12+\n" +
 	"\x05merge\x18\b \x01(\v2\x15.cutwater.MergeIntentR\x05merge\x12-\n" +
 	"\x06freeze\x18\t \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\x125\n" +
-	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\"\x91\x01\n" +
+	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x120\n" +
+	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\"\x91\x01\n" +
 	"\n" +
 	"Checkpoint\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12*\n" +
@@ -1617,7 +1973,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x04R\x05bound\x12\x12\n" +
-	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xaf\x04\n" +
+	"\x04rows\x18\x04 \x01(\fR\x04rows\"\x96\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +
@@ -1629,7 +1985,9 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05merge\x18\b \x01(\v2\x16.cutwater.MergeCommandH\x00R\x05merge\x127\n" +
 	"\bchecksum\x18\t \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\bchecksum\x12J\n" +
 	"\x0fremove_observer\x18\f \x01(\v2\x1f.cutwater.RemoveObserverCommandH\x00R\x0eremoveObserver\x127\n" +
-	"\bbackfill\x18\r \x01(\v2\x19.cutwater.BackfillCommandH\x00R\bbackfillB\b\n" +
+	"\bbackfill\x18\r \x01(\v2\x19.cutwater.BackfillCommandH\x00R\bbackfill\x122\n" +
+	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
+	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06importB\b\n" +
 	"\x06effect\"o\n" +
 	"\vLockCommand\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
@@ -1677,7 +2035,30 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\bUNFREEZE\x10\x05\"2\n" +
 	"\x0fChecksumCommand\x12\x1f\n" +
 	"\vchecksum_id\x18\x01 \x01(\x06R\n" +
-	"checksumIdB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"checksumId\"\xaa\x02\n" +
+	"\fRestoreState\x122\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\x1c.cutwater.RestoreState.PhaseR\x05phase\x12\x1b\n" +
+	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12'\n" +
+	"\x0fmetadata_prefix\x18\x04 \x01(\fR\x0emetadataPrefix\x12C\n" +
+	"\x10observed_columns\x18\x05 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\"=\n" +
+	"\x05Phase\x12\n" +
+	"\n" +
+	"\x06CLOSED\x10\x00\x12\r\n" +
+	"\tIMPORTING\x10\x01\x12\f\n" +
+	"\bFINISHED\x10\x02\x12\v\n" +
+	"\aABORTED\x10\x03\"\x83\x01\n" +
+	"\vBackupChunk\x12\x14\n" +
+	"\x05cells\x18\x01 \x01(\fR\x05cells\x12\x1a\n" +
+	"\bcounters\x18\x02 \x01(\fR\bcounters\x12B\n" +
+	"\rnotifications\x18\x03 \x03(\v2\x1c.cutwater.BackupNotificationR\rnotifications\"`\n" +
+	"\x12BackupNotification\x12\x1a\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x10\n" +
+	"\x03row\x18\x02 \x01(\fR\x03row\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"Y\n" +
+	"\rImportCommand\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12+\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x15.cutwater.BackupChunkR\x05chunkB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_shard_proto_rawDescOnce sync.Once
@@ -1691,64 +2072,76 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 	return file_cutwater_shard_proto_rawDescData
 }
 
-var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
-	(*ShardDescriptor)(nil),       // 1: cutwater.ShardDescriptor
-	(*ObservedColumn)(nil),        // 2: cutwater.ObservedColumn
-	(*ShardState)(nil),            // 3: cutwater.ShardState
-	(*Checkpoint)(nil),            // 4: cutwater.Checkpoint
-	(*RunList)(nil),               // 5: cutwater.RunList
-	(*Run)(nil),                   // 6: cutwater.Run
-	(*Tombstone)(nil),             // 7: cutwater.Tombstone
-	(*MergeIntent)(nil),           // 8: cutwater.MergeIntent
-	(*LockRecord)(nil),            // 9: cutwater.LockRecord
-	(*Command)(nil),               // 10: cutwater.Command
-	(*LockCommand)(nil),           // 11: cutwater.LockCommand
-	(*ReleaseCommand)(nil),        // 12: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil),    // 13: cutwater.MaintenanceCommand
-	(*RemoveObserverCommand)(nil), // 14: cutwater.RemoveObserverCommand
-	(*BackfillCommand)(nil),       // 15: cutwater.BackfillCommand
-	(*KeyValue)(nil),              // 16: cutwater.KeyValue
-	(*SafePointCommand)(nil),      // 17: cutwater.SafePointCommand
-	(*SplitCommand)(nil),          // 18: cutwater.SplitCommand
-	(*MergeCommand)(nil),          // 19: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 20: cutwater.ChecksumCommand
-	(*Membership)(nil),            // 21: cutwater.Membership
+	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
+	(*ShardDescriptor)(nil),       // 2: cutwater.ShardDescriptor
+	(*ObservedColumn)(nil),        // 3: cutwater.ObservedColumn
+	(*ShardState)(nil),            // 4: cutwater.ShardState
+	(*Checkpoint)(nil),            // 5: cutwater.Checkpoint
+	(*RunList)(nil),               // 6: cutwater.RunList
+	(*Run)(nil),                   // 7: cutwater.Run
+	(*Tombstone)(nil),             // 8: cutwater.Tombstone
+	(*MergeIntent)(nil),           // 9: cutwater.MergeIntent
+	(*LockRecord)(nil),            // 10: cutwater.LockRecord
+	(*Command)(nil),               // 11: cutwater.Command
+	(*LockCommand)(nil),           // 12: cutwater.LockCommand
+	(*ReleaseCommand)(nil),        // 13: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 14: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 15: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 16: cutwater.BackfillCommand
+	(*KeyValue)(nil),              // 17: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 18: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 19: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 20: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 21: cutwater.ChecksumCommand
+	(*RestoreState)(nil),          // 22: cutwater.RestoreState
+	(*BackupChunk)(nil),           // 23: cutwater.BackupChunk
+	(*BackupNotification)(nil),    // 24: cutwater.BackupNotification
+	(*ImportCommand)(nil),         // 25: cutwater.ImportCommand
+	(*Membership)(nil),            // 26: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	21, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	1,  // 1: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
-	2,  // 2: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
-	8,  // 3: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
-	8,  // 4: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
-	3,  // 5: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
-	9,  // 6: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
-	6,  // 7: cutwater.RunList.runs:type_name -> cutwater.Run
-	21, // 8: cutwater.Tombstone.removal:type_name -> cutwater.Membership
-	1,  // 9: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
-	1,  // 10: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	11, // 11: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	13, // 12: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	2,  // 13: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	17, // 14: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	18, // 15: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	19, // 16: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	20, // 17: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	14, // 18: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	15, // 19: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	9,  // 20: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	12, // 21: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	16, // 22: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	2,  // 23: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	0,  // 24: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	8,  // 25: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	26, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	2,  // 1: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
+	3,  // 2: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
+	9,  // 3: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
+	9,  // 4: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
+	22, // 5: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
+	4,  // 6: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
+	10, // 7: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
+	7,  // 8: cutwater.RunList.runs:type_name -> cutwater.Run
+	26, // 9: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	2,  // 10: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
+	2,  // 11: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
+	12, // 12: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	14, // 13: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	3,  // 14: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	18, // 15: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	19, // 16: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	20, // 17: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	21, // 18: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	15, // 19: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	16, // 20: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	22, // 21: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	25, // 22: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	10, // 23: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	13, // 24: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	17, // 25: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	3,  // 26: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	0,  // 27: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	9,  // 28: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 29: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 30: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	24, // 31: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	23, // 32: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -1767,14 +2160,16 @@ func file_cutwater_shard_proto_init() {
 		(*Command_Checksum)(nil),
 		(*Command_RemoveObserver)(nil),
 		(*Command_Backfill)(nil),
+		(*Command_Restore)(nil),
+		(*Command_Import)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   20,
+			NumEnums:      2,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,18 +34,21 @@ const (
 	Failure_TOO_OLD    Failure_Code = 5
 	// The request is malformed, or its precondition does not hold.
 	Failure_INVALID Failure_Code = 6
+	// The shard is part of a restore that has not finished.
+	Failure_RESTORING Failure_Code = 20
 )
 
 // Enum value maps for Failure_Code.
 var (
 	Failure_Code_name = map[int32]string{
-		0: "INTERNAL",
-		1: "WRONG_STORE",
-		2: "PENDING",
-		3: "CONFLICT",
-		4: "OVERLOADED",
-		5: "TOO_OLD",
-		6: "INVALID",
+		0:  "INTERNAL",
+		1:  "WRONG_STORE",
+		2:  "PENDING",
+		3:  "CONFLICT",
+		4:  "OVERLOADED",
+		5:  "TOO_OLD",
+		6:  "INVALID",
+		20: "RESTORING",
 	}
 	Failure_Code_value = map[string]int32{
 		"INTERNAL":    0,
@@ -55,6 +58,7 @@ var (
 		"OVERLOADED":  4,
 		"TOO_OLD":     5,
 		"INVALID":     6,
+		"RESTORING":   20,
 	}
 )
 
@@ -356,6 +360,10 @@ type Request struct {
 	//	*Request_StartChecksum
 	//	*Request_RemoveObserver
 	//	*Request_Inspect
+	//	*Request_Backup
+	//	*Request_Occupancy
+	//	*Request_Restore
+	//	*Request_Import
 	//	*Request_Claim
 	//	*Request_RenewClaim
 	//	*Request_AwaitFreeze
@@ -568,6 +576,42 @@ func (x *Request) GetInspect() *InspectRequest {
 	return nil
 }
 
+func (x *Request) GetBackup() *BackupRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetOccupancy() *OccupancyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Occupancy); ok {
+			return x.Occupancy
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRestore() *RestoreState {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetImport() *ImportCommand {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetClaim() *ClaimRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Claim); ok {
@@ -682,6 +726,22 @@ type Request_Inspect struct {
 	Inspect *InspectRequest `protobuf:"bytes,61,opt,name=inspect,proto3,oneof"`
 }
 
+type Request_Backup struct {
+	Backup *BackupRequest `protobuf:"bytes,70,opt,name=backup,proto3,oneof"`
+}
+
+type Request_Occupancy struct {
+	Occupancy *OccupancyRequest `protobuf:"bytes,71,opt,name=occupancy,proto3,oneof"`
+}
+
+type Request_Restore struct {
+	Restore *RestoreState `protobuf:"bytes,72,opt,name=restore,proto3,oneof"`
+}
+
+type Request_Import struct {
+	Import *ImportCommand `protobuf:"bytes,73,opt,name=import,proto3,oneof"`
+}
+
 type Request_Claim struct {
 	// Served by the addressed store; start and end are unset.
 	Claim *ClaimRequest `protobuf:"bytes,18,opt,name=claim,proto3,oneof"`
@@ -735,6 +795,14 @@ func (*Request_RemoveObserver) isRequest_Body() {}
 
 func (*Request_Inspect) isRequest_Body() {}
 
+func (*Request_Backup) isRequest_Body() {}
+
+func (*Request_Occupancy) isRequest_Body() {}
+
+func (*Request_Restore) isRequest_Body() {}
+
+func (*Request_Import) isRequest_Body() {}
+
 func (*Request_Claim) isRequest_Body() {}
 
 func (*Request_RenewClaim) isRequest_Body() {}
@@ -758,10 +826,14 @@ type Response struct {
 	Checksum []byte           `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The log index at which the checksum was computed. A repeated start_checksum
 	// can make it differ between replicas.
-	ChecksumIndex uint64           `protobuf:"varint,9,opt,name=checksum_index,json=checksumIndex,proto3" json:"checksum_index,omitempty"`
-	Inspect       *InspectResponse `protobuf:"bytes,60,opt,name=inspect,proto3" json:"inspect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChecksumIndex uint64             `protobuf:"varint,9,opt,name=checksum_index,json=checksumIndex,proto3" json:"checksum_index,omitempty"`
+	Inspect       *InspectResponse   `protobuf:"bytes,60,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	Backup        *BackupResponse    `protobuf:"bytes,70,opt,name=backup,proto3" json:"backup,omitempty"`
+	Occupancy     *OccupancyResponse `protobuf:"bytes,71,opt,name=occupancy,proto3" json:"occupancy,omitempty"`
+	// If not zero, the timestamp of the restore that the shard has finished.
+	RestoreTimestamp uint64 `protobuf:"varint,72,opt,name=restore_timestamp,json=restoreTimestamp,proto3" json:"restore_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -862,6 +934,27 @@ func (x *Response) GetInspect() *InspectResponse {
 		return x.Inspect
 	}
 	return nil
+}
+
+func (x *Response) GetBackup() *BackupResponse {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+func (x *Response) GetOccupancy() *OccupancyResponse {
+	if x != nil {
+		return x.Occupancy
+	}
+	return nil
+}
+
+func (x *Response) GetRestoreTimestamp() uint64 {
+	if x != nil {
+		return x.RestoreTimestamp
+	}
+	return 0
 }
 
 type Failure struct {
@@ -2537,6 +2630,285 @@ func (x *TransferLeaderRequest) GetToNodeId() uint64 {
 	return 0
 }
 
+// BackupCursor is the part of a range of rows that a backup has yet to read.
+type BackupCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// If not empty, the first family and column to read in the row start.
+	ColumnKey     []byte `protobuf:"bytes,2,opt,name=column_key,json=columnKey,proto3" json:"column_key,omitempty"`
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupCursor) Reset() {
+	*x = BackupCursor{}
+	mi := &file_cutwater_store_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupCursor) ProtoMessage() {}
+
+func (x *BackupCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
+func (*BackupCursor) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *BackupCursor) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *BackupCursor) GetColumnKey() []byte {
+	if x != nil {
+		return x.ColumnKey
+	}
+	return nil
+}
+
+func (x *BackupCursor) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// BackupRequest reads one chunk, once the shard is stable at both timestamps.
+type BackupRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SinceTimestamp uint64                 `protobuf:"varint,1,opt,name=since_timestamp,json=sinceTimestamp,proto3" json:"since_timestamp,omitempty"`
+	// If zero, the chunk has the notifications that are pending now. Otherwise
+	// it has the rows at this timestamp, and a notification for each observed change
+	// after since_timestamp.
+	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// As in BackupCursor.
+	ColumnKey     []byte `protobuf:"bytes,3,opt,name=column_key,json=columnKey,proto3" json:"column_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *BackupRequest) GetSinceTimestamp() uint64 {
+	if x != nil {
+		return x.SinceTimestamp
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *BackupRequest) GetColumnKey() []byte {
+	if x != nil {
+		return x.ColumnKey
+	}
+	return nil
+}
+
+type BackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chunk *BackupChunk           `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// For a read that stopped early: where to continue. It has no end.
+	Resume        *BackupCursor `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupResponse) Reset() {
+	*x = BackupResponse{}
+	mi := &file_cutwater_store_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupResponse) ProtoMessage() {}
+
+func (x *BackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
+func (*BackupResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *BackupResponse) GetChunk() *BackupChunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetResume() *BackupCursor {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+// OccupancyRequest asks whether a restore may use the rows.
+type OccupancyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in RestoreState.
+	MetadataPrefix []byte `protobuf:"bytes,1,opt,name=metadata_prefix,json=metadataPrefix,proto3" json:"metadata_prefix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OccupancyRequest) Reset() {
+	*x = OccupancyRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OccupancyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OccupancyRequest) ProtoMessage() {}
+
+func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
+func (*OccupancyRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *OccupancyRequest) GetMetadataPrefix() []byte {
+	if x != nil {
+		return x.MetadataPrefix
+	}
+	return nil
+}
+
+type OccupancyResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Restore *RestoreState          `protobuf:"bytes,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	// A row that has a cell or a counter, if any. It is empty while the shard imports.
+	OccupiedRow   []byte `protobuf:"bytes,2,opt,name=occupied_row,json=occupiedRow,proto3" json:"occupied_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OccupancyResponse) Reset() {
+	*x = OccupancyResponse{}
+	mi := &file_cutwater_store_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OccupancyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OccupancyResponse) ProtoMessage() {}
+
+func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
+func (*OccupancyResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *OccupancyResponse) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *OccupancyResponse) GetOccupiedRow() []byte {
+	if x != nil {
+		return x.OccupiedRow
+	}
+	return nil
+}
+
 var File_cutwater_store_proto protoreflect.FileDescriptor
 
 const file_cutwater_store_proto_rawDesc = "" +
@@ -2545,8 +2917,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\"A\n" +
 	"\rResponseBatch\x120\n" +
-	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\x95\n" +
-	"\n" +
+	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\xeb\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2568,14 +2939,18 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0ftransfer_leader\x18\x10 \x01(\v2\x1f.cutwater.TransferLeaderRequestH\x00R\x0etransferLeader\x12B\n" +
 	"\x0estart_checksum\x18\x11 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rstartChecksum\x12J\n" +
 	"\x0fremove_observer\x18< \x01(\v2\x1f.cutwater.RemoveObserverCommandH\x00R\x0eremoveObserver\x124\n" +
-	"\ainspect\x18= \x01(\v2\x18.cutwater.InspectRequestH\x00R\ainspect\x12.\n" +
+	"\ainspect\x18= \x01(\v2\x18.cutwater.InspectRequestH\x00R\ainspect\x121\n" +
+	"\x06backup\x18F \x01(\v2\x17.cutwater.BackupRequestH\x00R\x06backup\x12:\n" +
+	"\toccupancy\x18G \x01(\v2\x1a.cutwater.OccupancyRequestH\x00R\toccupancy\x122\n" +
+	"\arestore\x18H \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
+	"\x06import\x18I \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12.\n" +
 	"\x05claim\x18\x12 \x01(\v2\x16.cutwater.ClaimRequestH\x00R\x05claim\x12>\n" +
 	"\vrenew_claim\x18\x13 \x01(\v2\x1b.cutwater.RenewClaimRequestH\x00R\n" +
 	"renewClaim\x12:\n" +
 	"\fawait_freeze\x18\x14 \x01(\v2\x15.cutwater.MergeIntentH\x00R\vawaitFreeze\x12B\n" +
 	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksum\x12K\n" +
 	"\x10hand_over_claims\x18\x1e \x01(\v2\x1f.cutwater.HandOverClaimsRequestH\x00R\x0ehandOverClaimsB\x06\n" +
-	"\x04body\"\xb5\x03\n" +
+	"\x04body\"\xcf\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -2586,12 +2961,15 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x05shard\x18\a \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\fR\bchecksum\x12%\n" +
 	"\x0echecksum_index\x18\t \x01(\x04R\rchecksumIndex\x123\n" +
-	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\"\xa0\x02\n" +
+	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\x120\n" +
+	"\x06backup\x18F \x01(\v2\x18.cutwater.BackupResponseR\x06backup\x129\n" +
+	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x12+\n" +
+	"\x11restore_timestamp\x18H \x01(\x04R\x10restoreTimestamp\"\xaf\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +
 	"\tlocations\x18\x03 \x03(\v2\x17.cutwater.ShardLocationR\tlocations\x12,\n" +
-	"\tconflicts\x18\x04 \x03(\v2\x0e.cutwater.CellR\tconflicts\"j\n" +
+	"\tconflicts\x18\x04 \x03(\v2\x0e.cutwater.CellR\tconflicts\"y\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0f\n" +
 	"\vWRONG_STORE\x10\x01\x12\v\n" +
@@ -2600,7 +2978,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"OVERLOADED\x10\x04\x12\v\n" +
 	"\aTOO_OLD\x10\x05\x12\v\n" +
-	"\aINVALID\x10\x06\"f\n" +
+	"\aINVALID\x10\x06\x12\r\n" +
+	"\tRESTORING\x10\x14\"f\n" +
 	"\rShardLocation\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x93\x01\n" +
@@ -2740,7 +3119,25 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0fmin_voter_count\x18\x04 \x01(\rR\rminVoterCount\"5\n" +
 	"\x15TransferLeaderRequest\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x01 \x01(\x06R\btoNodeId2\x9a\x01\n" +
+	"to_node_id\x18\x01 \x01(\x06R\btoNodeId\"U\n" +
+	"\fBackupCursor\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
+	"\n" +
+	"column_key\x18\x02 \x01(\fR\tcolumnKey\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"u\n" +
+	"\rBackupRequest\x12'\n" +
+	"\x0fsince_timestamp\x18\x01 \x01(\x04R\x0esinceTimestamp\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1d\n" +
+	"\n" +
+	"column_key\x18\x03 \x01(\fR\tcolumnKey\"m\n" +
+	"\x0eBackupResponse\x12+\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x15.cutwater.BackupChunkR\x05chunk\x12.\n" +
+	"\x06resume\x18\x02 \x01(\v2\x16.cutwater.BackupCursorR\x06resume\";\n" +
+	"\x10OccupancyRequest\x12'\n" +
+	"\x0fmetadata_prefix\x18\x01 \x01(\fR\x0emetadataPrefix\"h\n" +
+	"\x11OccupancyResponse\x120\n" +
+	"\arestore\x18\x01 \x01(\v2\x16.cutwater.RestoreStateR\arestore\x12!\n" +
+	"\foccupied_row\x18\x02 \x01(\fR\voccupiedRow2\x9a\x01\n" +
 	"\x05Store\x12>\n" +
 	"\aExecute\x12\x16.cutwater.RequestBatch\x1a\x17.cutwater.ResponseBatch(\x010\x01\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
@@ -2758,7 +3155,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),             // 0: cutwater.Failure.Code
 	(DecideRequest_Action)(0),     // 1: cutwater.DecideRequest.Action
@@ -2793,15 +3190,23 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*MergeRequest)(nil),          // 30: cutwater.MergeRequest
 	(*MoveRequest)(nil),           // 31: cutwater.MoveRequest
 	(*TransferLeaderRequest)(nil), // 32: cutwater.TransferLeaderRequest
-	(*ObservedColumn)(nil),        // 33: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),      // 34: cutwater.SafePointCommand
-	(*MergeCommand)(nil),          // 35: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 36: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil), // 37: cutwater.RemoveObserverCommand
-	(*MergeIntent)(nil),           // 38: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),       // 39: cutwater.ShardDescriptor
-	(*TimestampRequest)(nil),      // 40: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),     // 41: cutwater.TimestampResponse
+	(*BackupCursor)(nil),          // 33: cutwater.BackupCursor
+	(*BackupRequest)(nil),         // 34: cutwater.BackupRequest
+	(*BackupResponse)(nil),        // 35: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),      // 36: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),     // 37: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),        // 38: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),      // 39: cutwater.SafePointCommand
+	(*MergeCommand)(nil),          // 40: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 41: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil), // 42: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),          // 43: cutwater.RestoreState
+	(*ImportCommand)(nil),         // 44: cutwater.ImportCommand
+	(*MergeIntent)(nil),           // 45: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),       // 46: cutwater.ShardDescriptor
+	(*BackupChunk)(nil),           // 47: cutwater.BackupChunk
+	(*TimestampRequest)(nil),      // 48: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),     // 49: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	6,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -2812,54 +3217,63 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	16, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
 	21, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
 	23, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	33, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	34, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	38, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	39, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
 	29, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
 	30, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	35, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	40, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
 	31, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
 	32, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	36, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	37, // 16: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	41, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	42, // 16: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
 	25, // 17: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	17, // 18: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	20, // 19: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	38, // 20: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	36, // 21: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	22, // 22: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	8,  // 23: cutwater.Response.failure:type_name -> cutwater.Failure
-	12, // 24: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	15, // 25: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	24, // 26: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	18, // 27: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	39, // 28: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	26, // 29: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	0,  // 30: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	9,  // 31: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	10, // 32: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	39, // 33: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	10, // 34: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	10, // 35: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	10, // 36: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 37: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	2,  // 38: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	19, // 39: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	19, // 40: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	21, // 41: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	28, // 42: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	3,  // 43: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	33, // 44: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	27, // 45: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	39, // 46: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	4,  // 47: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	40, // 48: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 49: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	41, // 50: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	49, // [49:51] is the sub-list for method output_type
-	47, // [47:49] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 18: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	36, // 19: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	43, // 20: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	44, // 21: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	17, // 22: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	20, // 23: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	45, // 24: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	41, // 25: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	22, // 26: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	8,  // 27: cutwater.Response.failure:type_name -> cutwater.Failure
+	12, // 28: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	15, // 29: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	24, // 30: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	18, // 31: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	46, // 32: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	26, // 33: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	35, // 34: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	37, // 35: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	0,  // 36: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	9,  // 37: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	10, // 38: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	46, // 39: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	10, // 40: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	10, // 41: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	10, // 42: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 43: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	2,  // 44: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	19, // 45: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	19, // 46: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	21, // 47: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	28, // 48: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	3,  // 49: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	38, // 50: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	27, // 51: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	46, // 52: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	47, // 53: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	33, // 54: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	43, // 55: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	4,  // 56: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	48, // 57: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 58: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	49, // 59: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	58, // [58:60] is the sub-list for method output_type
+	56, // [56:58] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -2886,6 +3300,10 @@ func file_cutwater_store_proto_init() {
 		(*Request_StartChecksum)(nil),
 		(*Request_RemoveObserver)(nil),
 		(*Request_Inspect)(nil),
+		(*Request_Backup)(nil),
+		(*Request_Occupancy)(nil),
+		(*Request_Restore)(nil),
+		(*Request_Import)(nil),
 		(*Request_Claim)(nil),
 		(*Request_RenewClaim)(nil),
 		(*Request_AwaitFreeze)(nil),
@@ -2898,7 +3316,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

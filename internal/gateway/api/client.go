@@ -153,7 +153,11 @@ func (c *Client) Lookup(ctx context.Context, request LookupRequest, options Read
 // the response, not as an error.
 func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResponse, error) {
 	query := url.Values{"replicas": {strconv.FormatBool(options.CompareReplicas)}}
-	return call[VerifyResponse](ctx, c, http.MethodPost, "/v1/verify", query, nil)
+	path := "/v1/verify"
+	if options.Repair {
+		path = "/v1/repair"
+	}
+	return call[VerifyResponse](ctx, c, http.MethodPost, path, query, nil)
 }
 
 // Status describes the cluster, the index and the gateway.

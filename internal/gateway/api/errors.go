@@ -19,6 +19,7 @@ const (
 	CodeNotFound         = "not_found"
 	CodeMethodNotAllowed = "method_not_allowed"
 	CodeBlocked          = "blocked"
+	CodeRestoreRefused   = "restore_refused"
 	CodeSnapshotTooOld   = "snapshot_too_old"
 	CodeOverloaded       = "overloaded"
 	CodeInternal         = "internal"
@@ -33,6 +34,7 @@ var statusByCode = map[string]int{
 	CodeNotFound:         http.StatusNotFound,
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	CodeBlocked:          http.StatusConflict,
+	CodeRestoreRefused:   http.StatusConflict,
 	CodeSnapshotTooOld:   http.StatusGone,
 	CodeOverloaded:       http.StatusTooManyRequests,
 	CodeInternal:         http.StatusInternalServerError,

@@ -6,6 +6,8 @@ import "github.com/cutwater/cutwater/client"
 type VerifyOptions struct {
 	// CompareReplicas also compares the replicas of every shard.
 	CompareReplicas bool
+	// Repair first corrects every row that differs.
+	Repair bool
 }
 
 // RowCounts holds the number of rows of each export file.
@@ -43,6 +45,9 @@ type VerifyResponse struct {
 	// DifferencesTruncated reports that more rows differ than are listed.
 	DifferencesTruncated bool                     `json:"differences_truncated"`
 	ReplicaMismatches    []client.ReplicaMismatch `json:"replica_mismatches,omitempty"`
+	// RepairedCount counts the corrections of a repair, and Repaired has the first ones.
+	RepairedCount int64        `json:"repaired_count,omitempty"`
+	Repaired      []Difference `json:"repaired,omitempty"`
 	Snapshot
 }
 

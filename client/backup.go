@@ -1,0 +1,67 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// This file and restore.go are the protocol under "cutwater backup" and "cutwater
+// restore", which most programs should run instead.
+
+// ErrMalformedBackup reports a cursor or a chunk that this package did not produce.
+var ErrMalformedBackup = errors.New("malformed backup data")
+
+// ListBackupCursors cuts all tables into ranges, at the present shard boundaries.
+func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
+	boundaries, err := c.listBoundaries(ctx, nil, mvcc.MaxRow)
+	if err != nil {
+		return nil, err
+	}
+	var cursors [][]byte
+	var start []byte
+	for _, end := range append(boundaries, mvcc.MaxRow) {
+		cursors, start = append(cursors, pb.MustMarshal(&pb.BackupCursor{Start: start, End: end})), end
+	}
+	return cursors, nil
+}
+
+// ReadBackupChunk returns the next chunk of a range, which may be empty, and the cursor
+// of the rest, which is nil at its end. A backup has the chunks of two passes over all
+// ranges, during which since is pinned:
+//
+//  1. With a snapshot of zero, the notifications that are pending.
+//  2. With a snapshot allocated after the first pass, the cells and counters at
+//     that snapshot, and a notification for each observed change after since.
+//
+// Any other change was processed before the first pass ended, and so before the snapshot.
+func (c *Client) ReadBackupChunk(ctx context.Context, cursor []byte, since, snapshot Timestamp) (chunk, nextCursor []byte, err error) {
+	var remaining pb.BackupCursor
+	if err := remaining.UnmarshalVT(cursor); err != nil || bytes.Compare(remaining.Start, remaining.End) >= 0 || bytes.Compare(remaining.End, mvcc.MaxRow) > 0 {
+		return nil, nil, fmt.Errorf("%w: cursor %.100q is not a range of rows", ErrMalformedBackup, cursor)
+	}
+	if err := c.checkAllocated(ctx, max(since, snapshot)); err != nil {
+		return nil, nil, err
+	}
+	next := &pb.BackupCursor{End: remaining.End}
+	body := &pb.Request_Backup{Backup: &pb.BackupRequest{SinceTimestamp: uint64(since), Timestamp: uint64(snapshot), ColumnKey: remaining.ColumnKey}}
+	response, err := c.router.Call(ctx, remaining.Start, func(shardEnd []byte) *pb.Request {
+		next.Start = routing.MinRow(shardEnd, remaining.End)
+		return &pb.Request{Start: remaining.Start, End: next.Start, Body: body}
+	})
+	if err != nil {
+		return nil, nil, convertError(err)
+	}
+	if resume := response.Backup.Resume; resume != nil {
+		next.Start, next.ColumnKey = resume.Start, resume.ColumnKey
+	}
+	if !bytes.Equal(next.Start, next.End) {
+		nextCursor = pb.MustMarshal(next)
+	}
+	return pb.MustMarshal(response.Backup.Chunk), nextCursor, nil
+}

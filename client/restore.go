@@ -1,0 +1,162 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// abortTimeout bounds the reopening of the shards after a refused restore.
+	abortTimeout       = 30 * time.Second
+	stablePollInterval = 20 * time.Millisecond
+)
+
+// ErrRestoreRefused reports a cluster that has data, or is not restoring the given backup.
+var ErrRestoreRefused = errors.New("restore is refused")
+
+// RestoreOptions describes the backup that BeginRestore is for.
+type RestoreOptions struct {
+	// BackupID is unique to the backup.
+	BackupID string
+	Snapshot Timestamp
+	// MetadataTable may have cells already, which the backup's replace. Gets from it
+	// succeed during the restore, so that nodes can start.
+	MetadataTable string
+}
+
+// GetRestoreTimestamp returns the commit timestamp of the cluster's restored data, or
+// zero if no read of this client has met any. It sends no request. A program that
+// caches cells must read them again when the result changes.
+func (c *Client) GetRestoreTimestamp() Timestamp { return Timestamp(c.router.GetRestoreTimestamp()) }
+
+// BeginRestore prepares an empty cluster for ImportBackupChunk, and raises the oracle
+// above the backup. From then until FinishRestore, reads and commits fail with
+// ErrUnavailable. It is safe to repeat, also after an interrupted restore of the same
+// backup. A cluster with data is refused, and keeps serving.
+func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error {
+	if err := validateTable(options.MetadataTable); err != nil {
+		return err
+	}
+	step := &pb.RestoreState{Phase: pb.RestoreState_CLOSED, BackupId: options.BackupID, MetadataPrefix: encodeRowKey(options.MetadataTable, "")}
+	timestamp, err := c.inspectShards(ctx, step)
+	if err == nil && timestamp == 0 {
+		// The second inspection finds what was committed since the first.
+		if err = c.sendRestoreStep(ctx, step); err == nil {
+			timestamp, err = c.inspectShards(ctx, step)
+		}
+	}
+	if errors.Is(err, ErrRestoreRefused) {
+		// An interrupted call may also have closed shards.
+		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		return errors.Join(err, c.sendRestoreStep(abortContext, &pb.RestoreState{Phase: pb.RestoreState_ABORTED, BackupId: options.BackupID}))
+	}
+	if err == nil && timestamp == 0 {
+		if _, err = routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AdvanceOracle, &pb.AdvanceOracleRequest{Timestamp: uint64(options.Snapshot)}); err == nil {
+			timestamp, err = c.router.AllocateTimestamp(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.sendRestoreStep(ctx, &pb.RestoreState{Phase: pb.RestoreState_IMPORTING, BackupId: step.BackupId, MetadataPrefix: step.MetadataPrefix, Timestamp: timestamp})
+}
+
+// inspectShards returns the timestamp at which the backup of step is being imported.
+// If there is none, it returns zero for an empty cluster and otherwise ErrRestoreRefused.
+func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (importTimestamp uint64, err error) {
+	var mutex sync.Mutex
+	var refusal error
+	request := &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{MetadataPrefix: step.MetadataPrefix}}}
+	err = c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(_, _ []byte, response *pb.Response) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch restore, row := response.Occupancy.Restore, response.Occupancy.OccupiedRow; {
+		case restore != nil && restore.Phase != pb.RestoreState_FINISHED && restore.BackupId != step.BackupId:
+			refusal = fmt.Errorf("%w: the cluster has an incomplete restore of backup %q; finish that, or start from empty data directories", ErrRestoreRefused, restore.BackupId)
+		case restore.GetPhase() == pb.RestoreState_IMPORTING:
+			importTimestamp = restore.Timestamp
+		case len(row) > 0 && refusal == nil:
+			refusal = fmt.Errorf("%w: the cluster is not empty: table %q has data", ErrRestoreRefused, decodeKey(row, nil).Table)
+		}
+	})
+	if importTimestamp != 0 {
+		// The shards that have finished have data.
+		refusal = nil
+	}
+	return importTimestamp, cmp.Or(convertError(err), refusal)
+}
+
+func (c *Client) sendRestoreStep(ctx context.Context, step *pb.RestoreState) error {
+	return convertRestoreError(c.router.CallSpan(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Restore{Restore: step}}, nil))
+}
+
+func convertRestoreError(err error) error {
+	if code, _ := routing.GetFailureCode(err); code == pb.Failure_INVALID {
+		return fmt.Errorf("%w: %s", ErrRestoreRefused, err.Error())
+	}
+	return convertError(err)
+}
+
+// ImportBackupChunk writes a result of ReadBackupChunk. Chunks may be imported in any
+// order, concurrently and repeatedly. If startsShard is set, the chunk's first row
+// becomes the first of a shard.
+func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, encoded []byte, startsShard bool) error {
+	chunk := &pb.BackupChunk{}
+	if err := cmp.Or(chunk.UnmarshalVTUnsafe(encoded), mvcc.ValidateChunk(chunk, nil, mvcc.MaxRow)); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformedBackup, err)
+	}
+	first, end := mvcc.GetChunkSpan(chunk)
+	for start := first; bytes.Compare(start, end) < 0; {
+		var next []byte
+		_, err := c.router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
+			command := &pb.ImportCommand{BackupId: backupID, Chunk: chunk}
+			if next = routing.MinRow(shardEnd, end); !bytes.Equal(start, first) || !bytes.Equal(next, end) {
+				command.Chunk = mvcc.SelectChunkRows(chunk, start, next)
+			}
+			return &pb.Request{Start: start, End: next, Body: &pb.Request_Import{Import: command}}
+		})
+		if err != nil {
+			return convertRestoreError(err)
+		}
+		start = next
+	}
+	if !startsShard || first == nil {
+		return nil
+	}
+	_, err := c.router.CallRow(ctx, first, &pb.Request{Body: &pb.Request_Split{Split: &pb.SplitRequest{}}})
+	return convertError(err)
+}
+
+// FinishRestore registers the backup's observers and makes the cluster serve again. Every
+// chunk of the backup must have been imported. It is safe to repeat.
+func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptions []Subscription) error {
+	step := &pb.RestoreState{Phase: pb.RestoreState_FINISHED, BackupId: backupID}
+	for _, subscription := range subscriptions {
+		if _, _, err := subscription.getSpan(); err != nil {
+			return fmt.Errorf("%w: %w", ErrMalformedBackup, err)
+		}
+		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn())
+	}
+	// A View must not choose a stable timestamp below the restored data.
+	now, err := c.AllocateTimestamp(ctx)
+	for stable := Timestamp(0); err == nil && stable < now; {
+		if stable, err = c.GetStableTimestamp(ctx); err == nil && stable < now {
+			err = rpc.Sleep(ctx, stablePollInterval)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.sendRestoreStep(ctx, step)
+}

@@ -1,0 +1,76 @@
+// Package backup writes and reads the directory of a backup, which docs/format.md
+// describes. It does not decode the chunks.
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// FormatVersion is the version of everything in a backup directory.
+const FormatVersion = 1
+
+const (
+	manifestFileName = "manifest.json"
+	// checksumFileName is written last, in the format of sha256sum.
+	checksumFileName = "SHA256SUMS"
+	chunkFileSuffix  = ".chunks"
+	// chunkHeaderBytes is the size of the big-endian length before each chunk.
+	chunkHeaderBytes = 4
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	FormatVersion int `json:"format_version"`
+	// ID is random.
+	ID       string           `json:"id"`
+	Snapshot client.Timestamp `json:"snapshot"`
+	// SchemaVersion is that of the link index.
+	SchemaVersion string         `json:"schema_version"`
+	Observers     []api.Observer `json:"observers"`
+	Files         []File         `json:"files"`
+}
+
+// File is the chunks of one range of rows.
+type File struct {
+	Name       string `json:"name"`
+	ByteCount  int64  `json:"bytes"`
+	ChunkCount int64  `json:"chunks"`
+	SHA256     string `json:"sha256"`
+}
+
+// CountBytes returns the size of all the files.
+func (m *Manifest) CountBytes() (byteCount int64) {
+	for _, file := range m.Files {
+		byteCount += file.ByteCount
+	}
+	return byteCount
+}
+
+// formatChecksums returns the content of the checksum file for a manifest and its encoding.
+func formatChecksums(manifest *Manifest, encoded []byte) []byte {
+	checksums := fmt.Appendf(nil, "%x  %s\n", sha256.Sum256(encoded), manifestFileName)
+	for _, file := range manifest.Files {
+		checksums = fmt.Appendf(checksums, "%s  %s\n", file.SHA256, file.Name)
+	}
+	return checksums
+}
+
+func decodeManifest(encoded []byte) (*Manifest, error) {
+	// Another version may give the other fields other types.
+	var header struct {
+		FormatVersion int `json:"format_version"`
+	}
+	manifest := &Manifest{}
+	if json.Unmarshal(encoded, &header) == nil && header.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("the backup has format version %d; this release reads version %d", header.FormatVersion, FormatVersion)
+	}
+	if err := json.Unmarshal(encoded, manifest); err != nil {
+		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)
+	}
+	return manifest, nil
+}

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// markerFileName exists while a directory holds an incomplete backup. It is renamed to
+// checksumFileName.
+const markerFileName = "INCOMPLETE"
+
+// Writer writes one backup. It is safe for concurrent use.
+type Writer struct {
+	directory *os.File
+	mutex     sync.Mutex
+	files     []File
+}
+
+// NewWriter starts a backup in directory, which the caller has locked. It must be
+// empty, or hold an incomplete backup, whose files are deleted.
+func NewWriter(directory *os.File) (*Writer, error) {
+	w := &Writer{directory: directory}
+	names, err := directory.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	isIncomplete := slices.Contains(names, markerFileName)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == markerFileName || name == "lost+found" })
+	for _, name := range names {
+		if !isIncomplete || (name != manifestFileName && !strings.HasSuffix(name, chunkFileSuffix)) {
+			return nil, fmt.Errorf("the directory holds %q; use an empty one", name)
+		}
+	}
+	for _, name := range names {
+		if err := os.Remove(w.getPath(name)); err != nil {
+			return nil, err
+		}
+	}
+	return w, errors.Join(w.writeSmallFile(markerFileName, nil), directory.Sync())
+}
+
+func (w *Writer) getPath(name string) string { return filepath.Join(w.directory.Name(), name) }
+
+func (w *Writer) writeSmallFile(name string, content []byte) error {
+	output, err := os.Create(w.getPath(name))
+	if err != nil {
+		return err
+	}
+	_, err = output.Write(content)
+	return errors.Join(err, output.Sync(), output.Close())
+}
+
+// WriteFile stores chunks in a file whose name starts with baseName. If there are
+// none, it creates no file.
+func (w *Writer) WriteFile(baseName string, chunks iter.Seq2[[]byte, error]) (err error) {
+	file, hash := File{Name: baseName + chunkFileSuffix}, sha256.New()
+	var output *os.File
+	defer func() {
+		if output != nil {
+			err = errors.Join(err, output.Close())
+		}
+	}()
+	for chunk, err := range chunks {
+		if err == nil && output == nil {
+			output, err = os.Create(w.getPath(file.Name))
+		}
+		if err != nil {
+			return err
+		}
+		for _, part := range [][]byte{binary.BigEndian.AppendUint32(nil, uint32(len(chunk))), chunk} {
+			if _, err := io.MultiWriter(output, hash).Write(part); err != nil {
+				return err
+			}
+		}
+		file.ByteCount, file.ChunkCount = file.ByteCount+int64(chunkHeaderBytes+len(chunk)), file.ChunkCount+1
+	}
+	if output == nil {
+		return nil
+	}
+	if err := output.Sync(); err != nil {
+		return err
+	}
+	file.SHA256 = hex.EncodeToString(hash.Sum(nil))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.files = append(w.files, file)
+	return nil
+}
+
+// Finish makes the backup complete and durable. Every WriteFile must have succeeded.
+func (w *Writer) Finish(snapshot client.Timestamp, schemaVersion string, observers []api.Observer) (*Manifest, error) {
+	slices.SortFunc(w.files, func(first, second File) int { return strings.Compare(first.Name, second.Name) })
+	manifest := &Manifest{FormatVersion: FormatVersion, ID: rand.Text(), Snapshot: snapshot, SchemaVersion: schemaVersion, Observers: observers, Files: w.files}
+	encoded, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	encoded = append(encoded, '\n')
+	if err := errors.Join(w.writeSmallFile(manifestFileName, encoded), w.writeSmallFile(markerFileName, formatChecksums(manifest, encoded)), w.directory.Sync()); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(w.getPath(markerFileName), w.getPath(checksumFileName)); err != nil {
+		return nil, err
+	}
+	parent, err := os.Open(w.getPath(".."))
+	if err != nil {
+		return nil, err
+	}
+	return manifest, errors.Join(w.directory.Sync(), parent.Sync(), parent.Close())
+}

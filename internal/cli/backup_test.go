@@ -1,0 +1,307 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/observer"
+)
+
+const backupTarget = "https://target.example/"
+
+// testSystem is a cluster with a gateway and a client.
+type testSystem struct {
+	testGateway
+	cluster *clustertest.Cluster
+	client  *client.Client
+}
+
+func startSystem(t *testing.T, options clustertest.Options) testSystem {
+	cluster := clustertest.Start(t, options)
+	return testSystem{startGatewayFor(t, strings.Join(cluster.Coordinators(), ",")), cluster, cluster.NewClient()}
+}
+
+func (s testSystem) writeCells(t *testing.T, write func(client.ReadWriter)) client.Timestamp {
+	t.Helper()
+	timestamp, err := s.client.Update(t.Context(), func(transaction client.ReadWriter) error {
+		write(transaction)
+		return nil
+	})
+	require.NoError(t, err)
+	return timestamp
+}
+
+func (s testSystem) takeSnapshot(t *testing.T) *client.Snapshot {
+	t.Helper()
+	snapshot, err := s.client.NewSnapshot(t.Context())
+	require.NoError(t, err)
+	return snapshot
+}
+
+// runObservers returns once the observers have processed every change so far.
+func (s testSystem) runObservers(t *testing.T, observers ...observer.Observer) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var worker sync.WaitGroup
+	defer worker.Wait()
+	defer cancel()
+	worker.Go(func() { _ = observer.Run(ctx, s.client, observer.Options{}, observers...) })
+	for _, o := range observers {
+		_, err := observer.Wait(ctx, s.client, o, s.takeSnapshot(t).Timestamp())
+		require.NoError(t, err)
+	}
+}
+
+func (g testGateway) writeBackup(t *testing.T) (directory string, result backupResult) {
+	t.Helper()
+	directory = filepath.Join(t.TempDir(), "backup")
+	return directory, decodeResult[backupResult](t, g.requireSuccess(t, "backup", "--output-dir", directory, "--json"))
+}
+
+func (g testGateway) getCount(t *testing.T, target string) int64 {
+	t.Helper()
+	return decodeResult[api.CountResponse](t, g.requireSuccess(t, "count", target, "--json")).Count
+}
+
+// readTable returns the cells and counters of a table, without their timestamps.
+func readTable(t *testing.T, snapshot *client.Snapshot, table string) map[string]string {
+	content := map[string]string{}
+	for cell, err := range snapshot.Scan(t.Context(), client.Range{Table: table}) {
+		require.NoError(t, err)
+		content["cell "+cell.String()] = string(cell.Value)
+	}
+	for counter, err := range snapshot.ScanCounters(t.Context(), client.Range{Table: table}) {
+		require.NoError(t, err)
+		content["counter "+counter.String()] = fmt.Sprint(counter.Values)
+	}
+	return content
+}
+
+func TestRestoreReproducesEveryTableInAClusterOfAnotherSize(t *testing.T) {
+	t.Parallel()
+	// The source's timestamps are ahead of the target's clock.
+	source := startSystem(t, clustertest.Options{Clock: func() time.Time { return time.Now().Add(time.Hour) }})
+	buildKey := func(row, column string) client.Key { return client.Key{Table: "other", Row: row, Column: column} }
+	largeValue := bytes.Repeat([]byte("v"), 100<<10)
+	source.writeCells(t, func(transaction client.ReadWriter) {
+		// This row has several chunks, and so its copy is in another chunk than its value.
+		for index := range 50 {
+			transaction.Set(buildKey("wide", fmt.Sprintf("c%02d", index)), append(largeValue, byte(index)))
+		}
+		for _, row := range []string{"", "\x00\x01\xff", "replaced", "deleted"} {
+			transaction.Set(buildKey(row, "c49"), largeValue)
+			transaction.Set(buildKey(row, "\x00"), nil)
+			transaction.Set(buildKey(row, "\xffreserved"), []byte("r"))
+			transaction.Add(buildKey(row, "c49"), 1, 0, -3)
+		}
+	})
+	source.writeCells(t, func(transaction client.ReadWriter) {
+		for _, row := range []string{"wide", "replaced", "deleted"} {
+			cell, err := transaction.Get(t.Context(), buildKey(row, "c49"))
+			require.NoError(t, err)
+			transaction.Copy(cell, "a")
+		}
+	})
+	source.writeCells(t, func(transaction client.ReadWriter) {
+		transaction.Set(buildKey("replaced", "c49"), []byte("new"))
+		transaction.Delete(buildKey("deleted", "c49"))
+		transaction.Add(buildKey("deleted", "c49"), -1, 0, 3)
+	})
+	expected := readTable(t, source.takeSnapshot(t), "other")
+	directory, result := source.writeBackup(t)
+
+	target := startSystem(t, clustertest.Options{StoreCount: 4})
+	// A cluster whose data was deleted is empty, and its old deltas must not count.
+	for _, delta := range []int64{5, -5} {
+		target.writeCells(t, func(transaction client.ReadWriter) {
+			transaction.Add(buildKey("", "c49"), delta)
+			transaction.Delete(buildKey("wide", "c00"))
+		})
+	}
+	require.NoError(t, target.client.Split(t.Context(), "other", "e"))
+	earlier := target.takeSnapshot(t)
+	target.requireSuccess(t, "restore", "--input-dir", directory)
+
+	snapshot := target.takeSnapshot(t)
+	require.Greater(t, snapshot.Timestamp(), result.Snapshot)
+	require.Equal(t, expected, readTable(t, snapshot, "other"))
+	cells, err := snapshot.BatchGet(t.Context(), []client.Key{buildKey("wide", "a"), buildKey("deleted", "\xffreserved")})
+	require.NoError(t, err)
+	require.NotZero(t, cells[0].OriginalTimestamp, "a copy is still stored once")
+	require.Equal(t, "r", string(cells[1].Value))
+	_, err = earlier.Get(t.Context(), buildKey("wide", "a"))
+	require.ErrorIs(t, err, client.ErrSnapshotTooOld)
+	target.requireSuccess(t, "verify", "--replicas")
+}
+
+// newCountingObserver counts its runs for each row of the table "events".
+func newCountingObserver(name string, isWeak bool) observer.Observer {
+	return observer.Observer{Name: name, Table: "events", Column: "e", Weak: isWeak, Observe: func(_ context.Context, transaction client.ReadWriter, rows []string) error {
+		for _, row := range rows {
+			transaction.Add(client.Key{Table: "runs", Row: row, Column: name}, 1)
+		}
+		return nil
+	}}
+}
+
+// The observers clear every notification after the snapshot and before the backup reads
+// its rows, which is hazard N9.
+func TestRestoreKeepsNotificationsThatWerePendingAtTheSnapshot(t *testing.T) {
+	t.Parallel()
+	source := startSystem(t, clustertest.Options{})
+	strong, weak, backfilled := newCountingObserver("strong", false), newCountingObserver("weak", true), newCountingObserver("backfilled", false)
+	backfilled.Backfill = true
+	buildKey := func(row string) client.Key { return client.Key{Table: "events", Row: row, Column: "e"} }
+	writeEvents := func(prefix string) {
+		source.writeCells(t, func(transaction client.ReadWriter) {
+			transaction.Set(buildKey(prefix+" set"), nil)
+			transaction.Delete(buildKey(prefix + " delete"))
+			transaction.Notify(buildKey(prefix + " notify"))
+		})
+	}
+	require.NoError(t, observer.Register(t.Context(), source.client, strong, weak))
+	writeEvents("done")
+	source.runObservers(t, strong, weak)
+	writeEvents("early")
+
+	var beginCount atomic.Int32
+	proxy := source.interceptRequests(t, "/v1/backup/begin", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if beginCount.Add(1) == 1 {
+			forward.ServeHTTP(response, request)
+			return
+		}
+		// The strong observer's acks precede the snapshot, so it must not run again for "early".
+		source.runObservers(t, strong)
+		require.NoError(t, observer.Register(t.Context(), source.client, backfilled))
+		writeEvents("late")
+		recorder := httptest.NewRecorder()
+		forward.ServeHTTP(recorder, request)
+		writeEvents("after")
+		source.runObservers(t, strong, weak, backfilled)
+		_, _ = io.Copy(response, recorder.Body)
+	})
+	directory, _ := proxy.writeBackup(t)
+
+	target := startSystem(t, clustertest.Options{})
+	// Registrations that precede the restore: one that the backup has, and one that it lacks.
+	unknown := newCountingObserver("unknown", false)
+	require.NoError(t, observer.Register(t.Context(), target.client, backfilled, unknown))
+	target.requireSuccess(t, "restore", "--input-dir", directory)
+	// No worker has registered the others yet.
+	target.writeCells(t, func(transaction client.ReadWriter) { transaction.Set(buildKey("new set"), nil) })
+	target.runObservers(t, strong, weak, backfilled, unknown)
+
+	expected := map[string]string{}
+	for _, prefix := range []string{"done", "early", "late", "new"} {
+		for _, operation := range []string{"set", "delete", "notify"} {
+			for _, name := range []string{"strong", "weak", "backfilled", "unknown"} {
+				wasRegistered := name == "strong" || name == "weak" || (name == "backfilled" && prefix == "late")
+				if operation == "set" || (prefix != "new" && wasRegistered) {
+					expected["counter "+client.Key{Table: "runs", Row: prefix + " " + operation, Column: name}.String()] = "[1]"
+				}
+			}
+		}
+	}
+	require.Equal(t, expected, readTable(t, target.takeSnapshot(t), "runs"))
+}
+
+// The backup outlasts the retention while a counter is rolled up, which is hazard T15.
+func TestBackupUnderLoadSurvivesSplitsFailoversAndGarbageCollection(t *testing.T) {
+	t.Parallel()
+	source := startSystem(t, clustertest.Options{StoreCount: 3, CoordinatorCount: 3, Retention: time.Second})
+	source.startWorker(t)
+	source.indexLines(t, formatPageLines(200, backupTarget)...)
+	gateway, err := api.NewClient(source.endpoint)
+	require.NoError(t, err)
+	defer gateway.Close()
+	loadContext, stopLoad := context.WithCancel(t.Context())
+	var load errgroup.Group
+	load.Go(func() error {
+		for index := 0; loadContext.Err() == nil; index++ {
+			line := formatPageLine(fmt.Sprintf("https://load.example/%d", index), backupTarget)
+			if _, err := gateway.Ingest(t.Context(), strings.NewReader(line)); err != nil && !api.IsRetryable(err) {
+				return err
+			}
+		}
+		return nil
+	})
+	unpinned := source.takeSnapshot(t).Timestamp()
+	injectFaults := sync.OnceFunc(func() {
+		require.Eventually(t, func() bool {
+			status, err := source.client.GetStatus(t.Context())
+			return err == nil && status.SafePoint >= unpinned
+		}, conditionTimeout, pollInterval)
+		require.NoError(t, source.client.Split(t.Context(), "pg", "example.source/s/00100"))
+		source.cluster.StoreNodes[0].Stop()
+		source.cluster.CoordinatorNodes[0].Stop()
+	})
+	var requestCount atomic.Int32
+	proxy := source.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.URL.Query().Has("snapshot") {
+			injectFaults()
+		}
+		if requestCount.Add(1)%3 == 0 {
+			panic(http.ErrAbortHandler)
+		}
+		forward.ServeHTTP(response, request)
+	})
+	directory, result := proxy.writeBackup(t)
+	expectedPageCount := 0
+	snapshot, err := source.client.NewSnapshotAt(t.Context(), result.Snapshot)
+	require.NoError(t, err)
+	for _, err := range snapshot.Scan(t.Context(), client.Range{Table: "pg", Column: "s"}) {
+		require.NoError(t, err)
+		expectedPageCount++
+	}
+	stopLoad()
+	require.NoError(t, load.Wait())
+
+	target := startIndex(t)
+	target.requireSuccess(t, "restore", "--input-dir", directory)
+	target.requireSuccess(t, "verify")
+	target.requireSuccess(t, "wait")
+	require.EqualValues(t, expectedPageCount, target.getCount(t, backupTarget))
+	target.requireSuccess(t, "verify")
+}
+
+func TestRunningNodesAdoptTheRestoredSuffixList(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	source := testSystem{client: cluster.NewClient()}
+	_, err := linkindex.Open(t.Context(), source.client)
+	require.NoError(t, err)
+	source.writeCells(t, func(transaction client.ReadWriter) {
+		transaction.Set(client.Key{Table: linkindex.MetadataTable, Row: "suffix_list", Column: "v"}, []byte("example\nhosting.example\n"))
+	})
+	source.testGateway = startGatewayFor(t, strings.Join(cluster.Coordinators(), ","))
+	source.requireSuccess(t, "ingest", writeInputFile(t, "pages.jsonl", formatPageLine("https://www.user.hosting.example/")))
+	directory, _ := source.writeBackup(t)
+
+	target := startSystem(t, clustertest.Options{})
+	index, err := linkindex.Open(t.Context(), target.client)
+	require.NoError(t, err)
+	otherGateway := startGatewayFor(t, target.coordinators)
+	target.requireSuccess(t, "restore", "--input-dir", directory)
+	target.runObservers(t, index.Observer())
+	for _, gateway := range []testGateway{otherGateway, target.testGateway} {
+		summary := decodeResult[api.DomainResponse](t, gateway.requireSuccess(t, "domain", "www.user.hosting.example", "--json"))
+		require.Equal(t, api.DomainSummary{Domain: "user.hosting.example", Pages: 1}, summary.DomainSummary)
+		gateway.requireSuccess(t, "verify")
+	}
+}

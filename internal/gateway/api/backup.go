@@ -1,0 +1,107 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+const (
+	// HeaderNextCursor holds the cursor of the rest of a range, or BackupEnd.
+	HeaderNextCursor = "Cutwater-Next-Cursor"
+	// BackupEnd is the cursor that follows the last chunk of a range.
+	BackupEnd = "end"
+	// MaxBackupRequests bounds the concurrent backup and restore requests of a gateway.
+	MaxBackupRequests = 64
+	// MaxChunkBytes bounds a chunk, compressed or not. One has about 2 MiB, plus the
+	// size of its last cell.
+	MaxChunkBytes = 64 << 20
+)
+
+// BackupResponse starts one pass of a backup, as client.Client.ReadBackupChunk defines them.
+type BackupResponse struct {
+	// Snapshot stays pinned until a minute after the last request that has it as since.
+	Snapshot client.Timestamp `json:"snapshot"`
+	// SchemaVersion is that of the link index.
+	SchemaVersion string `json:"schema_version"`
+	// Cursors has the start of each range. The ranges may be read concurrently.
+	Cursors []string `json:"cursors"`
+	// Observers was read after Snapshot was allocated.
+	Observers []Observer `json:"observers"`
+}
+
+// Observer is a client.Subscription.
+type Observer struct {
+	Name  string `json:"name"`
+	Table string `json:"table"`
+	// The columns are in base64, since they may have any bytes.
+	Column            string           `json:"column_base64"`
+	BackfillTimestamp client.Timestamp `json:"backfill_timestamp,omitempty"`
+	BackfillColumn    string           `json:"backfill_column_base64,omitempty"`
+	IsBackfilling     bool             `json:"backfilling,omitempty"`
+}
+
+// FinishRestoreRequest is the body of the request that ends a restore.
+type FinishRestoreRequest struct {
+	Observers []Observer `json:"observers"`
+}
+
+// BackupChunk is a part of a backup.
+type BackupChunk struct {
+	// Content is one Zstandard frame, or empty.
+	Content    []byte
+	NextCursor string
+}
+
+// BeginBackup pins a new snapshot, and cuts all tables into ranges.
+func (c *Client) BeginBackup(ctx context.Context) (*BackupResponse, error) {
+	return call[BackupResponse](ctx, c, http.MethodPost, "/v1/backup/begin", nil, nil)
+}
+
+// ReadBackupChunk returns the chunk at cursor. snapshot is zero in the first pass.
+func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, since, snapshot client.Timestamp) (BackupChunk, error) {
+	query := url.Values{"cursor": {cursor}}
+	setTimestamp(query, "since", since)
+	setTimestamp(query, "snapshot", snapshot)
+	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/backup/chunk", query, nil)
+	if err != nil {
+		return BackupChunk{}, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return BackupChunk{}, c.wrapConnectionError(ctx, err)
+	}
+	return BackupChunk{Content: content, NextCursor: response.Header.Get(HeaderNextCursor)}, nil
+}
+
+// BeginRestore closes an empty cluster to all but the chunks of one backup. It fails
+// with CodeRestoreRefused if the cluster has data or cannot use schemaVersion.
+func (c *Client) BeginRestore(ctx context.Context, backupID string, snapshot client.Timestamp, schemaVersion string) error {
+	query := url.Values{"backup": {backupID}, "snapshot": {snapshot.String()}, "schema_version": {schemaVersion}}
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/restore/begin", query, nil)
+	return err
+}
+
+// ImportBackupChunk writes the content of a chunk. If startsShard is set, its first
+// row becomes the first of a shard.
+func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, content []byte, startsShard bool) error {
+	query := url.Values{"backup": {backupID}, "split": {strconv.FormatBool(startsShard)}}
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/restore/chunk", query, bytes.NewReader(content))
+	return err
+}
+
+// FinishRestore makes the cluster serve the imported chunks, which must be all of the backup.
+func (c *Client) FinishRestore(ctx context.Context, backupID string, observers []Observer) error {
+	body, err := json.Marshal(FinishRestoreRequest{Observers: observers})
+	if err == nil {
+		_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/restore/finish", url.Values{"backup": {backupID}}, bytes.NewReader(body))
+	}
+	return err
+}

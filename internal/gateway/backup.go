@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+const (
+	// backupTimeout bounds a request for one chunk.
+	backupTimeout    = time.Minute
+	maxBackupIDBytes = 64
+)
+
+// These constructors fail only for invalid options. Each frame has a checksum.
+var (
+	chunkEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	chunkDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(api.MaxChunkBytes))
+)
+
+func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error) {
+	snapshot, err := s.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	release, err := snapshot.Pin(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("pin snapshot %s: %w", snapshot.Timestamp(), err)
+	}
+	// The requests for chunks take the pin over, on whichever gateway they arrive.
+	s.releaseAfter(cursorPinTimeout, release)
+	cursors, err := s.cluster.ListBackupCursors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	subscriptions, err := s.cluster.ListSubscriptions(ctx)
+	response := api.BackupResponse{Snapshot: snapshot.Timestamp(), SchemaVersion: linkindex.SchemaVersion, Observers: []api.Observer{}}
+	for _, subscription := range subscriptions {
+		response.Observers = append(response.Observers, api.Observer{
+			Name: subscription.Observer, Table: subscription.Table, Column: base64.StdEncoding.EncodeToString([]byte(subscription.Column)),
+			BackfillTimestamp: subscription.BackfillTimestamp, IsBackfilling: subscription.IsBackfilling,
+			BackfillColumn: base64.StdEncoding.EncodeToString([]byte(subscription.BackfillColumn)),
+		})
+	}
+	for _, cursor := range cursors {
+		response.Cursors = append(response.Cursors, base64.RawURLEncoding.EncodeToString(cursor))
+	}
+	return response, err
+}
+
+func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any, error) {
+	since, sinceErr := incoming.getRequiredTimestamp("since")
+	snapshot, snapshotErr := incoming.getTimestamp("snapshot")
+	if err := cmp.Or(sinceErr, snapshotErr); err != nil {
+		return nil, err
+	}
+	if snapshot != 0 && snapshot < since {
+		return nil, newInvalidRequestError("parameter snapshot is %s, which is below since, %s", snapshot, since)
+	}
+	if creation := s.index.GetCreationTimestamp(); since < creation {
+		return nil, newError(api.CodeSnapshotTooOld, "parameter since is %s, which precedes the creation of this index at %s", since, creation)
+	}
+	cursor, err := base64.RawURLEncoding.DecodeString(incoming.parameters.Get("cursor"))
+	if err != nil {
+		return nil, newInvalidRequestError("parameter cursor is not a backup cursor: %v", err)
+	}
+	s.cursorPins.extendPin(since, cursorPinTimeout)
+	chunk, nextCursor, err := s.cluster.ReadBackupChunk(ctx, cursor, since, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	if len(chunk) > 0 {
+		chunk = chunkEncoder.EncodeAll(chunk, make([]byte, 0, len(chunk)/2))
+	}
+	header := incoming.writer.Header()
+	header.Set("Content-Type", "application/zstd")
+	header.Set("Content-Length", strconv.Itoa(len(chunk)))
+	header.Set(api.HeaderNextCursor, cmp.Or(base64.RawURLEncoding.EncodeToString(nextCursor), api.BackupEnd))
+	// The client detects a short body.
+	_, _ = (&exportWriter{writer: incoming.writer}).Write(chunk)
+	return nil, nil
+}
+
+func (r *request) getRequiredTimestamp(name string) (client.Timestamp, error) {
+	if _, err := r.getRequired(name); err != nil {
+		return 0, err
+	}
+	return r.getTimestamp(name)
+}
+
+func (r *request) getBackupID() (string, error) {
+	backupID, err := r.getRequired("backup")
+	if len(backupID) > maxBackupIDBytes {
+		return "", newInvalidRequestError("parameter backup has %d bytes; the limit is %d", len(backupID), maxBackupIDBytes)
+	}
+	return backupID, err
+}
+
+func (s *service) handleBeginRestore(ctx context.Context, incoming *request) (any, error) {
+	backupID, backupErr := incoming.getBackupID()
+	snapshot, snapshotErr := incoming.getRequiredTimestamp("snapshot")
+	schemaVersion, schemaErr := incoming.getRequired("schema_version")
+	if err := cmp.Or(backupErr, snapshotErr, schemaErr); err != nil {
+		return nil, err
+	}
+	if schemaVersion != linkindex.SchemaVersion {
+		return nil, newError(api.CodeRestoreRefused, "the backup has link index schema version %.20q; this release reads version %q", schemaVersion, linkindex.SchemaVersion)
+	}
+	return struct{}{}, s.cluster.BeginRestore(ctx, client.RestoreOptions{BackupID: backupID, Snapshot: snapshot, MetadataTable: linkindex.MetadataTable})
+}
+
+func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (any, error) {
+	backupID, backupErr := incoming.getBackupID()
+	startsShard, splitErr := incoming.getBool("split")
+	if err := cmp.Or(backupErr, splitErr); err != nil {
+		return nil, err
+	}
+	content, err := readBackupBody(incoming)
+	if err != nil {
+		return nil, err
+	}
+	chunk, err := chunkDecoder.DecodeAll(content, nil)
+	if err != nil {
+		return nil, newInvalidRequestError("request body is not a Zstandard frame of at most %d bytes: %v", api.MaxChunkBytes, err)
+	}
+	return struct{}{}, s.cluster.ImportBackupChunk(ctx, backupID, chunk, startsShard)
+}
+
+// readBackupBody cuts the body at api.MaxChunkBytes, which makes a longer one malformed.
+func readBackupBody(incoming *request) ([]byte, error) {
+	body := newBodyReader(incoming)
+	defer body.Close()
+	content, err := io.ReadAll(io.LimitReader(body, api.MaxChunkBytes))
+	if err != nil {
+		return nil, newError(api.CodeUnavailable, "read request body: %v", err)
+	}
+	return content, nil
+}
+
+func (s *service) handleFinishRestore(ctx context.Context, incoming *request) (any, error) {
+	backupID, backupErr := incoming.getBackupID()
+	content, bodyErr := readBackupBody(incoming)
+	if err := cmp.Or(backupErr, bodyErr); err != nil {
+		return nil, err
+	}
+	var body api.FinishRestoreRequest
+	if err := json.Unmarshal(content, &body); err != nil {
+		return nil, newInvalidRequestError("request body is not the expected JSON: %v", err)
+	}
+	var subscriptions []client.Subscription
+	for _, observer := range body.Observers {
+		column, columnErr := base64.StdEncoding.DecodeString(observer.Column)
+		backfillColumn, backfillErr := base64.StdEncoding.DecodeString(observer.BackfillColumn)
+		if err := cmp.Or(columnErr, backfillErr); err != nil {
+			return nil, newInvalidRequestError("a column of observer %.100q is not in base64: %v", observer.Name, err)
+		}
+		subscriptions = append(subscriptions, client.Subscription{
+			Observer: observer.Name, Table: observer.Table, Column: string(column),
+			BackfillTimestamp: observer.BackfillTimestamp, BackfillColumn: string(backfillColumn), IsBackfilling: observer.IsBackfilling,
+		})
+	}
+	if err := s.cluster.FinishRestore(ctx, backupID, subscriptions); err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.index.Reload(ctx)
+}

@@ -1,0 +1,227 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// BackupOptions selects what ReadBackupChunk reads.
+type BackupOptions struct {
+	Timestamp uint64
+	// Each change to one of Observed in (Since, Timestamp] becomes a notification.
+	// Garbage collection must not have passed Since.
+	Since    uint64
+	Observed []*pb.ObservedColumn
+	// ColumnKey is empty, or that of the cursor whose start is the reader's first row.
+	ColumnKey []byte
+	// The read stops at the first column boundary after it has MaxBytes of keys and values.
+	MaxBytes int
+}
+
+// ReadBackupChunk returns the cells and counters of the reader's rows, those in
+// reserved columns too. If it stops early, resume is where to continue.
+func (r *Reader) ReadBackupChunk(options BackupOptions) (chunk *pb.BackupChunk, resume *pb.BackupCursor) {
+	b := &chunkBuilder{reader: r, options: options, targets: NewReader(r.view, nil, MaxRow)}
+	defer func() { r.err = cmp.Or(r.err, b.targets.Close()) }()
+	r.isScanning, r.isInGroup = true, false
+	r.seek(slices.Concat(r.span.Lower, options.ColumnKey))
+	var rowPrefix []byte
+	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
+		key := r.getKey()
+		rowPrefixLength := getRowPrefixLength(key)
+		if b.byteCount >= options.MaxBytes || columnCount >= maxScannedColumns {
+			resume = &pb.BackupCursor{Start: DecodeRow(key), ColumnKey: bytes.Clone(key.getColumnPrefix()[rowPrefixLength:])}
+			break
+		}
+		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
+			b.finishRow()
+			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
+			b.row = appendUnescaped(b.row[:0], rowPrefix[1:rowPrefixLength-1])
+		}
+		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
+		family := Family(key[rowPrefixLength])
+		if family != familyOutcome && family != FamilyReadLock && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), options.Timestamp, kindRollup)) {
+			b.column = appendUnescaped(b.column[:0], r.columnPrefix[rowPrefixLength+1:len(r.columnPrefix)-1])
+			b.addColumn(family)
+		}
+		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
+	}
+	b.finishRow()
+	return &pb.BackupChunk{Cells: b.cells.batch, Counters: b.counters.batch, Notifications: b.notifications}, resume
+}
+
+// batchBuilder appends rows to a batch.
+type batchBuilder struct {
+	batch Batch
+	// mutations belong to the row that is not yet in batch.
+	mutations   Mutations
+	previousRow []byte
+}
+
+func (b *batchBuilder) finishRow(row []byte) {
+	if len(b.mutations) == 0 {
+		return
+	}
+	// Doubling copies less than append's gentler growth of large slices.
+	if cap(b.batch)-len(b.batch) < len(row)+len(b.mutations)+3*binary.MaxVarintLen32 {
+		b.batch = slices.Grow(b.batch, len(b.batch))
+	}
+	b.batch = b.batch.Append(b.previousRow, row, b.mutations)
+	b.mutations, b.previousRow = b.mutations[:0], append(b.previousRow[:0], row...)
+}
+
+// chunkBuilder adds the column at which reader stands to a chunk.
+type chunkBuilder struct {
+	reader *Reader
+	// targets reads the columns that references point to.
+	targets *Reader
+	options BackupOptions
+
+	cells, counters batchBuilder
+	notifications   []*pb.BackupNotification
+	byteCount       int
+
+	row, column, encodedSum []byte
+}
+
+func (b *chunkBuilder) finishRow() {
+	b.cells.finishRow(b.row)
+	b.counters.finishRow(b.row)
+}
+
+func (b *chunkBuilder) addMutation(builder *batchBuilder, operation Operation, value []byte) {
+	builder.mutations = builder.mutations.Append(Mutation{Operation: operation, Column: b.column, Value: value})
+	b.byteCount += len(b.row) + len(b.column) + len(value)
+}
+
+func (b *chunkBuilder) addColumn(family Family) {
+	r := b.reader
+	switch versionKind := r.getKey().getKind(); {
+	case family == FamilyCounter:
+		r.sumDeltas()
+		if b.encodedSum = r.sum.AppendEncoded(b.encodedSum[:0]); len(b.encodedSum) > 0 {
+			b.addMutation(&b.counters, OperationAdd, b.encodedSum)
+		}
+		return
+	case versionKind == kindValue:
+		b.addMutation(&b.cells, OperationSet, r.getValue())
+	case versionKind == kindReference:
+		// A backup has only current versions, so a copy of an older one becomes a value.
+		reference := Reference(r.getValue())
+		if b.targets.seekVersion(FamilyCell, b.row, reference.getColumn(), b.options.Timestamp) && b.targets.getKey().getTimestamp() == reference.getTimestamp() {
+			b.addMutation(&b.cells, OperationCopy, NewReference(string(reference.getColumn()), 0))
+		} else {
+			b.addMutation(&b.cells, OperationSet, r.followReference())
+		}
+	}
+	if r.getKey().getTimestamp() > b.options.Since {
+		b.addNotifications()
+	}
+}
+
+// addNotifications notifies the column's observers of its newest and its oldest version
+// after Since, which stand for those in between.
+func (b *chunkBuilder) addNotifications() {
+	r := b.reader
+	timestamps := []uint64{r.getKey().getTimestamp()}
+	for r.advanceInColumn() && r.getKey().getTimestamp() > b.options.Since {
+		timestamps = append(timestamps[:1], r.getKey().getTimestamp())
+	}
+	for _, observed := range b.options.Observed {
+		if IsObserved(observed, b.row, Mutation{Operation: OperationNotify, Column: b.column}) {
+			for _, timestamp := range timestamps {
+				b.notifications = append(b.notifications, &pb.BackupNotification{Observer: observed.Observer, Row: bytes.Clone(b.row), Timestamp: timestamp})
+				b.byteCount += len(b.row)
+			}
+		}
+	}
+}
+
+// GetChunkSpan returns the least range [start, end) with all rows of chunk, or nil
+// for an empty chunk. It accepts a malformed chunk.
+func GetChunkSpan(chunk *pb.BackupChunk) (start, end []byte) {
+	var last []byte
+	includeRows := func(firstRow, lastRow []byte) {
+		if start == nil || bytes.Compare(firstRow, start) < 0 {
+			start = firstRow
+		}
+		if bytes.Compare(lastRow, last) > 0 {
+			last = lastRow
+		}
+	}
+	for _, batch := range []Batch{chunk.GetCells(), chunk.GetCounters()} {
+		if lock := new(Lock).WithRows(batch); lock != nil {
+			includeRows(lock.FirstRow, lock.LastRow)
+		}
+	}
+	for _, notification := range chunk.GetNotifications() {
+		includeRows(notification.Row, notification.Row)
+	}
+	if start == nil {
+		return nil, nil
+	}
+	return start, GetSuccessor(last)
+}
+
+// SelectChunkRows returns the part of chunk in the rows [start, end).
+func SelectChunkRows(chunk *pb.BackupChunk, start, end []byte) *pb.BackupChunk {
+	isSelected := func(row []byte) bool { return bytes.Compare(row, start) >= 0 && bytes.Compare(row, end) < 0 }
+	return &pb.BackupChunk{
+		Cells: Batch(chunk.Cells).Select(isSelected), Counters: Batch(chunk.Counters).Select(isSelected),
+		Notifications: slices.DeleteFunc(slices.Clone(chunk.Notifications), func(notification *pb.BackupNotification) bool { return !isSelected(notification.Row) }),
+	}
+}
+
+// ValidateChunk checks a chunk that came from a client, as Batch.Validate does.
+func ValidateChunk(chunk *pb.BackupChunk, start, end []byte) error {
+	for _, batch := range []Batch{chunk.GetCells(), chunk.GetCounters()} {
+		if len(batch) > 0 {
+			if err := batch.Validate(start, end); err != nil {
+				return err
+			}
+		}
+	}
+	for _, notification := range chunk.GetNotifications() {
+		if row := notification.Row; len(row) == 0 || bytes.Compare(row, start) < 0 || bytes.Compare(row, end) >= 0 || notification.Timestamp == 0 {
+			return fmt.Errorf("notification of row %q is outside the request's range or has no timestamp", row)
+		}
+	}
+	return nil
+}
+
+// Import writes the cells and counters of chunk at timestamp, and returns those of its
+// notifications that are new. A repeated call writes the same keys and values. A
+// counter becomes a rollup, so that no earlier delta adds to it.
+func (w *Writer) Import(chunk *pb.BackupChunk, timestamp uint64) (added []Notification) {
+	var reference Reference
+	for _, batch := range []Batch{chunk.GetCells(), chunk.GetCounters()} {
+		for row, mutations := range batch.All() {
+			w.key = KeyspaceData.appendRow(w.key[:0], row)
+			rowPrefixLength := len(w.key)
+			for mutation := range mutations.All() {
+				switch w.key = w.key[:rowPrefixLength]; mutation.Operation {
+				case OperationSet:
+					w.setVersion(FamilyCell, mutation, timestamp, kindValue)
+				case OperationCopy:
+					reference = append(binary.BigEndian.AppendUint64(reference[:0], timestamp), Reference(mutation.Value).getColumn()...)
+					w.setVersion(FamilyCell, Mutation{Column: mutation.Column, Value: reference}, timestamp, kindReference)
+				case OperationAdd:
+					w.setVersion(FamilyCounter, mutation, timestamp, kindRollup)
+				}
+			}
+		}
+	}
+	for _, stored := range chunk.GetNotifications() {
+		if notification := (Notification{Observer: strings.Clone(stored.Observer), Row: stored.Row, Timestamp: stored.Timestamp}); w.AddNotification(notification) {
+			added = append(added, notification)
+		}
+	}
+	return added
+}

@@ -1,0 +1,169 @@
+package linkindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+const (
+	// maxRepairRounds ends the repair of an index that is being damaged as fast. Damage
+	// of every kind takes three rounds.
+	maxRepairRounds = 8
+	// maxRepairBatchRows bounds the rows that one transaction corrects.
+	maxRepairBatchRows = 4096
+)
+
+// repairTokenKey is written by every transaction of a repair. A counter is corrected by
+// its error at a snapshot, which indexing leaves unchanged and another repair does not.
+// So a transaction commits only if no other repair has committed since that snapshot.
+var repairTokenKey = client.Key{Table: MetadataTable, Row: "repair", Column: valueColumn}
+
+var errRepairSuperseded = errors.New("another repair has committed since the snapshot")
+
+// RepairReport is the result of Repair.
+type RepairReport struct {
+	// Report is that of a verification after the last correction.
+	*Report
+	// RepairedCount counts the corrections, of which Repaired has the first MaxDifferences.
+	RepairedCount int64
+	Repaired      []Difference
+}
+
+// Repair corrects every difference that Verify finds, and verifies again. It works
+// under load, and any number of calls may run at once or be interrupted. Its memory does
+// not grow with the data; the rows to compare go to temporary files.
+//
+// A page's source version is the authority, and is replaced by the indexed version only
+// if it cannot be decoded. A page with no version that can be decoded is deleted.
+func (x *Index) Repair(ctx context.Context) (*RepairReport, error) {
+	return x.repairWithLimit(ctx, defaultMaxCollectedRows)
+}
+
+func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*RepairReport, error) {
+	result := &RepairReport{}
+	for roundCount := 0; roundCount < maxRepairRounds; {
+		err := x.withPinnedSnapshot(ctx, func(snapshot *client.Snapshot, processed client.Timestamp) error {
+			round := &repairRound{viewScanner: viewScanner{index: x, snapshot: snapshot, processed: processed}, result: result}
+			return round.repairSnapshot(ctx, maxCollectedRows)
+		})
+		switch {
+		case errors.Is(err, errRepairSuperseded):
+		case err != nil:
+			return nil, fmt.Errorf("repair: %w", err)
+		case result.Report != nil:
+			return result, nil
+		default:
+			roundCount++
+		}
+	}
+	var err error
+	result.Report, err = x.Verify(ctx)
+	return result, err
+}
+
+// repairRound corrects the differences of one snapshot.
+type repairRound struct {
+	viewScanner
+	result *RepairReport
+	// tokenTimestamp is that of the token at the snapshot, or of the round's last commit.
+	tokenTimestamp client.Timestamp
+}
+
+// repairSnapshot sets r.result.Report if the snapshot has no difference. Defects come
+// first and have a round of their own, since correcting them changes the other differences.
+func (r *repairRound) repairSnapshot(ctx context.Context, maxCollectedRows int64) error {
+	token, err := r.snapshot.Get(ctx, repairTokenKey)
+	if err != nil {
+		return err
+	}
+	r.tokenTimestamp = token.Timestamp
+	digest := newDigest()
+	report, err := r.scanAndRepairDefects(ctx, digest)
+	if err != nil || len(report.Differences) > 0 {
+		return err
+	}
+	buckets := digest.listDifferingBuckets()
+	if len(buckets) == 0 {
+		r.result.Report = report
+		return nil
+	}
+	rowCount := (r.estimateRowCount(report.RowCounts)/bucketCount + 1) * int64(len(buckets))
+	return visitDifferingRows(ctx, &r.viewScanner, newBucketFilter(digest, buckets), rowCount/maxCollectedRows+1, func(rows []differingRow) error {
+		return commitCorrections(ctx, r, rows, r.correctRows)
+	})
+}
+
+func (r *repairRound) scanAndRepairDefects(ctx context.Context, digest *digest) (*Report, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var mutex sync.Mutex
+	var defects []defect
+	flushDefects := func() {
+		if err := commitCorrections(ctx, r, defects, r.correctDefects); err != nil {
+			cancel(err)
+		}
+		defects = defects[:0]
+	}
+	r.onDefect = func(found defect) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if defects = append(defects, found); len(defects) == maxRepairBatchRows {
+			flushDefects()
+		}
+	}
+	report, err := r.scanViews(ctx, digest, true)
+	if r.onDefect = nil; err == nil {
+		flushDefects()
+	}
+	if cause := context.Cause(ctx); cause != nil {
+		return nil, cause
+	}
+	return report, err
+}
+
+// correction is a difference that a transaction can correct.
+type correction interface{ describe() Difference }
+
+// commitCorrections runs correct on all of corrections, in transactions. It halves one
+// that conflicts or is too large, so that a few busy pages cannot hold up the rest.
+func commitCorrections[Correction correction](ctx context.Context, r *repairRound, corrections []Correction,
+	correct func(context.Context, client.ReadWriter, []Correction) error,
+) error {
+	for batch := range slices.Chunk(corrections, maxRepairBatchRows) {
+		isRetry := false
+		timestamp, err := r.index.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+			if isRetry && len(batch) > 1 {
+				return client.ErrConflict
+			}
+			isRetry = true
+			if token, err := transaction.Get(ctx, repairTokenKey); err != nil {
+				return err
+			} else if token.Timestamp != r.tokenTimestamp {
+				return errRepairSuperseded
+			}
+			transaction.Set(repairTokenKey, nil)
+			return correct(ctx, transaction, batch)
+		})
+		switch {
+		case err == nil:
+			r.tokenTimestamp, r.result.RepairedCount = timestamp, r.result.RepairedCount+int64(len(batch))
+			for _, corrected := range batch[:min(len(batch), MaxDifferences-len(r.result.Repaired))] {
+				r.result.Repaired = append(r.result.Repaired, corrected.describe())
+			}
+		case len(batch) > 1 && (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrTooLarge)):
+			for half := range slices.Chunk(batch, (len(batch)+1)/2) {
+				if err := commitCorrections(ctx, r, half, correct); err != nil {
+					return err
+				}
+			}
+		default:
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package linkindex
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// correctDefects removes malformed view rows, and makes the versions of pages equal.
+func (r *repairRound) correctDefects(ctx context.Context, transaction client.ReadWriter, defects []defect) error {
+	var pageRows []string
+	var cellKeys, counterKeys []client.Key
+	for _, found := range defects {
+		switch found.View {
+		case ViewPages:
+			pageRows = append(pageRows, found.key.Row)
+		case ViewInlinks, ViewClusterMembers:
+			cellKeys = append(cellKeys, found.key)
+		default:
+			counterKeys = append(counterKeys, found.key)
+		}
+	}
+	cells, cellErr := transaction.BatchGetPrefixes(ctx, cellKeys, 1)
+	counters, counterErr := r.snapshot.BatchSum(ctx, counterKeys)
+	if err := cmp.Or(cellErr, counterErr); err != nil {
+		return err
+	}
+	for _, cell := range cells {
+		// A newer version is the observer's.
+		if cell.Timestamp <= r.snapshot.Timestamp() {
+			transaction.Delete(cell.Key)
+		}
+	}
+	for _, counter := range counters {
+		deltas, fieldCount := make([]int64, len(counter.Values)), 1
+		for index, value := range counter.Values {
+			deltas[index] = -value
+		}
+		if counter.Table == domainTable {
+			fieldCount = domainFieldCount
+		}
+		// The fields of a counter that only has too many may be right.
+		if len(deltas) > fieldCount {
+			clear(deltas[:fieldCount])
+		}
+		transaction.Add(counter.Key, deltas...)
+	}
+	slices.Sort(pageRows)
+	return r.correctPages(ctx, transaction, slices.Compact(pageRows))
+}
+
+// correctPages indexes the pages in rows, as the observer does where it can.
+func (r *repairRound) correctPages(ctx context.Context, transaction client.ReadWriter, rows []string) error {
+	cells, err := readVersions(ctx, transaction, rows)
+	if err != nil {
+		return err
+	}
+	isMalformed := func(cell client.Cell) bool {
+		_, err := decodePageCell(cell)
+		return cell.Exists && err != nil
+	}
+	var indexableRows []string
+	for index, row := range rows {
+		switch source, indexed := cells[2*index], cells[2*index+1]; {
+		case isMalformed(source) && indexed.Exists && !isMalformed(indexed):
+			transaction.Set(source.Key, indexed.Value)
+		case isMalformed(source):
+			transaction.Delete(source.Key)
+			transaction.Delete(indexed.Key)
+		case isMalformed(indexed):
+			transaction.Copy(source, indexedColumn)
+			// That ends the page's quarantine.
+			transaction.Notify(source.Key)
+		default:
+			indexableRows = append(indexableRows, row)
+		}
+	}
+	return r.index.indexPages(ctx, transaction, indexableRows)
+}
+
+// correctRows adds to each counter its error at the snapshot, which the observer's
+// deltas since then have not changed, and writes each cell as it should be now.
+func (r *repairRound) correctRows(ctx context.Context, transaction client.ReadWriter, rows []differingRow) error {
+	var cellRows []differingRow
+	for _, row := range rows {
+		deltas := row.sides[expectedSide].numbers
+		for index, number := range row.sides[actualSide].numbers {
+			deltas[index] -= number
+		}
+		switch row.id.view {
+		case ViewInlinkCounts:
+			transaction.Add(client.Key{Table: inlinkTable, Row: encodeURLKey(row.id.key) + inlinkSeparator, Column: valueColumn}, deltas[:]...)
+		case ViewClusterSizes:
+			transaction.Add(buildSizeKey(row.id.key), deltas[:]...)
+		case ViewDomains:
+			transaction.Add(buildDomainKey(row.id.key), deltas[:]...)
+		default:
+			cellRows = append(cellRows, row)
+		}
+	}
+	return r.correctCells(ctx, transaction, cellRows)
+}
+
+// correctCells corrects links and cluster members, whose subkey is the page that owns
+// them. A concurrent change of that page either leaves a cell's expected value as it
+// is, or writes the cell and so conflicts.
+func (r *repairRound) correctCells(ctx context.Context, transaction client.ReadWriter, rows []differingRow) error {
+	slices.SortFunc(rows, func(first, second differingRow) int { return strings.Compare(first.id.subkey, second.id.subkey) })
+	inlinks := inlinkWriter{transaction: transaction}
+	keys := make([]client.Key, 0, 2*len(rows))
+	for _, row := range rows {
+		key, pageRow := buildMemberKey(row.id.key, row.id.subkey), ""
+		if isValidURL(row.id.subkey) {
+			pageRow = encodeURLKey(row.id.subkey)
+		}
+		if row.id.view == ViewInlinks {
+			key, _ = inlinks.buildKeys(encodeURLKey(row.id.subkey), row.id.key)
+		}
+		keys = append(keys, key, client.Key{Table: pageTable, Row: pageRow, Column: indexedColumn})
+	}
+	cells, err := transaction.BatchGetPrefixes(ctx, keys, 1)
+	if err != nil {
+		return err
+	}
+	var page *crawl.Change
+	for index, row := range rows {
+		stored, indexed, expected := cells[2*index], cells[2*index+1], row.sides[expectedSide]
+		if !indexed.Exists {
+			expected = rowValue{}
+		} else if indexed.Timestamp > r.snapshot.Timestamp() {
+			if page == nil || page.URL != row.id.subkey {
+				if page, err = readPageCell(ctx, transaction, indexed.Key); err != nil {
+					return err
+				}
+			}
+			expected = computeExpectedCell(page, row.id)
+		}
+		switch rel := crawl.Rel(expected.numbers[1]); {
+		case expected == rowValue{}:
+			if stored.Exists {
+				transaction.Delete(stored.Key)
+			}
+		case row.id.view == ViewClusterMembers:
+			transaction.Set(stored.Key, nil)
+		case stored.Exists:
+			inlinks.setValue(stored.Key, []byte(expected.anchor), rel|updateFlag)
+		default:
+			inlinks.setValue(stored.Key, []byte(expected.anchor), rel)
+		}
+	}
+	return nil
+}
+
+func readPageCell(ctx context.Context, reader client.Reader, key client.Key) (*crawl.Change, error) {
+	cell, err := reader.Get(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return decodePageCell(cell)
+}
+
+// computeExpectedCell returns the value that page gives to one of its links or members.
+func computeExpectedCell(page *crawl.Change, id rowID) rowValue {
+	if id.view == ViewInlinks {
+		if index, found := slices.BinarySearchFunc(page.Links, id.key, func(link crawl.Link, url string) int { return strings.Compare(link.URL, url) }); found {
+			return newLinkValue(page.Links[index].Anchor, page.Links[index].Rel)
+		}
+	} else if page.Kind == crawl.KindLive && page.ContentHash != "" && page.ContentHash == id.key {
+		return newRowValue(1)
+	}
+	return rowValue{}
+}

@@ -1,0 +1,194 @@
+package linkindex
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+func (f *fixture) repairIndex() *RepairReport {
+	f.t.Helper()
+	report, err := f.index.Repair(f.t.Context())
+	require.NoError(f.t, err)
+	require.Empty(f.t, report.Differences)
+	require.Empty(f.t, f.verifyIndex().Differences)
+	return report
+}
+
+func TestRepairCorrectsEachKindOfDifference(t *testing.T) {
+	f := newIndexedFixture(t)
+	expected := f.readViews(f.takeSnapshot())
+	require.Zero(t, f.repairIndex().RepairedCount)
+
+	linkKey, countKey := buildInlinkKeys(sourceA, targetURL)
+	extraLinkKey, extraCountKey := buildInlinkKeys(sourceA, "http://x.com/")
+	orphanLinkKey, _ := buildInlinkKeys("http://uncrawled.com/", targetURL)
+	setCell := func(key client.Key, value string) corruption { return replaceCell(key, nil, []byte(value)) }
+	deleteCell := func(key client.Key) corruption { return replaceCell(key, nil, nil) }
+	indexedKey := buildPageKey(sourceA, indexedColumn)
+	encodeOther := func(fetchSecond int64) string {
+		return string(encodePage(parseChange(t, sourceA, fetchSecond, `"content_hash":"other","links":["http://other.com/"]`)))
+	}
+	corruptions := map[string]corruption{
+		"missing link":            deleteCell(linkKey),
+		"extra link":              setCell(extraLinkKey, "\x00T"),
+		"link of no page":         setCell(orphanLinkKey, "\x00T"),
+		"altered link":            setCell(linkKey, "\x02U"),
+		"link without a value":    setCell(linkKey, ""),
+		"link in another column":  setCell(client.Key{Table: inlinkTable, Row: linkKey.Row, Column: "w"}, "\x00"),
+		"malformed link key":      setCell(client.Key{Table: inlinkTable, Row: "no separator", Column: valueColumn}, "\x00"),
+		"missing count":           addToCounter(countKey, -2),
+		"extra count":             addToCounter(extraCountKey, -1),
+		"count with two fields":   addToCounter(countKey, 3, 4),
+		"malformed count key":     addToCounter(linkKey, 1, 2),
+		"missing member":          deleteCell(buildMemberKey("h", sourceA)),
+		"extra member":            setCell(buildMemberKey("x", sourceA), ""),
+		"member that is no URL":   setCell(buildMemberKey("h", "\x00"), ""),
+		"member with a value":     setCell(buildMemberKey("h", sourceA), "x"),
+		"altered size":            addToCounter(buildSizeKey("h"), -1),
+		"malformed size key":      addToCounter(client.Key{Table: clusterSizeTable, Row: "h", Column: valueColumn}, 1),
+		"altered domain":          addToCounter(buildDomainKey("t.com"), 0, 0, 1, -1),
+		"domain with five fields": addToCounter(buildDomainKey("a.com"), 0, 0, 0, 0, 5),
+		"missing indexed page":    deleteCell(indexedKey),
+		"older indexed page":      setCell(indexedKey, encodeOther(4)),
+		"newer indexed page":      setCell(indexedKey, encodeOther(6)),
+		"malformed indexed page":  setCell(indexedKey, "x"),
+		"extra indexed page":      setCell(buildPageKey("http://a.com/extra", indexedColumn), encodeOther(5)),
+		"malformed source page":   setCell(buildPageKey(sourceB, sourceColumn), "x"),
+		"malformed page key":      setCell(client.Key{Table: pageTable, Row: "no host", Column: sourceColumn}, "x"),
+	}
+	requireRepair := func(name string) {
+		require.NotEmpty(t, f.verifyIndex().Differences, name)
+		report := f.repairIndex()
+		require.Len(t, report.Repaired, int(report.RepairedCount), name)
+		require.NotZero(t, report.RepairedCount, name)
+		require.Equal(t, expected, f.readViews(f.takeSnapshot()), name)
+	}
+	for name, corrupt := range corruptions {
+		f.writeCells(func(transaction client.ReadWriter) { corrupt(transaction, false) })
+		requireRepair(name)
+	}
+	f.writeCells(func(transaction client.ReadWriter) {
+		for _, corrupt := range corruptions {
+			corrupt(transaction, false)
+		}
+	})
+	requireRepair("all at once")
+}
+
+// startRound returns a function that runs a round of repair on the present snapshot.
+func (f *fixture) startRound() func() error {
+	round := &repairRound{viewScanner: viewScanner{index: f.index, snapshot: f.takeSnapshot()}, result: &RepairReport{}}
+	return func() error { return round.repairSnapshot(f.t.Context(), defaultMaxCollectedRows) }
+}
+
+func TestTwoRepairsOfOneSnapshotCorrectACounterOnce(t *testing.T) {
+	f := newIndexedFixture(t)
+	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(buildSizeKey("h"), 5) })
+	runFirst, runSecond := f.startRound(), f.startRound()
+	require.NoError(t, runFirst())
+	require.ErrorIs(t, runSecond(), errRepairSuperseded)
+	require.Empty(t, f.verifyIndex().Differences)
+}
+
+func TestRepairFollowsPagesThatChangedAfterItsSnapshot(t *testing.T) {
+	f := newIndexedFixture(t)
+	f.writeCells(func(transaction client.ReadWriter) {
+		for _, source := range []string{sourceA, sourceB} {
+			linkKey, countKey := buildInlinkKeys(source, targetURL)
+			extraLinkKey, _ := buildInlinkKeys(source, "http://x.com/")
+			transaction.Delete(linkKey)
+			transaction.Add(countKey, 7)
+			transaction.Set(extraLinkKey, []byte("\x00extra"))
+			transaction.Delete(buildMemberKey("h", source))
+		}
+		transaction.Set(buildMemberKey("new", sourceA), []byte("malformed"))
+	})
+	runStaleDefectRound := f.startRound()
+	f.startWorker()
+	f.indexChanges(parseChange(t, sourceA, 6, `"content_hash":"new","links":[{"url":"`+targetURL+`","anchor":"T"}]`))
+	require.NoError(t, runStaleDefectRound())
+	members, err := ListClusterMembers(t.Context(), f.takeSnapshot(), "new", "", 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{sourceA}, members)
+
+	runStaleRound := f.startRound()
+	f.indexChanges(
+		parseChange(t, sourceA, 7, `"content_hash":"h","links":["http://x.com/"]`),
+		parseChange(t, sourceB, 7, `"content_hash":"h","links":[{"url":"`+targetURL+`","anchor":"T"}]`))
+	require.NoError(t, runStaleRound())
+	require.Empty(t, f.verifyIndex().Differences)
+}
+
+func TestConcurrentAndCanceledRepairsUnderLoadCorrectManyRows(t *testing.T) {
+	const pageCount, linksPerPage = 300, 20
+	f := newFixture(t)
+	f.startWorker()
+	random := rand.New(rand.NewPCG(1, 2))
+	buildPage := func(pageIndex int, fetchSecond int64) *crawl.Change {
+		page := parseChange(t, fmt.Sprintf("http://p%d.com/", pageIndex), fetchSecond, fmt.Sprintf(`"content_hash":"%d","links":[]`, random.IntN(9)))
+		page.Links = buildLinks(2*linksPerPage, "t", 30, random.IntN(2))[random.IntN(linksPerPage):][:linksPerPage]
+		return page
+	}
+	var pages []*crawl.Change
+	for pageIndex := range pageCount {
+		pages = append(pages, buildPage(pageIndex, 1))
+	}
+	f.indexChanges(pages...)
+	f.writeCells(func(transaction client.ReadWriter) {
+		for _, page := range pages {
+			for _, link := range page.Links {
+				linkKey, countKey := buildInlinkKeys(page.URL, link.URL)
+				transaction.Delete(linkKey)
+				transaction.Add(countKey, 1)
+			}
+		}
+	})
+
+	loadContext, stopLoad := context.WithCancel(t.Context())
+	var load, repairs errgroup.Group
+	load.Go(func() error {
+		for fetchSecond := int64(2); loadContext.Err() == nil; fetchSecond++ {
+			if _, err := f.index.WritePages(t.Context(), encodeVersions(t, buildPage(random.IntN(pageCount/10), fetchSecond))); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	// One repair is canceled once it has committed. These limits give it several files.
+	canceledContext, cancelRepair := context.WithCancel(t.Context())
+	repairs.Go(func() error {
+		_, _ = f.index.repairWithLimit(canceledContext, 2000)
+		return nil
+	})
+	for token := (client.Cell{}); !token.Exists; {
+		var err error
+		token, err = f.takeSnapshot().Get(t.Context(), repairTokenKey)
+		require.NoError(t, err)
+	}
+	cancelRepair()
+	// The smaller limit makes more partitions than one scan keeps.
+	for _, maxCollectedRows := range []int64{2000, 20} {
+		repairs.Go(func() error {
+			report, err := f.index.repairWithLimit(t.Context(), maxCollectedRows)
+			if err == nil && len(report.Differences) > 0 {
+				err = fmt.Errorf("differences remain: %v", report.Differences)
+			}
+			return err
+		})
+	}
+	err := repairs.Wait()
+	stopLoad()
+	require.NoError(t, load.Wait())
+	require.NoError(t, err)
+	report := f.verifyIndex()
+	require.Empty(t, report.Differences)
+	require.EqualValues(t, pageCount*linksPerPage, report.RowCounts.Inlinks)
+}

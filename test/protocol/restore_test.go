@@ -1,0 +1,129 @@
+package protocol_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+var restoreOptions = client.RestoreOptions{BackupID: "backup", Snapshot: 1, MetadataTable: "metadata"}
+
+// importCounters imports a chunk in which the counter of each of rows is 7.
+func (f *fixture) importCounters(rows ...string) error {
+	var counters mvcc.Batch
+	for _, row := range rows {
+		counters = counters.Append(nil, []byte(row), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationAdd, Column: []byte(column), Value: mvcc.Vector{7}.AppendEncoded(nil)}))
+	}
+	return f.client.ImportBackupChunk(f.ctx, restoreOptions.BackupID, pb.MustMarshal(&pb.BackupChunk{Counters: counters}), false)
+}
+
+func (f *fixture) requireClosed(row string) {
+	f.t.Helper()
+	_, err := f.openSnapshot(f.allocateTimestamp()).Sum(f.ctx, parseKey(row))
+	require.ErrorContains(f.t, err, "is incomplete")
+}
+
+func TestCommitJustBeforeTheShardsCloseRefusesTheRestore(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	f.splitAt("t:m")
+	commitOnce := sync.OnceFunc(func() { f.setCells("live", "t:z") })
+	restorer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+		if request.GetRestore() != nil {
+			commitOnce()
+		}
+		return nil
+	}))
+	require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
+	require.ErrorIs(t, f.importCounters("t:a"), client.ErrRestoreRefused)
+	f.setCells("later", "t:a")
+	require.Equal(t, "live", f.getValue("t:z"))
+}
+
+func TestRestoreWaitsForATransactionThatHoldsLocks(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	isLocked, mayCommit, commitResult := make(chan struct{}), make(chan struct{}), make(chan error)
+	reportLocked := sync.OnceFunc(func() { close(isLocked) })
+	writer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+		if request.GetDecide().GetAction() == pb.DecideRequest_COMMIT {
+			reportLocked()
+			<-mayCommit
+		}
+		return nil
+	}))
+	go func() {
+		_, err := f.trySetCells(writer, "live", "t:a")
+		commitResult <- err
+	}()
+	<-isLocked
+	allowCommit := sync.OnceFunc(func() { close(mayCommit) })
+	restorer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+		return func(response *pb.Response) {
+			if request.GetOccupancy() != nil && response.Failure.GetCode() == pb.Failure_PENDING {
+				allowCommit()
+			}
+		}
+	}))
+	restoreError := restorer.BeginRestore(f.ctx, restoreOptions)
+	allowCommit()
+	// On a slow machine the lock expires first, and then the cluster is empty.
+	if err := <-commitResult; err == nil {
+		require.ErrorIs(t, restoreError, client.ErrRestoreRefused)
+	} else {
+		require.NoError(t, restoreError)
+	}
+}
+
+func TestRestoreThatFinishedOnSomeShardsCanRunAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+	f.splitAt("t:m")
+	require.NoError(t, f.importCounters("t:a", "t:z"))
+	f.requireClosed("t:a")
+	f.callRow("t:a", &pb.Request{Body: &pb.Request_Restore{Restore: &pb.RestoreState{Phase: pb.RestoreState_FINISHED, BackupId: restoreOptions.BackupID}}})
+	f.addToCounter("t:a", 1)
+
+	// A merge would open the rows of the right shard.
+	_, err := f.router.CallRow(f.ctx, []byte("t:a"), &pb.Request{Body: &pb.Request_Merge{Merge: &pb.MergeRequest{Right: f.findShard("t:z")}}})
+	requireFailure(t, pb.Failure_INVALID, err)
+	f.restartStores()
+	f.requireClosed("t:z")
+
+	require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+	require.NoError(t, f.importCounters("t:a", "t:z"))
+	require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+	require.Equal(t, []int64{8, 7}, []int64{f.getSum("t:a"), f.getSum("t:z")})
+}
+
+func TestBackupWaitsForATransactionThatCommittedBeforeItsSnapshot(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	writer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+		if request.GetResolve() != nil {
+			return refuseRequest(request)
+		}
+		return nil
+	}))
+	timestamp, err := f.trySetCells(writer, "committed", "t:a", "t:secondary")
+	require.NoError(t, err)
+	reader := f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
+		return func(response *pb.Response) {
+			if response.Failure.GetCode() == pb.Failure_PENDING {
+				f.enableResolvers()
+			}
+		}
+	}))
+	// The resolvers of one shard need no request, so the secondary has a shard of its own.
+	f.splitAt("t:s")
+	chunk, _, err := reader.ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: mvcc.MaxRow}), timestamp, timestamp)
+	require.NoError(t, err)
+	require.Contains(t, string(chunk), "t:secondary")
+}
