@@ -75,7 +75,7 @@ linters:
     #   internal/coordinator, internal/store, internal/security
     #   internal/routing, internal/node
     #   internal/mvcc, internal/multiraft
-    #   internal/rpc, internal/queue, internal/shardmap, internal/lsm, internal/monitor
+    #   internal/rpc, internal/queue, internal/shardmap, internal/lsm, internal/monitor, internal/memory
     #   proto
     depguard:
       rules:
@@ -138,6 +138,7 @@ linters:
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
+            - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -158,6 +159,7 @@ linters:
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
+            - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -177,6 +179,7 @@ linters:
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
+            - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -193,6 +196,7 @@ linters:
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
+            - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -207,6 +211,7 @@ linters:
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
+            - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -219,6 +224,7 @@ linters:
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
+            - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}

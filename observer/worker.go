@@ -29,8 +29,11 @@ type Options struct {
 	// Name identifies the worker in the cluster's status. The default is random.
 	Name string
 	// Concurrency limits the transactions in progress. The default is the number
-	// of cores, and at least 4.
+	// of cores and at least 4, within MemoryBytes.
 	Concurrency int
+	// MemoryBytes, if not zero, limits the default Concurrency to one transaction for
+	// each 256 MiB, which is about what one can read and write.
+	MemoryBytes int64
 	// ShutdownTimeout is how long the worker may finish its claimed rows after the context
 	// of Run has ended. With zero it abandons them, and they wait 2 s for another worker.
 	ShutdownTimeout time.Duration
@@ -38,6 +41,15 @@ type Options struct {
 	// Metrics, if not nil, has each observer's runs, rows and durations until Run
 	// returns. The stores publish its backlog and watermark.
 	Metrics prometheus.Registerer
+}
+
+func (o Options) getConcurrency() int {
+	const bytesPerTransaction = client.MaxBatchReadBytes + client.MaxTransactionBytes
+	concurrency := max(runtime.GOMAXPROCS(0), 4)
+	if o.MemoryBytes > 0 {
+		concurrency = min(concurrency, max(int(o.MemoryBytes/bytesPerTransaction), 1))
+	}
+	return cmp.Or(o.Concurrency, concurrency)
 }
 
 type worker struct {
@@ -60,7 +72,7 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 		id:     rand.Uint64(),
 		client: c,
 		logger: cmp.Or(options.Logger, slog.Default()),
-		slots:  make(chan struct{}, cmp.Or(options.Concurrency, max(runtime.GOMAXPROCS(0), 4))),
+		slots:  make(chan struct{}, options.getConcurrency()),
 	}
 	w.name = cmp.Or(options.Name, fmt.Sprintf("%016x", w.id))
 	if index := slices.IndexFunc(observers, func(o Observer) bool { return o.Observe == nil }); index >= 0 {

@@ -73,7 +73,7 @@ func newReport(options Options) *Report {
 		for name, value := range map[string]int64{
 			"stores": int64(config.StoreCount), "replicas": int64(config.ReplicaCount), "workers": int64(config.WorkerCount),
 			"gc_retention_ns": int64(config.Retention), "dead_store_timeout_ns": int64(config.DeadStoreTimeout),
-			"memory_bytes": config.StoreMemoryBytes, "split_bytes": config.SplitBytes, "log_retention_bytes": config.LogRetentionBytes,
+			"memory_bytes": int64(config.StoreMemory), "split_bytes": config.SplitBytes, "log_retention_bytes": config.LogRetentionBytes,
 			"max_backlog": int64(config.MaxBacklog), "worker_concurrency": int64(config.WorkerConcurrency),
 		} {
 			if value != 0 {

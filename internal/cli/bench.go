@@ -88,7 +88,8 @@ is the headline figure. A run that fails a check exits with 1.
 	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3, or 1 with fewer than 3 stores)")
 	addCoordinatorTuningFlags(command, &config.Retention, &config.DeadStoreTimeout)
 	flags.Lookup("gc-retention").Usage = "how long old snapshots stay readable"
-	addStoreTuningFlags(command, &config.StoreMemoryBytes, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
+	addMemoryFlag(command, &config.StoreMemory, "store", storeMemoryUsage)
+	addStoreTuningFlags(command, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
 	flags.BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 	flags.BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)

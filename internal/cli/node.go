@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 )
 
@@ -33,6 +34,7 @@ type nodeOptions struct {
 	logger       *slog.Logger
 	security     nodeSecurity
 	monitor      *monitor.Monitor
+	budget       memory.Budget
 }
 
 // newNodeCommand adds the flags of every role to command and makes it call run,
@@ -50,6 +52,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 	flags.StringVar(&options.name, "name", "", "`name` of the node in status and logs")
 	monitoring.addFlags(command)
 	options.security.addFlags(command)
+	addMemoryFlag(command, &options.budget, command.Name(), "bound on the memory of the process (default 4GiB, at most 3/4 of the machine or cgroup)")
 	addLogLevelFlag(command, &logLevel, "level of the log on stderr")
 	flags.BoolVar(&logsJSON, "log-json", false, "write the log as JSON Lines")
 	flags.BoolVar(&exitOnStdinClose, "exit-on-stdin-close", false, "exit when stdin is closed, so as not to outlive a supervisor")
@@ -73,6 +76,9 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if exitOnStdinClose {
 			go exitAfterClose(command.InOrStdin(), cancel)
 		}
+		if options.budget == 0 {
+			options.budget = getDefaultBudget(command.Name(), memory.ReadAvailable(), options.logger)
+		}
 		options.monitor = newNodeMonitor(ctx, command.Name(), options)
 		if config := options.security.tlsConfig; config != nil {
 			reportExpiry(options, "node", config)
@@ -84,8 +90,10 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		defer stopMonitor()
 		// The default logger receives the records of gRPC and of package log.
 		slog.SetDefault(options.logger)
-		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version)
-		defer runtime.KeepAlive(tuneCollector(command.Name()))
+		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version, "memory", options.budget.String())
+		ballast := tuneCollector(command.Name())
+		defer runtime.KeepAlive(ballast)
+		limitRuntimeMemory(options.budget, ballast)
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {
 			return err

@@ -89,7 +89,7 @@ func TestDrainMovesDataAndUnknownStoresAreNamed(t *testing.T) {
 	coordinatorAddress := findFreeAddress(t)
 	startNode(t, "coordinator", "--data-dir", t.TempDir(), "--listen", coordinatorAddress, "--replicas", "1")
 	startStore := func(name string) {
-		startNode(t, "store", "--name", name, "--data-dir", t.TempDir(), "--listen", findFreeAddress(t), "--coordinators", coordinatorAddress, "--memory", "64MiB")
+		startNode(t, "store", "--name", name, "--data-dir", t.TempDir(), "--listen", findFreeAddress(t), "--coordinators", coordinatorAddress, "--memory", "256MiB")
 	}
 	startStore("old")
 	gateway := startGatewayFor(t, coordinatorAddress)

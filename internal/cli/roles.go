@@ -36,7 +36,9 @@ const (
 	defaultShutdownDelay = 5 * time.Second
 )
 
-const workerConcurrencyUsage = "batches that a worker processes at once (default: its cores, at least 4)"
+const workerConcurrencyUsage = "batches that a worker processes at once (default: its cores, at least 4, and at most one per 256MiB of its memory)"
+
+const storeMemoryUsage = "bound on the memory of each store (default 4GiB; together at most half of the machine or cgroup)"
 
 func newCoordinatorCommand() *cobra.Command {
 	config := coordinator.Config{Node: node.Config{ListenAddress: defaultCoordinatorAddress}}
@@ -82,7 +84,7 @@ func newStoreCommand() *cobra.Command {
 	})
 	addStatefulNodeFlags(command, &config.Node)
 	command.Flags().StringVar(&config.FailureDomain, "failure-domain", "", "`name` of the rack or zone; replicas of a shard go to different ones (default: its own)")
-	addStoreTuningFlags(command, &config.MemoryBytes, &config.SplitBytes, &config.Node.LogRetentionBytes, &config.MaxBacklog)
+	addStoreTuningFlags(command, &config.SplitBytes, &config.Node.LogRetentionBytes, &config.MaxBacklog)
 	return command
 }
 
@@ -106,6 +108,7 @@ func newWorkerCommand() *cobra.Command {
 		options.monitor.SetReady()
 		options.logger.Info("worker is ready")
 		observerOptions.Name, observerOptions.Logger, observerOptions.Metrics = options.name, options.logger, options.monitor.Registry
+		observerOptions.MemoryBytes = options.budget.GetBytes()
 		return observer.Run(ctx, storage, observerOptions, index.Observer())
 	})
 	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)
@@ -139,7 +142,7 @@ func newGatewayCommand() *cobra.Command {
 		Example: "  cutwater gateway --listen 10.0.2.1:7400 --tls-dir tls/gateway \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		config.Coordinators, config.Logger, config.Monitor = options.coordinators, options.logger, options.monitor
-		config.DialOptions = options.security.dialOptions
+		config.DialOptions, config.MemoryBudget = options.security.dialOptions, options.budget
 		if directory := options.security.tlsDirectory; directory != "" {
 			var err error
 			if config.Credentials, err = security.LoadGatewayCredentials(directory); err != nil {
@@ -165,10 +168,9 @@ func addCoordinatorTuningFlags(command *cobra.Command, retention, deadStoreTimeo
 	addDurationFlag(command, deadStoreTimeout, "dead-store-timeout", "how long a store may be silent before its replicas are replaced (default 5m)")
 }
 
-func addStoreTuningFlags(command *cobra.Command, memoryBytes, splitBytes, logRetentionBytes *int64, maxBacklog *int) {
-	addSizeFlag(command, memoryBytes, "memory", "memory of a store for its memtables, indexes and filters (default 2GiB)")
+func addStoreTuningFlags(command *cobra.Command, splitBytes, logRetentionBytes *int64, maxBacklog *int) {
 	addSizeFlag(command, splitBytes, "split-bytes", "uncompressed size at which a shard splits (default 2GiB)")
-	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas (default half of --memory)")
+	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas (default a quarter of --memory)")
 	addIntegerFlag(command, maxBacklog, 1, "max-backlog", "unindexed pages in a shard at which ingest is slowed (default 20000)")
 }
 
@@ -179,6 +181,7 @@ func completeNodeConfig(config *node.Config, options nodeOptions) error {
 		return newUsageError("other nodes cannot connect to %s; set --advertise to a host and port that they can reach", config.AdvertiseAddress)
 	}
 	config.Name, config.Logger, config.Monitor = cmp.Or(options.name, config.AdvertiseAddress), options.logger, options.monitor
+	config.MemoryBudget = options.budget
 	config.DialOptions, config.ServerOptions = options.security.dialOptions, options.security.serverOptions
 	config.HandoverTimeout = handoverTimeout
 	return nil

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
@@ -56,6 +57,8 @@ type Config struct {
 	ShutdownDelay time.Duration
 	// Logger receives the log. nil means slog.Default().
 	Logger *slog.Logger
+	// MemoryBudget sizes the queues and the admission limits.
+	MemoryBudget memory.Budget
 	// Monitor, if not nil, receives the metrics and the readiness.
 	Monitor *monitor.Monitor
 }
@@ -64,7 +67,7 @@ type Config struct {
 // once and answers 503 until the index is open. It returns an error if it cannot
 // listen, or if the cluster's schema, protocol version or TLS settings are incompatible.
 func Run(ctx context.Context, config Config) error {
-	return runWithLimits(ctx, config, defaultIngestLimits)
+	return runWithLimits(ctx, config, defaultIngestLimits.scaleTo(config.MemoryBudget))
 }
 
 func runWithLimits(ctx context.Context, config Config, limits ingestLimits) error {

@@ -37,6 +37,8 @@ type ingestLimits struct {
 	maxRequestBytes int64
 	// maxBlockedBytes separately bounds the pages that wait for unavailable shards.
 	maxBlockedBytes int64
+	// maxReservedBytes is what ingest leaves to the requests that call reserveMemory.
+	maxReservedBytes int64
 
 	maxBatchPages int
 	maxBatchBytes int64
@@ -59,10 +61,11 @@ var defaultIngestLimits = ingestLimits{
 	largeRecordBytes:       512 << 10,
 	largeRecordTimeout:     10 * time.Second,
 
-	admissionBytes:  32 << 20,
-	maxQueuedBytes:  64 << 20,
-	maxRequestBytes: 8 << 20,
-	maxBlockedBytes: 64 << 20,
+	admissionBytes:   32 << 20,
+	maxQueuedBytes:   64 << 20,
+	maxRequestBytes:  8 << 20,
+	maxBlockedBytes:  64 << 20,
+	maxReservedBytes: 1 << 30,
 
 	maxBatchPages:   1024,
 	maxBatchBytes:   4 << 20,

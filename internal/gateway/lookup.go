@@ -22,7 +22,8 @@ var lookupViews = []string{api.ViewCount, api.ViewInlinks, api.ViewDuplicates, a
 // lookup is a validated api.LookupRequest.
 type lookup struct {
 	views map[string]bool
-	limit int
+	// limit bounds each of listCount lists.
+	limit, listCount int
 	// urls holds the valid URLs, normalized, and results the result of each.
 	urls    []string
 	results []*api.LookupResult
@@ -33,12 +34,15 @@ func (s *service) handleLookup(ctx context.Context, incoming *request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	body, err := decodeLookupBody(ctx, incoming)
+	body, err := s.decodeLookupBody(ctx, incoming)
 	if err != nil {
 		return nil, err
 	}
 	query, err := newLookup(body)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.reserveMemory(incoming, int64(query.listCount*query.limit)*listItemBytes); err != nil {
 		return nil, err
 	}
 	results := make([]api.LookupResult, len(body.URLs))
@@ -77,16 +81,15 @@ func newLookup(body api.LookupRequest) (*lookup, error) {
 		}
 		query.views[view] = true
 	}
-	listCount := 0
 	for _, view := range []string{api.ViewInlinks, api.ViewDuplicates} {
 		if query.views[view] {
-			listCount += len(body.URLs)
+			query.listCount += len(body.URLs)
 		}
 	}
-	maxLimit := api.MaxListLimit / max(listCount, 1)
+	maxLimit := api.MaxListLimit / max(query.listCount, 1)
 	if body.Limit < 0 || body.Limit > maxLimit {
 		return nil, newInvalidRequestError("field limit is %d, expected 1 to %d: the %d lists may hold %d items in all",
-			body.Limit, maxLimit, listCount, api.MaxListLimit)
+			body.Limit, maxLimit, query.listCount, api.MaxListLimit)
 	}
 	query.limit = cmp.Or(body.Limit, min(api.DefaultListLimit, maxLimit))
 	return query, nil

@@ -18,23 +18,42 @@ const (
 	lookupBodyExample  = `{"urls":["https://example.com/"],"views":["count"],"limit":10}`
 )
 
-func decodeLookupBody(ctx context.Context, incoming *request) (body api.LookupRequest, err error) {
+// readLookupBody reserves memory as the body arrives, for the copies that it will have:
+// as read, escaped, buffered, decoded, normalized, as keys, and in the response.
+func (s *service) readLookupBody(incoming *request, reader io.Reader) (string, error) {
+	const copyCount = 8
+	var content strings.Builder
+	for {
+		chunk, err := io.ReadAll(io.LimitReader(reader, minReservationBytes/copyCount))
+		if content.Write(chunk); err != nil || len(chunk) < minReservationBytes/copyCount {
+			return content.String(), err
+		}
+		if err := s.reserveMemory(incoming, minReservationBytes); err != nil {
+			discardBody(incoming)
+			return "", err
+		}
+	}
+}
+
+func (s *service) decodeLookupBody(ctx context.Context, incoming *request) (body api.LookupRequest, err error) {
 	if err := incoming.checkContentEncoding(); err != nil {
 		return body, err
 	}
 	reader := newBodyReader(incoming)
 	defer reader.Close()
 	defer closeOnCancel(ctx, reader)()
-	content, err := io.ReadAll(http.MaxBytesReader(incoming.writer, reader, maxLookupBodyBytes))
+	content, err := s.readLookupBody(incoming, http.MaxBytesReader(incoming.writer, reader, maxLookupBodyBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return body, newInvalidRequestError("body exceeds the limit of %d bytes", maxLookupBodyBytes)
+	} else if _, isRefused := errors.AsType[*api.Error](err); isRefused {
+		return body, err
 	} else if err != nil && ctx.Err() != nil {
 		return body, fmt.Errorf("read request body: %w", ctx.Err())
 	} else if err != nil {
 		return body, newInvalidRequestError("read request body: %v", err)
 	}
 	// The decoder would replace invalid UTF-8 with U+FFFD, and so look up another URL.
-	decoder := json.NewDecoder(strings.NewReader(urlnorm.EscapeInvalidUTF8(strings.TrimPrefix(string(content), "\ufeff"))))
+	decoder := json.NewDecoder(strings.NewReader(urlnorm.EscapeInvalidUTF8(strings.TrimPrefix(content, "\ufeff"))))
 	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(&body); err != nil {
 		return body, newInvalidRequestError("%s; expected a JSON object such as %s", describeJSONError(err), lookupBodyExample)

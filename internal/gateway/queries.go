@@ -32,6 +32,9 @@ func (s *service) handleCount(ctx context.Context, incoming *request) (any, erro
 
 func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, error) {
 	query, err := incoming.getListQuery(api.ViewInlinks)
+	if err == nil {
+		err = s.reserveMemory(incoming, int64(query.limit)*listItemBytes)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +81,9 @@ func paginateInlinks(list *api.InlinkList, query listQuery, snapshot client.Time
 
 func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any, error) {
 	query, err := incoming.getListQuery(api.ViewDuplicates)
+	if err == nil {
+		err = s.reserveMemory(incoming, int64(query.limit)*listItemBytes)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -186,6 +192,14 @@ func (s *service) handlePage(ctx context.Context, incoming *request) (any, error
 	}
 	var page linkindex.Page
 	snapshot, err := s.readViews(ctx, options, func(reader client.Reader) (err error) {
+		summaries, err := linkindex.GetPageSummaries(ctx, reader, []string{url})
+		if err != nil {
+			return err
+		} else if page = summaries[0]; page.LinkCount == 0 {
+			return nil
+		} else if err := s.reserveMemory(incoming, estimatePageMemory(page.LinkCount)); err != nil {
+			return err
+		}
 		page, err = linkindex.GetPage(ctx, reader, url)
 		return err
 	})

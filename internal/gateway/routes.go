@@ -41,6 +41,7 @@ type service struct {
 	bulk             *bulkWindow
 	ingestSlots      *semaphore.Weighted
 	largeRecordSlots *semaphore.Weighted
+	readMemory       *semaphore.Weighted
 	counters         ingestCounters
 
 	cursorPins *cursorPins
@@ -56,6 +57,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		cursorPins:       newCursorPins(ctx, cluster),
 		running:          running,
 		batcher:          newBatcher(ctx, index, cluster.CountStores, limits),
+		readMemory:       semaphore.NewWeighted(limits.maxReservedBytes),
 		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
 		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
 	}
@@ -80,6 +82,8 @@ type concurrencyLimit struct {
 	kind  string
 	limit int64
 	slots *semaphore.Weighted
+	// memoryBytes is what each request reserves.
+	memoryBytes int64
 	// waiting, if not nil, applies instead to requests that have indexed_through, so
 	// that a stalled index does not let them take every slot.
 	waiting *concurrencyLimit
@@ -87,6 +91,13 @@ type concurrencyLimit struct {
 
 func newConcurrencyLimit(kind string, limit int64) *concurrencyLimit {
 	return &concurrencyLimit{kind: kind, limit: limit, slots: semaphore.NewWeighted(limit)}
+}
+
+// newScanLimit is newConcurrencyLimit for requests that each buffer about memoryBytes.
+func newScanLimit(kind string, limit, memoryBytes int64) *concurrencyLimit {
+	scans := newConcurrencyLimit(kind, limit)
+	scans.memoryBytes = memoryBytes
+	return scans
 }
 
 type route struct {
@@ -112,7 +123,7 @@ func listRoutes() []route {
 	lookups.waiting = newConcurrencyLimit("lookups with indexed_through", 128)
 	waits := newConcurrencyLimit("waits and operator commands", 1024)
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
-	backups := newConcurrencyLimit("backup and restore requests", api.MaxBackupRequests)
+	backups := newScanLimit("backup and restore requests", api.MaxBackupRequests, 8<<20)
 	reading := func(names ...string) []string {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through")
 	}
@@ -126,10 +137,10 @@ func listRoutes() []route {
 		{get, "/v1/domain", read, (*service).handleDomain, reading("name"), queryTimeout, queries},
 		{get, "/v1/page", read, (*service).handlePage, reading("url"), queryTimeout, queries},
 		{post, "/v1/lookup", read, (*service).handleLookup, reading(), queryTimeout, lookups},
-		{get, "/v1/export/{file}", read, (*service).handleExport, reading(), 0, newConcurrencyLimit("export streams", 40)},
-		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
-		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, newConcurrencyLimit("verifications", 4)},
-		{post, "/v1/repair", admin, (*service).handleRepair, []string{"replicas"}, 0, newConcurrencyLimit("repairs", 2)},
+		{get, "/v1/export/{file}", read, (*service).handleExport, reading(), 0, newScanLimit("export streams", 40, 24<<20)},
+		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newScanLimit("change feeds", 64, 8<<20)},
+		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, newScanLimit("verifications", 4, 64<<20)},
+		{post, "/v1/repair", admin, (*service).handleRepair, []string{"replicas"}, 0, newScanLimit("repairs", 2, 64<<20)},
 		{post, "/v1/backup/begin", admin, (*service).handleBeginBackup, nil, backupTimeout, backups},
 		{get, "/v1/backup/chunk", admin, (*service).handleBackupChunk, []string{"cursor", "since", "snapshot"}, backupTimeout, backups},
 		{post, "/v1/restore/begin", admin, (*service).handleBeginRestore, []string{"backup", "snapshot", "schema_version"}, 0, backups},
@@ -216,6 +227,9 @@ func (r *route) serveRequest(s *service, policy accessPolicy, incoming *request)
 			return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent %s", limit.limit, limit.kind)
 		}
 		defer limit.slots.Release(1)
+		if err := s.reserveMemory(incoming, limit.memoryBytes); err != nil {
+			return nil, classifyError(incoming.Context(), err)
+		}
 	}
 	ctx := incoming.Context()
 	if timeout > 0 {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cutwater/cutwater/internal/memory"
 )
 
 // Defaults of a new cluster.
@@ -58,8 +60,9 @@ type Config struct {
 	DeadStoreTimeout time.Duration
 	// SplitBytes is the size at which a shard splits.
 	SplitBytes int64
-	// StoreMemoryBytes is the memory budget of each store.
-	StoreMemoryBytes int64
+	// StoreMemory is the budget of each store. By default they share at most half of
+	// the available memory.
+	StoreMemory memory.Budget
 	// LogRetentionBytes bounds the Raft log of each store.
 	LogRetentionBytes int64
 	// MaxBacklog is the number of notified rows in a shard at which ingest is refused.
@@ -112,6 +115,7 @@ func (c *Config) applyDefaults(previous layout) {
 			c.ReplicaCount = 1
 		}
 	}
+	c.StoreMemory = cmp.Or(c.StoreMemory, min(max(memory.ReadAvailable()/2/memory.Budget(c.StoreCount), memory.MinStoreBudget), memory.DefaultBudget))
 	c.WorkerCount = max(cmp.Or(c.WorkerCount, DefaultWorkerCount), 0)
 	c.StartTimeout = cmp.Or(c.StartTimeout, defaultStartTimeout)
 	if c.Logger == nil {

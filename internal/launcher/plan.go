@@ -97,7 +97,7 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 		arguments = appendFlag(arguments, "gc-retention", config.Retention)
 		arguments = appendFlag(arguments, "dead-store-timeout", config.DeadStoreTimeout)
 	case RoleStore:
-		arguments = appendFlag(arguments, "memory", config.StoreMemoryBytes)
+		arguments = appendFlag(arguments, "memory", int64(config.StoreMemory))
 		arguments = appendFlag(arguments, "split-bytes", config.SplitBytes)
 		arguments = appendFlag(arguments, "log-retention-bytes", config.LogRetentionBytes)
 		arguments = appendFlag(arguments, "max-backlog", config.MaxBacklog)

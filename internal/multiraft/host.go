@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -72,6 +73,7 @@ type Config struct {
 	Log               *raftlog.Log
 	// LogRetentionBytes is how much of the log is kept for lagging followers.
 	LogRetentionBytes int64
+	MemoryBudget      memory.Budget
 	Owner             Owner
 	DialOptions       []grpc.DialOption
 	Logger            *slog.Logger

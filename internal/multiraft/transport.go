@@ -16,8 +16,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxQueuedBytes bounds the messages that wait for one peer. Raft tolerates the
-// loss of the excess.
+// maxQueuedBytes bounds the messages that wait for one peer, under the default
+// memory budget. Raft tolerates the loss of the excess.
 const maxQueuedBytes = 128 << 20
 
 // Service receives Raft traffic. It can be registered with a server before the
@@ -112,7 +112,7 @@ func (t *transport) enqueue(nodeID uint64, message *pb.RaftMessage) {
 		t.lanes[key] = l
 		t.senders.Go(func() { t.runSender(nodeID, l) })
 	}
-	if l.queuedBytes.Load() > maxQueuedBytes {
+	if l.queuedBytes.Load() > t.host.config.MemoryBudget.Scale(maxQueuedBytes) {
 		return
 	}
 	l.queuedBytes.Add(int64(estimateMessageBytes(message)))

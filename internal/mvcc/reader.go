@@ -32,6 +32,8 @@ const (
 type Reader struct {
 	// OnLongSum, if set, is called for each counter whose read was a long sum.
 	OnLongSum func(row, column []byte)
+	// MaxValueBytes, if not zero, cuts the values of cells before they are copied.
+	MaxValueBytes int
 
 	iterator *lsm.Iterator
 	// While isScanning, referenceIterator follows references without moving iterator.
@@ -236,7 +238,7 @@ func (r *Reader) readColumn(family Family) *pb.Cell {
 			originalTimestamp := Reference(r.getValue()).getTimestamp()
 			return &pb.Cell{Value: r.followReference(), Timestamp: timestamp, OriginalTimestamp: originalTimestamp}
 		default:
-			return &pb.Cell{Value: bytes.Clone(r.getValue()), Timestamp: timestamp}
+			return &pb.Cell{Value: r.cloneValue(r.getValue()), Timestamp: timestamp}
 		}
 	}
 	deltaCount := r.sumDeltas()
@@ -267,7 +269,14 @@ func (r *Reader) followReference() []byte {
 		r.err = cmp.Or(r.err, fmt.Errorf("%w: %q", ErrDanglingReference, key))
 		return nil
 	}
-	return bytes.Clone(iterator.GetValue())
+	return r.cloneValue(iterator.GetValue())
+}
+
+func (r *Reader) cloneValue(value []byte) []byte {
+	if r.MaxValueBytes > 0 {
+		value = value[:min(len(value), r.MaxValueBytes)]
+	}
+	return bytes.Clone(value)
 }
 
 // sumDeltas sets r.sum to the current and older entries down to the first

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -39,6 +40,8 @@ type Config struct {
 	// role has its own default.
 	LogRetentionBytes int64
 	Logger            *slog.Logger
+	// MemoryBudget sizes the caches and queues.
+	MemoryBudget memory.Budget
 	// Monitor, if not nil, receives the metrics and the readiness check.
 	Monitor *monitor.Monitor
 	// HandoverTimeout bounds the transfer of leadership when Run's context ends. With
@@ -105,6 +108,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	if n.log, err = raftlog.Open(n.FS, n.GetPath(logDirectoryName)); err != nil {
 		return fmt.Errorf("open the Raft log in %s: %w", n.DataDirectory, err)
 	}
+	n.log.ScaleCache(n.MemoryBudget)
 	n.Server = rpc.NewServer(n.ServerOptions)
 	pb.RegisterRaftServer(n.Server, &n.raftService)
 
@@ -162,7 +166,7 @@ func (n *Node) Serve() {
 func (n *Node) NewHost(owner multiraft.Owner) *multiraft.Host {
 	return multiraft.NewHost(multiraft.Config{
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, LogRetentionBytes: n.LogRetentionBytes,
-		Owner: owner, DialOptions: n.DialOptions, Logger: n.Logger,
+		Owner: owner, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget,
 	})
 }
 

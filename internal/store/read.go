@@ -66,6 +66,8 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		}
 	}
 	isLongSum := false
+	l.store.readSlots <- struct{}{}
+	defer func() { <-l.store.readSlots }()
 	err := l.readEngine(c.Start, c.End, cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
 		reader.OnLongSum = func(row, column []byte) {
 			isLongSum = true
@@ -134,13 +136,10 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 		})
 		return
 	}
-	response.Cells = make([]*pb.Cell, 0, len(request.Keys))
+	response.Cells, reader.MaxValueBytes = make([]*pb.Cell, 0, len(request.Keys)), int(request.MaxValueBytes)
 	for byteCount := 0; len(response.Cells) < len(request.Keys) && byteCount < maxResponseBytes; {
 		key := request.Keys[len(response.Cells)]
 		cell := reader.Get(family, key.Row, key.Column, response.Timestamp)
-		if request.MaxValueBytes > 0 && !request.IsCounter {
-			cell.Value = cell.Value[:min(len(cell.Value), int(request.MaxValueBytes))]
-		}
 		response.Cells, byteCount = append(response.Cells, cell), byteCount+len(cell.Value)
 	}
 }

@@ -104,7 +104,7 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 	}
 	switch body := c.Body.(type) {
 	case *pb.Request_Read:
-		response.Read, err = l.readWithSum(c, body.Read)
+		response.Read, err = l.readWithinBudget(c, body.Read)
 	case *pb.Request_Prewrite:
 		err = l.prewrite(c, body.Prewrite)
 	case *pb.Request_FinishClaim:

@@ -35,7 +35,8 @@ type Config struct {
 	// FailureDomain groups the stores that can fail together. By default each
 	// store is its own.
 	FailureDomain string
-	// MemoryBytes is for the engine's memtables, indexes and filters. The default is 2 GiB.
+	// MemoryBytes is for the engine's memtables, indexes and filters. The default is half
+	// of Node.MemoryBudget.
 	MemoryBytes int64
 	// SplitBytes is the uncompressed size at which a shard splits. The default is 2 GiB.
 	SplitBytes int64
@@ -78,6 +79,7 @@ type store struct {
 
 	dispatchers, claims, checksums               sync.Map
 	snapshotSlots                                chan struct{}
+	readSlots                                    chan struct{}
 	sweepSlots                                   chan struct{}
 	heartbeatSignal, stableSignal, storageSignal chan struct{}
 	// splitLoad is Config.SplitLoad, or less if the coordinator asks for more shards.
@@ -87,6 +89,7 @@ type store struct {
 	leaderChangeCount atomic.Uint64
 	// activeRoundsLeft is the greatest of the leaders' counts.
 	activeRoundsLeft    atomic.Int32
+	unsentBytes         atomic.Int64
 	prewriteBytes       atomic.Int64
 	isCompactionLagging atomic.Bool
 	requestDurations    *prometheus.HistogramVec
@@ -94,7 +97,7 @@ type store struct {
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
 func Run(ctx context.Context, config Config) error {
-	config.MemoryBytes = cmp.Or(config.MemoryBytes, 2<<30)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, config.Node.MemoryBudget.GetBytes()/2)
 	config.SplitBytes = cmp.Or(config.SplitBytes, 2<<30)
 	config.SplitLoad = cmp.Or(config.SplitLoad, 300_000)
 	config.MergeDelay = cmp.Or(config.MergeDelay, 5*time.Minute)
@@ -113,6 +116,7 @@ func newStore(ctx context.Context, n *node.Node, config Config) *store {
 		replayed:        make(chan struct{}),
 		storageSignal:   make(chan struct{}, 1),
 		snapshotSlots:   make(chan struct{}, maxConcurrentSnapshots),
+		readSlots:       make(chan struct{}, n.MemoryBudget.Scale(maxEngineReads)),
 		sweepSlots:      make(chan struct{}, maxConcurrentSweeps),
 		heartbeatSignal: make(chan struct{}, 1),
 		stableSignal:    make(chan struct{}, 1),

@@ -22,7 +22,8 @@ const (
 	// maxStreamRequests bounds the unanswered requests of one client. Past it the
 	// store stops reading from that client.
 	maxStreamRequests = 16 << 10
-	// maxPrewriteBytes bounds the prewrites that a store is serving at once.
+	// maxPrewriteBytes bounds the prewrites that a store is serving at once, under the
+	// default memory budget. The last one may exceed it, so that any size is admitted.
 	maxPrewriteBytes  = 256 << 20
 	keepAliveInterval = 400 * time.Millisecond
 
@@ -63,6 +64,8 @@ type clientStream struct {
 	// sentSignal is signalled after unansweredCount has decreased.
 	unansweredCount atomic.Int64
 	sentSignal      chan struct{}
+	// unsentBytes is the size of the large responses to reads that wait to be sent.
+	unsentBytes atomic.Int64
 	// keepAliveTimer runs only while isTimerArmed is set, so an idle stream costs nothing.
 	keepAliveTimer *time.Timer
 	isTimerArmed   atomic.Bool
@@ -73,6 +76,7 @@ func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.R
 	ctx, cancel := context.WithCancel(transport.Context())
 	stream := &clientStream{store: s, ctx: ctx, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
 	stream.keepAliveTimer = time.NewTimer(keepAliveInterval)
+	defer func() { s.unsentBytes.Add(-stream.unsentBytes.Load()) }()
 	defer stream.tasks.Wait()
 	defer cancel()
 	stream.tasks.Go(func() {
@@ -108,7 +112,7 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 	gets := map[*leader][]call{}
 	for _, request := range requests {
 		c := call{Request: request, clientStream: s, deadline: deadline}
-		if byteCount := int64(len(c.GetPrewrite().GetRows())); byteCount > 0 && s.store.prewriteBytes.Add(byteCount) > maxPrewriteBytes {
+		if byteCount := int64(len(c.GetPrewrite().GetRows())); byteCount > 0 && s.store.prewriteBytes.Add(byteCount)-byteCount >= s.store.MemoryBudget.Scale(maxPrewriteBytes) {
 			c.respond(nil, errPending)
 			continue
 		}
@@ -220,7 +224,9 @@ func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.Reque
 		case <-s.responses.Ready():
 			for pending := s.responses.Take(); len(pending) > 0 && err == nil; {
 				count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
-				err, pending = transport.Send(&pb.ResponseBatch{Responses: pending[:count]}), pending[count:]
+				err = transport.Send(&pb.ResponseBatch{Responses: pending[:count]})
+				s.releaseResponses(pending[:count])
+				pending = pending[count:]
 				s.unansweredCount.Add(-int64(count))
 				queue.Signal(s.sentSignal)
 			}

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cutwater/cutwater/internal/memory"
 )
 
 // entryOverheadBytes approximates the memory of a cached entry beyond its Data.
@@ -15,6 +17,11 @@ type entryCache struct {
 	capacityBytes int
 	usedBytes     int
 	queue         []cacheInsertion
+}
+
+// ScaleCache fits the cache of recent entries to budget. Call it once, before Write.
+func (l *Log) ScaleCache(budget memory.Budget) {
+	l.index.cache.capacityBytes = int(budget.Scale(int64(l.limits.cacheBytes)))
 }
 
 // cacheInsertion records that entries through lastIndex were cached for group.

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+func TestLargeReadsReserveMemory(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	startWorker(t, cluster)
+	limits := defaultIngestLimits
+	limits.maxReservedBytes = 1 << 20
+	gateway := startGateway(t, cluster, limits)
+	formatURLs := func(urlCount, pathBytes int) string {
+		urls := make([]string, urlCount)
+		for index := range urls {
+			urls[index] = fmt.Sprintf(`"https://example.com/%0*d"`, pathBytes, index)
+		}
+		return "[" + strings.Join(urls, ",") + "]"
+	}
+	gateway.indexLines(formatLine("https://large.example/", 1, `"links":`+formatURLs(1000, 1)), formatLine("https://small.example/", 1, `"links":`+formatURLs(3, 1)))
+
+	for _, request := range [][3]string{
+		{http.MethodGet, "/v1/page?url=https://large.example/"},
+		{http.MethodGet, "/v1/inlinks?url=https://example.com/1&limit=2000"},
+		{http.MethodGet, "/v1/duplicates?url=https://example.com/1&limit=2000"},
+		{http.MethodGet, "/v1/export/inlinks.jsonl"},
+		{http.MethodPost, "/v1/lookup", `{"urls":` + formatURLs(1000, 200) + `}`},
+		{http.MethodPost, "/v1/lookup", `{"views":["inlinks"],"urls":` + formatURLs(20, 1) + `}`},
+	} {
+		require.Contains(t, gateway.requireRefusal(api.CodeOverloaded, request[0], request[1], request[2]).Message, "--memory")
+	}
+	statusCode, _ := gateway.sendRaw(http.MethodGet, "/v1/page?url=https://small.example/", "")
+	require.Equal(t, http.StatusOK, statusCode)
+	// Each of these needs all of the memory, which returns just after the previous response.
+	for range 2 {
+		waitUntil(t, func() bool {
+			statusCode, _ := gateway.sendRaw(http.MethodGet, "/v1/inlinks?url=https://example.com/1&limit=1024", "")
+			return statusCode == http.StatusOK
+		})
+	}
+}
