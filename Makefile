@@ -31,7 +31,7 @@ CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build test test-race fuzz check-links check-parquet check-crawlers check-console check-model lint format check-format vet generate check-generated tools clean help
+.PHONY: build test test-race fuzz check-links check-parquet check-crawlers check-console check-model format-fixtures lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -71,6 +71,9 @@ fuzz: ## Run each fuzz target on FUZZ_COUNT inputs.
 
 check-model: ## Check the protocol models, which needs Spin and gcc.
 	test/model/run.sh
+
+format-fixtures: ## Write the missing fixtures of the current stored formats into test/format/testdata.
+	$(GO) test -count=1 -run TestWriteFixtures ./test/format -write-fixtures
 
 lint: $(LINTER) ## Run golangci-lint on all code, tests included.
 	$(LINTER) run $(PACKAGES)

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	storednode "github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
@@ -69,6 +70,9 @@ type dataDirectory struct {
 // openDataDirectory creates and locks path, removes a stale cluster.json, and
 // waits until no node of an earlier run is alive.
 func openDataDirectory(ctx context.Context, path string) (*dataDirectory, error) {
+	if err := storednode.CheckFormats(path); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(filepath.Join(path, logDirectoryName), 0o755); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}

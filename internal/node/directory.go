@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +17,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// FormatVersion is the version of everything in a data directory.
+// FormatVersion is the version of everything in a data directory. docs/format.md says
+// how to change it.
 const FormatVersion = 3
 
 const (
@@ -69,17 +72,43 @@ func (n *Node) readIdentity(role string) error {
 	} else if err != nil {
 		return err
 	}
-	identity := &pb.NodeIdentity{}
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, identity); err != nil {
-		return fmt.Errorf("read %s: %w", n.GetPath(identityFileName), err)
-	}
-	if identity.FormatVersion != FormatVersion {
-		return fmt.Errorf("data directory %s has format version %d; this release reads version %d", n.DataDirectory, identity.FormatVersion, FormatVersion)
+	identity, err := decodeIdentity(n.DataDirectory, data)
+	if err != nil {
+		return err
 	}
 	if identity.Role != role {
 		return fmt.Errorf("data directory %s belongs to a %s, not a %s", n.DataDirectory, identity.Role, role)
 	}
 	n.identity = identity
+	return nil
+}
+
+func decodeIdentity(dataDirectory string, data []byte) (*pb.NodeIdentity, error) {
+	identity := &pb.NodeIdentity{}
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, identity); err != nil {
+		return nil, fmt.Errorf("read %s in %s: %w", identityFileName, dataDirectory, err)
+	}
+	if identity.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("data directory %s has format version %d; this release reads version %d", dataDirectory, identity.FormatVersion, FormatVersion)
+	}
+	return identity, nil
+}
+
+// CheckFormats refuses a directory if any of its subdirectories is a data directory
+// that this release cannot read. It writes nothing.
+func CheckFormats(parentDirectory string) error {
+	parent := os.DirFS(parentDirectory)
+	// Glob fails only for a malformed pattern.
+	names, _ := fs.Glob(parent, "*/"+identityFileName)
+	for _, name := range names {
+		data, err := fs.ReadFile(parent, name)
+		if err == nil {
+			_, err = decodeIdentity(filepath.Join(parentDirectory, filepath.Dir(name)), data)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -1,0 +1,4 @@
+// Package format tests that this release reads the data directories and backups in
+// testdata, which earlier releases wrote, and that it refuses newer ones. docs/format.md
+// says when to add a fixture.
+package format

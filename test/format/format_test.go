@@ -1,0 +1,147 @@
+package format
+
+import (
+	"archive/zip"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/backup"
+	"github.com/cutwater/cutwater/internal/cli"
+	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// dataDirectory is where a node of package clustertest keeps its data.
+const dataDirectory = "/data"
+
+var (
+	currentClusterPath = fmt.Sprintf("testdata/cluster-%d.zip", node.FormatVersion)
+	currentBackupPath  = fmt.Sprintf("testdata/backup-%d", backup.FormatVersion)
+)
+
+// forEachFixture runs test on the fixtures that match pattern, which include currentPath.
+func forEachFixture(t *testing.T, pattern, currentPath string, test func(t *testing.T, path string)) {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	require.Contains(t, paths, currentPath, `run "make format-fixtures"`)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			test(t, path)
+		})
+	}
+}
+
+func extractArchive(t *testing.T, path string) (directory string) {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	directory = t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	return directory
+}
+
+func TestEveryStoredClusterOpens(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, "testdata/cluster-*.zip", currentClusterPath, func(t *testing.T, path string) {
+		directory := extractArchive(t, path)
+		s := startSystem(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: storeCount, GetDisk: func(nodeName string) *vfs.MemFS {
+			disk := vfs.NewCrashableMem()
+			isCloned, err := vfs.Clone(vfs.Default, disk, filepath.Join(directory, nodeName), dataDirectory)
+			require.NoError(t, err)
+			require.True(t, isCloned, "the archive has no node %s", nodeName)
+			return disk
+		}})
+		s.startGateway()
+		s.requireContent()
+	})
+}
+
+func TestEveryStoredBackupRestores(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, "testdata/backup-*", currentBackupPath, func(t *testing.T, path string) {
+		s := startSystem(t, clustertest.Options{})
+		s.startGateway()
+		s.runCommand("", "restore", "--input-dir", path)
+		s.requireContent()
+	})
+}
+
+// describeFiles returns the modification time of everything in directory, and each file's hash.
+func describeFiles(t *testing.T, directory string) map[string]string {
+	descriptions := map[string]string{}
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		var content []byte
+		if err == nil && !info.IsDir() {
+			content, err = os.ReadFile(path)
+		}
+		if err == nil {
+			descriptions[path] = fmt.Sprintf("%s %x", info.ModTime(), sha256.Sum256(content))
+		}
+		return err
+	}))
+	return descriptions
+}
+
+func requireRefusal(t *testing.T, expectedError string, arguments ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+	defer cancel()
+	var output strings.Builder
+	require.Equal(t, 1, cli.Run(ctx, arguments, nil, t.Output(), &output), "exit code of %v", arguments)
+	require.Contains(t, output.String(), expectedError)
+}
+
+func TestNewerDataDirectoryIsRefusedUntouched(t *testing.T) {
+	t.Parallel()
+	directory := extractArchive(t, currentClusterPath)
+	for _, nodeName := range []string{"coordinator-2", "store-2"} {
+		path := filepath.Join(directory, nodeName, "IDENTITY")
+		identity, err := os.ReadFile(path)
+		require.NoError(t, err)
+		identity = regexp.MustCompile(`"formatVersion":\s*\d+`).ReplaceAll(identity, fmt.Appendf(nil, `"newField": 1, "formatVersion": %d`, node.FormatVersion+1))
+		require.NoError(t, os.WriteFile(path, identity, 0o644))
+	}
+	expected, port := describeFiles(t, directory), findFreePort(t)
+	address := fmt.Sprintf("127.0.0.1:%d", port)
+	for _, arguments := range [][]string{
+		{"coordinator", "--data-dir", filepath.Join(directory, "coordinator-2"), "--listen", address},
+		{"store", "--data-dir", filepath.Join(directory, "store-2"), "--listen", address, "--coordinators", fmt.Sprintf("127.0.0.1:%d", port+1)},
+		{"up", "--data-dir", directory, "--base-port", fmt.Sprint(port)},
+	} {
+		requireRefusal(t, fmt.Sprintf("has format version %d", node.FormatVersion+1), arguments...)
+		require.Equal(t, expected, describeFiles(t, directory), arguments[0])
+	}
+}
+
+func TestNewerIndexSchemaIsRefusedUntouched(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, clustertest.Options{})
+	s.writeCells(func(transaction client.ReadWriter) {
+		transaction.Set(client.Key{Table: linkindex.MetadataTable, Row: "schema_version", Column: "v"}, []byte("999"))
+	})
+	requireRefusal(t, `stored version is "999"`, s.addCoordinators("worker")...)
+	requireRefusal(t, `stored version is "999"`, s.addCoordinators("gateway", "--listen", fmt.Sprintf("127.0.0.1:%d", findFreePort(t)))...)
+
+	snapshot, err := s.client.NewSnapshot(t.Context())
+	require.NoError(t, err)
+	for cell, err := range snapshot.Scan(t.Context(), client.Range{Table: linkindex.MetadataTable}) {
+		require.NoError(t, err)
+		require.Equal(t, "999", string(cell.Value))
+	}
+	subscriptions, err := s.client.ListSubscriptions(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, subscriptions)
+}
