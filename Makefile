@@ -3,6 +3,9 @@
 GO ?= go
 PYTHON ?= python3
 CHROMIUM ?= chromium
+PROMETHEUS ?= prometheus
+PROMTOOL ?= promtool
+DIST_ARCHITECTURES ?= amd64 arm64
 # Extra arguments of go test, such as TEST_FLAGS='-run TestIngest -count=1'.
 TEST_FLAGS ?=
 PACKAGES ?= ./...
@@ -31,10 +34,13 @@ CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build test test-race fuzz check-links check-parquet check-crawlers check-console check-model format-fixtures lint format check-format vet generate check-generated tools clean help
+.PHONY: build dist check-deploy check-install test test-race fuzz check-links check-parquet check-crawlers check-console check-model format-fixtures lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
+
+dist: ## Build static release archives and their checksums in dist/.
+	GO="$(GO)" tools/dist.sh $(DIST_ARCHITECTURES)
 
 test: ## Run the Go tests.
 	$(GO) test -timeout 20m $(TEST_FLAGS) $(PACKAGES)
@@ -61,6 +67,15 @@ $(VENV)/installed $(CLIENTS_VENV)/installed:
 
 check-console: ## Test the console in Chromium. CUTWATER_SCREENSHOT_DIR, if set, receives screenshots.
 	CUTWATER_CHROMIUM="$(CHROMIUM)" $(GO) test -count=1 -run TestConsole $(TEST_FLAGS) ./internal/gateway
+
+check-deploy: build ## Check the alerts and the dashboard with Prometheus, and the units with systemd.
+	$(PROMTOOL) check config deploy/prometheus/prometheus.yml
+	$(PROMTOOL) test rules deploy/prometheus/alerts_test.yml
+	test/install/check_units.sh
+	CUTWATER_PROMETHEUS="$(PROMETHEUS)" $(GO) test -count=1 -run TestPrometheus $(TEST_FLAGS) ./test/endtoend
+
+check-install: ## Run HEAD from a release archive and from "go install", outside the checkout.
+	test/install/run.sh
 
 fuzz: ## Run each fuzz target on FUZZ_COUNT inputs.
 	@for package in $$($(GO) list $(PACKAGES)); do \
@@ -98,8 +113,8 @@ check-generated: ## Fail if "make generate" changes a file.
 
 tools: $(GENERATORS) $(LINTER) ## Install the pinned tools under bin/tools.
 
-clean: ## Remove the binary and the tools.
-	rm -rf bin
+clean: ## Remove the binary, the tools and the archives.
+	rm -rf bin dist
 
 help: ## List the targets.
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-17s %s\n", $$1, $$2}' $(MAKEFILE_LIST)

@@ -96,8 +96,12 @@ func (d *demo) run(ctx context.Context) error {
 	if err = errors.Join(err, os.RemoveAll(dataDirectory)); err != nil {
 		return err
 	}
-	d.stderr.printLine("\nStopped the cluster and removed its data. To index a crawl of your own:\n\n%s",
-		"  go install ./cmd/cutwater\n  cutwater up --data-dir data &\n  cutwater ingest crawl.warc.gz && cutwater wait\n  cutwater inlinks https://example.com/")
+	installStep := ""
+	if readBuildInfo().Version == developmentVersion {
+		installStep = "  go install ./cmd/cutwater\n"
+	}
+	d.stderr.printLine("\nStopped the cluster and removed its data. To index a crawl of your own:\n\n%s%s", installStep,
+		"  cutwater up --data-dir data &\n  cutwater ingest crawl.warc.gz && cutwater wait\n  cutwater inlinks https://example.com/")
 	return nil
 }
 

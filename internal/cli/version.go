@@ -9,6 +9,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// developmentVersion is what Go records under "go run", or without a Git repository.
+const developmentVersion = "(devel)"
+
 type buildInfo struct {
 	Version   string `json:"version"`
 	Commit    string `json:"commit,omitempty"`
@@ -17,7 +20,7 @@ type buildInfo struct {
 }
 
 func readBuildInfo() buildInfo {
-	result := buildInfo{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	result := buildInfo{Version: developmentVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		result.Version = cmp.Or(info.Main.Version, result.Version)
 		for _, setting := range info.Settings {

@@ -1,0 +1,140 @@
+# Each cluster is one Prometheus job whose name starts with "cutwater". The
+# annotation "runbook" is a path in the repository and in the release archive.
+groups:
+  - name: cutwater
+    rules:
+      - alert: CutwaterNodeDown
+        expr: up{job=~"cutwater.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}."
+          runbook: docs/runbook.md#cutwaternodedown
+
+      - alert: CutwaterNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"cutwater.*"}[15m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted {{ $value }} times in 15 minutes."
+          runbook: docs/runbook.md#cutwaternoderestarting
+
+      - alert: CutwaterNoCoordinatorLeader
+        expr: count by (job) (cutwater_node_info) unless on (job) cutwater_coordinator_is_leader == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator leads, so no transaction can start."
+          runbook: docs/runbook.md#cutwaternocoordinatorleader
+
+      - alert: CutwaterShardsLeaderless
+        expr: |
+          max by (job) (cutwater_cluster_leaderless_shards) > 0
+          or max by (job) (cutwater_store_leaderless_replicas) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "At least {{ $value }} shards have no leader, or a replica that does not hear from it."
+          runbook: docs/runbook.md#cutwatershardsleaderless
+
+      - alert: CutwaterShardsUnderReplicated
+        expr: max by (job) (cutwater_cluster_under_replicated_shards) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards lack a replica."
+          runbook: docs/runbook.md#cutwatershardsunderreplicated
+
+      - alert: CutwaterNoWorker
+        expr: |
+          sum by (job, observer) (cutwater_observer_backlog_rows) > 0
+          and on (job) cutwater_cluster_shards
+          unless on (job, observer) cutwater_cluster_workers
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} rows wait for observer {{ $labels.observer }}, which no worker runs."
+          runbook: docs/runbook.md#cutwaternoworker
+
+      - alert: CutwaterViewsStale
+        expr: |
+          max by (job, observer) (cutwater_observer_watermark_age_seconds) > 60
+          unless on (job, observer) cutwater_observer_backfilling_shards > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The watermark of observer {{ $labels.observer }} is {{ $value | humanizeDuration }} old."
+          runbook: docs/runbook.md#cutwaterviewsstale
+
+      - alert: CutwaterRowsQuarantined
+        expr: sum by (job, observer) (cutwater_observer_quarantined_rows) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Observer {{ $labels.observer }} keeps failing on {{ $value }} rows."
+          runbook: docs/runbook.md#cutwaterrowsquarantined
+
+      - alert: CutwaterObserverFailing
+        expr: |
+          sum by (job, observer) (rate(cutwater_observer_runs_total{outcome="failure"}[5m]))
+            / sum by (job, observer) (rate(cutwater_observer_runs_total[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the runs of observer {{ $labels.observer }} fail."
+          runbook: docs/runbook.md#cutwaterobserverfailing
+
+      - alert: CutwaterIngestThrottled
+        expr: |
+          sum by (job) (rate(cutwater_gateway_request_errors_total{route="/v1/ingest", code="overloaded"}[5m]))
+            / sum by (job) (rate(cutwater_gateway_request_duration_seconds_count{route="/v1/ingest"}[5m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the ingest requests get status 429."
+          runbook: docs/runbook.md#cutwateringestthrottled
+
+      - alert: CutwaterGatewayErrors
+        expr: |
+          sum by (job, instance) (rate(cutwater_gateway_request_errors_total{route!="/v1/wait", code=~"internal|unavailable|timeout"}[5m]))
+            / sum by (job, instance) (rate(cutwater_gateway_request_duration_seconds_count{route!="/v1/wait"}[5m])) > 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests to {{ $labels.instance }} get a 5xx status."
+          runbook: docs/runbook.md#cutwatergatewayerrors
+
+      - alert: CutwaterSlowFsync
+        expr: |
+          cutwater_log_pending_write_age_seconds > 5
+          or histogram_quantile(0.99, rate(cutwater_log_fsync_duration_seconds_bucket[5m])) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Log writes on {{ $labels.instance }} take {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#cutwaterslowfsync
+
+      - alert: CutwaterDiskAlmostFull
+        expr: cutwater_disk_available_bytes / cutwater_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left, and stops when it is full."
+          runbook: docs/runbook.md#cutwaterdiskalmostfull
+
+      - alert: CutwaterGarbageCollectionStalled
+        expr: |
+          max by (job) (cutwater_store_safe_point_age_seconds)
+            > 2 * max by (job) (cutwater_coordinator_gc_retention_seconds) + 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The safe point is {{ $value | humanizeDuration }} old, so old versions accumulate."
+          runbook: docs/runbook.md#cutwatergarbagecollectionstalled
+
+      - alert: CutwaterMemoryOverBudget
+        expr: process_resident_memory_bytes / cutwater_memory_budget_bytes > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its --memory."
+          runbook: docs/runbook.md#cutwatermemoryoverbudget

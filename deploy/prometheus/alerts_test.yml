@@ -1,0 +1,268 @@
+# promtool test rules alerts_test.yml. An evaluation without exp_alerts expects
+# that the alert does not fire.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  # Another job's target is ignored.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="cutwater", instance="a"}', values: 1 1 0 0 0}
+      - {series: 'up{job="cutwater", instance="b"}', values: 1x4}
+      - {series: 'up{job="other", instance="c"}', values: 0x4}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CutwaterNodeDown}
+      - eval_time: 3m
+        alertname: CutwaterNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, instance: a}
+            exp_annotations:
+              summary: Prometheus cannot scrape a.
+              runbook: docs/runbook.md#cutwaternodedown
+
+  # One restart is an upgrade.
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="cutwater", instance="a"}', values: 1 2 3 4}
+      - {series: 'process_start_time_seconds{job="cutwater", instance="b"}', values: 1 2 2 2}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CutwaterNodeRestarting}
+      - eval_time: 3m
+        alertname: CutwaterNodeRestarting
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, instance: a}
+            exp_annotations:
+              summary: a has restarted 3 times in 15 minutes.
+              runbook: docs/runbook.md#cutwaternoderestarting
+
+  # The leader changes, then there is none, then no coordinator answers.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_node_info{job="cutwater", instance="c"}', values: 1x5}
+      - {series: 'cutwater_coordinator_is_leader{job="cutwater", instance="a"}', values: 1 0 0 0 stale}
+      - {series: 'cutwater_coordinator_is_leader{job="cutwater", instance="b"}', values: 0 1 0 0 stale}
+    alert_rule_test:
+      - {eval_time: 1m30s, alertname: CutwaterNoCoordinatorLeader}
+      - eval_time: 3m
+        alertname: CutwaterNoCoordinatorLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater}
+            exp_annotations:
+              summary: No coordinator leads, so no transaction can start.
+              runbook: docs/runbook.md#cutwaternocoordinatorleader
+      - eval_time: 5m
+        alertname: CutwaterNoCoordinatorLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater}
+            exp_annotations:
+              summary: No coordinator leads, so no transaction can start.
+              runbook: docs/runbook.md#cutwaternocoordinatorleader
+
+  # The coordinator and the stores each suffice; one election does not.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_cluster_leaderless_shards{job="cutwater", instance="a"}', values: 4 0 2 2 0 0 0}
+      - {series: 'cutwater_store_leaderless_replicas{job="cutwater", instance="b"}', values: 4 0 0 0 0 3 3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CutwaterShardsLeaderless}
+      - eval_time: 3m
+        alertname: CutwaterShardsLeaderless
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater}
+            exp_annotations:
+              summary: At least 2 shards have no leader, or a replica that does not hear from it.
+              runbook: docs/runbook.md#cutwatershardsleaderless
+      - {eval_time: 4m, alertname: CutwaterShardsLeaderless}
+      - eval_time: 6m
+        alertname: CutwaterShardsLeaderless
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater}
+            exp_annotations:
+              summary: At least 3 shards have no leader, or a replica that does not hear from it.
+              runbook: docs/runbook.md#cutwatershardsleaderless
+
+  # The alert outlasts a change of the coordinators' leader.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_cluster_under_replicated_shards{job="cutwater", instance="a"}', values: 5x5 stale}
+      - {series: 'cutwater_cluster_under_replicated_shards{job="cutwater", instance="b"}', values: _x6 5x5}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: CutwaterShardsUnderReplicated}
+      - eval_time: 10m
+        alertname: CutwaterShardsUnderReplicated
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater}
+            exp_annotations:
+              summary: 5 shards lack a replica.
+              runbook: docs/runbook.md#cutwatershardsunderreplicated
+
+  # Without a coordinator leader, the workers are unknown.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_observer_backlog_rows{job="cutwater", instance="a", observer="links"}', values: 7x5}
+      - {series: 'cutwater_observer_backlog_rows{job="cutwater", instance="a", observer="other"}', values: 9x5}
+      - {series: 'cutwater_cluster_workers{job="cutwater", instance="b", observer="links"}', values: 2x3 stale}
+      - {series: 'cutwater_cluster_shards{job="cutwater", instance="b"}', values: 8x3 stale}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CutwaterNoWorker
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater, observer: other}
+            exp_annotations:
+              summary: 9 rows wait for observer other, which no worker runs.
+              runbook: docs/runbook.md#cutwaternoworker
+      - {eval_time: 5m, alertname: CutwaterNoWorker}
+
+  # The oldest store decides, and a backfill is expected to take long.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_observer_watermark_age_seconds{job="cutwater", instance="a", observer="new"}', values: 900x4}
+      - {series: 'cutwater_observer_backfilling_shards{job="cutwater", instance="b", observer="new"}', values: 1x4}
+      - {series: 'cutwater_observer_watermark_age_seconds{job="cutwater", instance="a", observer="links"}', values: 0+60x4}
+      - {series: 'cutwater_observer_watermark_age_seconds{job="cutwater", instance="b", observer="links"}', values: 1x4}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CutwaterViewsStale}
+      - eval_time: 4m
+        alertname: CutwaterViewsStale
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater, observer: links}
+            exp_annotations:
+              summary: The watermark of observer links is 4m 0s old.
+              runbook: docs/runbook.md#cutwaterviewsstale
+
+  # The stores' rows add up.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_observer_quarantined_rows{job="cutwater", instance="a", observer="links"}', values: 1x5}
+      - {series: 'cutwater_observer_quarantined_rows{job="cutwater", instance="b", observer="links"}', values: 2x5}
+      - {series: 'cutwater_observer_quarantined_rows{job="cutwater", instance="b", observer="other"}', values: 0x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: CutwaterRowsQuarantined}
+      - eval_time: 5m
+        alertname: CutwaterRowsQuarantined
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, observer: links}
+            exp_annotations:
+              summary: Observer links keeps failing on 3 rows.
+              runbook: docs/runbook.md#cutwaterrowsquarantined
+
+  # Conflicts are not failures.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_observer_runs_total{job="cutwater", observer="links", outcome="failure"}', values: 0+25x15}
+      - {series: 'cutwater_observer_runs_total{job="cutwater", observer="links", outcome="success"}', values: 0+75x15}
+      - {series: 'cutwater_observer_runs_total{job="cutwater", observer="other", outcome="failure"}', values: 0+1x15}
+      - {series: 'cutwater_observer_runs_total{job="cutwater", observer="other", outcome="conflict"}', values: 0+99x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: CutwaterObserverFailing}
+      - eval_time: 15m
+        alertname: CutwaterObserverFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, observer: links}
+            exp_annotations:
+              summary: 25% of the runs of observer links fail.
+              runbook: docs/runbook.md#cutwaterobserverfailing
+
+  # Queries do not dilute the ratio.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_gateway_request_errors_total{job="cutwater", route="/v1/ingest", code="overloaded"}', values: 0+20x20}
+      - {series: 'cutwater_gateway_request_duration_seconds_count{job="cutwater", route="/v1/ingest"}', values: 0+100x20}
+      - {series: 'cutwater_gateway_request_duration_seconds_count{job="cutwater", route="/v1/count"}', values: 0+9000x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: CutwaterIngestThrottled}
+      - eval_time: 20m
+        alertname: CutwaterIngestThrottled
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater}
+            exp_annotations:
+              summary: 20% of the ingest requests get status 429.
+              runbook: docs/runbook.md#cutwateringestthrottled
+
+  # Bad requests, and waits that time out, are not the gateway's errors.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_gateway_request_errors_total{job="cutwater", instance="a", route="/v1/count", code="unavailable"}', values: 0+10x10}
+      - {series: 'cutwater_gateway_request_duration_seconds_count{job="cutwater", instance="a", route="/v1/count"}', values: 0+100x10}
+      - {series: 'cutwater_gateway_request_errors_total{job="cutwater", instance="b", route="/v1/count", code="invalid_request"}', values: 0+50x10}
+      - {series: 'cutwater_gateway_request_errors_total{job="cutwater", instance="b", route="/v1/wait", code="timeout"}', values: 0+50x10}
+      - {series: 'cutwater_gateway_request_duration_seconds_count{job="cutwater", instance="b", route="/v1/count"}', values: 0+100x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: CutwaterGatewayErrors}
+      - eval_time: 10m
+        alertname: CutwaterGatewayErrors
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater, instance: a}
+            exp_annotations:
+              summary: 10% of the requests to a get a 5xx status.
+              runbook: docs/runbook.md#cutwatergatewayerrors
+
+  # a is slow, b is fast, and c hangs.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_log_fsync_duration_seconds_bucket{job="cutwater", instance="a", le="0.25"}', values: 0x10}
+      - {series: 'cutwater_log_fsync_duration_seconds_bucket{job="cutwater", instance="a", le="0.5"}', values: 0+60x10}
+      - {series: 'cutwater_log_fsync_duration_seconds_bucket{job="cutwater", instance="a", le="+Inf"}', values: 0+60x10}
+      - {series: 'cutwater_log_fsync_duration_seconds_bucket{job="cutwater", instance="b", le="0.25"}', values: 0+60x10}
+      - {series: 'cutwater_log_fsync_duration_seconds_bucket{job="cutwater", instance="b", le="+Inf"}', values: 0+60x10}
+      - {series: 'cutwater_log_pending_write_age_seconds{job="cutwater", instance="c"}', values: 0+60x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: CutwaterSlowFsync}
+      - eval_time: 10m
+        alertname: CutwaterSlowFsync
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, instance: a}
+            exp_annotations:
+              summary: Log writes on a take 497.5ms.
+              runbook: docs/runbook.md#cutwaterslowfsync
+          - exp_labels: {severity: warning, job: cutwater, instance: c}
+            exp_annotations:
+              summary: Log writes on c take 10m 0s.
+              runbook: docs/runbook.md#cutwaterslowfsync
+
+  # a has 10% left, and b 20%.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_disk_available_bytes{job="cutwater", instance="a"}', values: 10x5}
+      - {series: 'cutwater_disk_size_bytes{job="cutwater", instance="a"}', values: 100x5}
+      - {series: 'cutwater_disk_available_bytes{job="cutwater", instance="b"}', values: 20x5}
+      - {series: 'cutwater_disk_size_bytes{job="cutwater", instance="b"}', values: 100x5}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: CutwaterDiskAlmostFull
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater, instance: a}
+            exp_annotations:
+              summary: a has 10% of its disk left, and stops when it is full.
+              runbook: docs/runbook.md#cutwaterdiskalmostfull
+
+  # With a retention of 10 minutes, the limit is 80 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_store_safe_point_age_seconds{job="cutwater", instance="a"}', values: 600+60x90}
+      - {series: 'cutwater_coordinator_gc_retention_seconds{job="cutwater", instance="b"}', values: 600x90}
+    alert_rule_test:
+      - {eval_time: 80m, alertname: CutwaterGarbageCollectionStalled}
+      - eval_time: 90m
+        alertname: CutwaterGarbageCollectionStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater}
+            exp_annotations:
+              summary: The safe point is 1h 40m 0s old, so old versions accumulate.
+              runbook: docs/runbook.md#cutwatergarbagecollectionstalled
+
+  # a is above its budget, and b below.
+  - interval: 1m
+    input_series:
+      - {series: 'process_resident_memory_bytes{job="cutwater", instance="a"}', values: 120x5}
+      - {series: 'cutwater_memory_budget_bytes{job="cutwater", instance="a"}', values: 100x5}
+      - {series: 'process_resident_memory_bytes{job="cutwater", instance="b"}', values: 95x5}
+      - {series: 'cutwater_memory_budget_bytes{job="cutwater", instance="b"}', values: 100x5}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: CutwaterMemoryOverBudget
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, instance: a}
+            exp_annotations:
+              summary: a uses 120% of its --memory.
+              runbook: docs/runbook.md#cutwatermemoryoverbudget

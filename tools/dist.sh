@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Builds dist/cutwater-VERSION-linux-ARCH.tar.gz for each argument, a GOARCH, and
+# dist/SHA256SUMS. The same commit and Go version give the same bytes. Needs GNU tar.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+go=${GO:-go}
+commit_time=$(git log -1 --format=%ct)
+export CGO_ENABLED=0 GOOS=linux
+
+rm -rf dist
+for architecture in "$@"; do
+	export GOARCH=$architecture
+	staging_directory=dist/staging
+	mkdir -p "$staging_directory"
+	"$go" build -trimpath -buildvcs=true -ldflags=-w -o "$staging_directory/cutwater" ./cmd/cutwater
+	# Go derives the version from the Git tag or commit, as it does for "go install".
+	version=$("$go" version -m "$staging_directory/cutwater" | awk '$1 == "mod" {print $3}')
+	if [[ $version != v* ]]; then
+		echo "go build recorded the version $version: run this in a clone, not in a linked worktree" >&2
+		exit 1
+	fi
+
+	git ls-files -z LICENSE README.md CHANGELOG.md docs deploy | xargs -0 cp --parents -t "$staging_directory"
+	install -D -m 644 "$("$go" env GOROOT)/LICENSE" "$staging_directory/licenses/go/LICENSE"
+	"$go" list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/cutwater | sort -u |
+		while read -r module_path module_directory; do
+			find "$module_directory" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'notice*' -o -iname 'copying*' \) \
+				-exec install -D -m 644 -t "$staging_directory/licenses/$module_path" {} +
+		done
+
+	name=cutwater-$version-linux-$architecture
+	mv "$staging_directory" "dist/$name"
+	tar -C dist -c --remove-files --sort=name --mtime="@$commit_time" --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX "$name" |
+		gzip -n >"dist/$name.tar.gz"
+done
+cd dist
+sha256sum -- *.tar.gz | tee SHA256SUMS
