@@ -83,8 +83,8 @@ linters:
           files: ["${config-path}/internal/cli/**", "!$test"]
           deny:
             - {pkg: github.com/cutwater/cutwater/cmd, desc: imports point down the layer list}
-        bench:
-          files: ["${config-path}/internal/bench/**", "!$test"]
+        bench-salvage:
+          files: ["${config-path}/internal/bench/**", "${config-path}/internal/salvage/**", "!$test"]
           deny:
             - {pkg: github.com/cutwater/cutwater/cmd, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -157,7 +156,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 	for _, shard := range cluster.Shards {
 		descriptor := shard.Report.Shard
 		target := ShardStatus{
-			ID: descriptor.Id, Start: formatRowKey(descriptor.Start), End: formatRowKey(descriptor.End),
+			ID: descriptor.Id, Start: pb.FormatRowKey(descriptor.Start), End: pb.FormatRowKey(descriptor.End),
 			SizeBytes: shard.Report.ByteCount, RowsPerSecond: shard.Report.Load,
 		}
 		for _, member := range descriptor.Membership.Members {
@@ -183,8 +182,3 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 }
 
 func formatNodeID(nodeID uint64) string { return fmt.Sprintf("%016x", nodeID) }
-
-func formatRowKey(rowKey []byte) string {
-	quoted := strconv.QuoteToASCII(string(rowKey))
-	return quoted[1 : len(quoted)-1]
-}

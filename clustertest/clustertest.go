@@ -58,6 +58,8 @@ type Cluster struct {
 	t       testing.TB
 	options Options
 	client  *client.Client
+	// formerCoordinators is set by RebuildCoordinators.
+	formerCoordinators []string
 }
 
 // Start returns a cluster that is serving.
@@ -112,6 +114,19 @@ func (c *Cluster) ReplaceCoordinator(index int) *Node {
 	return n
 }
 
+// RebuildCoordinators replaces the disks of all coordinators by empty ones, and starts
+// them as a group that takes over the stores.
+func (c *Cluster) RebuildCoordinators() {
+	for _, n := range c.CoordinatorNodes {
+		n.Stop()
+		n.Disk = vfs.NewCrashableMem()
+	}
+	c.formerCoordinators = c.Coordinators()
+	for _, n := range c.CoordinatorNodes {
+		n.Start()
+	}
+}
+
 // Coordinators returns the addresses of the coordinators.
 func (c *Cluster) Coordinators() []string {
 	var addresses []string
@@ -138,7 +153,7 @@ func (c *Cluster) newLogger(nodeName string) *slog.Logger {
 
 func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error {
 	return coordinator.Run(ctx, coordinator.Config{
-		Node: config, Peers: c.Coordinators(), ReplicaCount: c.options.ReplicaCount,
+		Node: config, Peers: c.Coordinators(), RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
 		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock,
 	})
 }

@@ -23,7 +23,7 @@ type Node struct {
 	run     func(context.Context, node.Config) error
 	port    *reservedPort
 	// cancel and result are nil while the node is stopped.
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	result chan error
 }
 
@@ -56,18 +56,23 @@ func (n *Node) Start() {
 	if options.GetDialOptions != nil {
 		config.DialOptions = options.GetDialOptions(n.Name)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancelCause(context.Background())
 	result := make(chan error, 1)
 	n.cancel, n.result = cancel, result
 	go func() { result <- n.run(ctx, config) }()
 }
 
-// Stop ends the node, if it is running. The test fails if the node had failed.
-func (n *Node) Stop() {
+// Stop ends the node at once, if it is running. The test fails if the node had failed.
+func (n *Node) Stop() { n.stop(node.ErrAborted) }
+
+// Shutdown is Stop after a handover of leadership, as on SIGTERM.
+func (n *Node) Shutdown() { n.stop(nil) }
+
+func (n *Node) stop(cause error) {
 	if n.cancel == nil {
 		return
 	}
-	n.cancel()
+	n.cancel(cause)
 	if err := n.WaitForExit(); err != nil {
 		n.cluster.t.Errorf("%s failed: %v", n.Name, err)
 	}
@@ -80,7 +85,7 @@ func (n *Node) HasExited() bool { return len(n.result) > 0 }
 // WaitForExit waits until the node ends by itself, and returns why it did.
 func (n *Node) WaitForExit() error {
 	err := <-n.result
-	n.cancel()
+	n.cancel(node.ErrAborted)
 	n.cancel, n.result = nil, nil
 	return err
 }

@@ -17,7 +17,7 @@ What this missed: if two of three stores skip a split by installing later snapsh
 An old disk forgets acknowledgements and votes.
 
 - First idea: withhold the vote until a leader has caught the replica up. That is not enough. A replica that forgot its vote for term 6 accepts the deposed leader of term 5, and the two commit conflicting entries.
-- So the replica ignores Raft until it has heard from peers that cover every quorum it was in. With three replicas that is both others. The cost is that a restart during another's outage stops the shard.
+- So the replica ignores Raft until it has heard from peers that cover every quorum it was in. With three replicas that is both others. The cost was that a restart during another's outage stopped the shard; [term-registry.md](term-registry.md) removes most of it.
 - A store that is replaced by an empty one, or declared lost, counts as having answered: it is the one disk of the minority. Without this, a wipe followed by a restart of the whole cluster would never recover.
 - A leader that holds a lost acknowledgement could remove the replica and add it again as a learner. Forcing a new term resets the leader's progress with no membership change, for the price of one election.
 - A split's child could have voted in an earlier run. It skips recovery only if the split entry is beyond every log that the parent's recovery saw. Otherwise every split would need all three stores.
@@ -27,7 +27,7 @@ A restarted replica cannot rely on the leader alone while the third replica is d
 1. The third replica died, and the follower crashed and restarted.
 2. The third replica won an election with the follower's vote and committed with it, while the leader was paused. Then it was cut off, and the follower's disk was rolled back.
 
-Acknowledging the old leader in the second loses commits with only one damaged disk; `TestRolledBackReplicaDoesNotConfirmDeposedLeader` runs it. Only a clock could tell the two apart. A replica that stops gracefully could leave its last term with the leader, to be used once. That was not built: it needs a guard against a delayed message of an earlier run, and it does not help after a crash.
+Acknowledging the old leader in the second loses commits with only one damaged disk; `TestRolledBackReplicaDoesNotConfirmDeposedLeader` runs it. Between these three replicas only a clock could tell the two apart; [a fourth party](term-registry.md) can. A replica that stops gracefully could leave its last term with the leader, to be used once. That was not built: it needs a guard against a delayed message of an earlier run, and it does not help after a crash.
 
 The fault harness then found three ways for recovery to wait for ever; see [fault-testing.md](fault-testing.md). A fourth, found by the replication tests, affects one-replica clusters: the removed voter of two destroyed itself, and the other lost the unsynced commit index. Two-voter groups now sync that index before sending it.
 

@@ -48,7 +48,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		logsJSON, exitOnStdinClose bool
 	)
 	flags := command.Flags()
-	flags.StringSliceVar(&options.coordinators, "coordinators", nil, "comma-separated `addresses` of all coordinators (default $"+coordinatorsVariable+")")
+	addCoordinatorsFlag(command, &options.coordinators)
 	flags.StringVar(&options.name, "name", "", "`name` of the node in status and logs")
 	monitoring.addFlags(command)
 	options.security.addFlags(command)
@@ -123,6 +123,10 @@ func tuneCollector(role string) (ballast []byte) {
 	}
 }
 
+func addCoordinatorsFlag(command *cobra.Command, target *[]string) {
+	command.Flags().StringSliceVar(target, "coordinators", nil, "comma-separated `addresses` of all coordinators (default $"+coordinatorsVariable+")")
+}
+
 // resolveCoordinators validates addresses, or those of the environment if there are none.
 func resolveCoordinators(addresses []string, isOptional bool) ([]string, error) {
 	if text := os.Getenv(coordinatorsVariable); len(addresses) == 0 && text != "" {
@@ -131,6 +135,10 @@ func resolveCoordinators(addresses []string, isOptional bool) ([]string, error) 
 	if len(addresses) == 0 && !isOptional {
 		return nil, newUsageError("--coordinators or %s is required", coordinatorsVariable)
 	}
+	return parseCoordinatorAddresses(addresses)
+}
+
+func parseCoordinatorAddresses(addresses []string) ([]string, error) {
 	for index, text := range addresses {
 		address, err := parseAddress(strings.TrimSpace(text))
 		if err != nil {

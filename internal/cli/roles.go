@@ -30,8 +30,7 @@ const (
 )
 
 const (
-	// handoverTimeout bounds a stopping node's transfers of leadership, and a worker's last batches.
-	handoverTimeout = 10 * time.Second
+	workerShutdownTimeout = 10 * time.Second
 	// defaultShutdownDelay covers two failed checks of a load balancer, 2 s apart.
 	defaultShutdownDelay = 5 * time.Second
 )
@@ -60,8 +59,18 @@ it is the only coordinator.`,
 		if !slices.Contains(config.Peers, config.Node.AdvertiseAddress) {
 			return newUsageError("--coordinators does not include this node's address %s; set --listen or --advertise to one of its items", config.Node.AdvertiseAddress)
 		}
+		if _, err := parseCoordinatorAddresses(config.RebuildFrom); err != nil {
+			return err
+		}
+		for _, address := range config.LostPeers {
+			if address == config.Node.AdvertiseAddress || !slices.Contains(config.Peers, address) {
+				return newUsageError("--declare-lost %s is not another coordinator of --coordinators", address)
+			}
+		}
 		return coordinator.Run(ctx, config)
 	})
+	command.Flags().StringSliceVar(&config.LostPeers, "declare-lost", nil, "`addresses` of coordinators that are down, and that this restart need not wait for")
+	command.Flags().StringSliceVar(&config.RebuildFrom, "rebuild-from", nil, "`addresses` of the former coordinators, which lost their majority; found a group that takes over their stores")
 	addStatefulNodeFlags(command, &config.Node)
 	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3)")
 	addCoordinatorTuningFlags(command, &config.Retention, &config.DeadStoreTimeout)
@@ -89,7 +98,7 @@ func newStoreCommand() *cobra.Command {
 }
 
 func newWorkerCommand() *cobra.Command {
-	observerOptions := observer.Options{ShutdownTimeout: handoverTimeout}
+	observerOptions := observer.Options{ShutdownTimeout: workerShutdownTimeout}
 	command := newNodeCommand(&cobra.Command{
 		Use:     "worker --coordinators ADDRESSES",
 		Short:   "Run a worker: updates the views from changed pages",
@@ -183,6 +192,5 @@ func completeNodeConfig(config *node.Config, options nodeOptions) error {
 	config.Name, config.Logger, config.Monitor = cmp.Or(options.name, config.AdvertiseAddress), options.logger, options.monitor
 	config.MemoryBudget = options.budget
 	config.DialOptions, config.ServerOptions = options.security.dialOptions, options.security.serverOptions
-	config.HandoverTimeout = handoverTimeout
 	return nil
 }

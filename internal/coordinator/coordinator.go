@@ -32,6 +32,12 @@ type Config struct {
 	// Peers has the advertised address of every coordinator, this one included.
 	// The default is a group of one.
 	Peers []string
+	// LostPeers are those of Peers that a restarted coordinator does not wait for while
+	// they are down. That is safe unless this node's disk has been rolled back.
+	LostPeers []string
+	// RebuildFrom has the addresses of a group that has lost its quorum. If it is set, an
+	// empty coordinator founds a group that takes over the stores of that one.
+	RebuildFrom []string
 	// ReplicaCount is the number of replicas of each shard. The default is 3.
 	ReplicaCount int
 	// Retention is how long a snapshot stays readable. The default is 10 minutes.
@@ -98,6 +104,9 @@ func (c *coordinator) run() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := c.checkRebuildIsNeeded(state); err != nil {
+		return err
+	}
 	c.publishIdentity(state)
 	c.timestampServer = routing.StartOracleServer(c.ctx, c.allocateBatch)
 	pb.RegisterCoordinatorServer(c.Server, c)
@@ -107,7 +116,7 @@ func (c *coordinator) run() (err error) {
 	if state, err = c.findCluster(state); err != nil {
 		return err
 	}
-	c.host = c.NewHost(c)
+	c.host = c.NewHost(c, nil)
 	defer c.host.Close()
 	if state != nil {
 		if err := c.startReplica(state, multiraft.Standing{}); err != nil {

@@ -24,6 +24,12 @@ type leader struct {
 	collector *collector
 	workers   assignment.Table
 
+	// hasState is false during a rebuild. markCurrent closes isCurrent, once the stores
+	// have shown no sign of a later group.
+	hasState    atomic.Bool
+	isCurrent   chan struct{}
+	markCurrent func()
+
 	// splitLoad is the balancer's value for pb.HeartbeatResponse.
 	splitLoad atomic.Int64
 
@@ -33,6 +39,8 @@ type leader struct {
 	mutex      sync.Mutex
 	heartbeats map[uint64]heartbeat
 	reports    map[uint64]*pb.ShardStatus
+	// lastStoreTimestamp is the greatest that a heartbeat has reported.
+	lastStoreTimestamp uint64
 }
 
 func startLeader(r *replica, term uint64) *leader {
@@ -41,8 +49,17 @@ func startLeader(r *replica, term uint64) *leader {
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	l.oracle = newOracle(l, r.state.TimestampCeiling)
 	l.collector = &collector{leader: l, pins: map[uint64]pin{}}
-	c.tasks.Go(l.collector.run)
-	c.tasks.Go(newBalancer(l).run)
+	l.isCurrent = make(chan struct{})
+	l.markCurrent = sync.OnceFunc(func() { close(l.isCurrent) })
+	l.hasState.Store(!r.isRebuilding())
+	c.tasks.Go(l.watchGeneration)
+	c.tasks.Go(func() {
+		if l.hasState.Load() || l.finishRebuild() == nil {
+			l.hasState.Store(true)
+			c.tasks.Go(l.collector.run)
+			newBalancer(l).run()
+		}
+	})
 	c.tasks.Go(func() { rpc.Repeat(l.ctx, peerPollInterval, l.replaceLostPeers) })
 	c.Logger.Info("coordinator leads", "term", term)
 	return l

@@ -36,6 +36,9 @@ func newOracle(l *leader, committedCeiling uint64) *oracle {
 
 // allocate returns the first of count consecutive timestamps.
 func (o *oracle) allocate(count uint64) (uint64, error) {
+	if err := o.leader.awaitOracle(); err != nil {
+		return 0, err
+	}
 	// Without this, a deposed leader would hand out timestamps below ones that its
 	// successor has handed out already.
 	if err := o.leader.confirm(); err != nil {

@@ -93,9 +93,12 @@ func (c *coordinator) ResolveAddress(nodeID uint64) string {
 	return ""
 }
 
-// IsLost implements multiraft.Owner. A node is lost if others answer at every address.
+// IsLost implements multiraft.Owner. A node is lost if others answer at every address
+// that has not been declared lost.
 func (c *coordinator) IsLost(nodeID uint64) bool {
-	return !slices.ContainsFunc(c.peers.listPeers(), func(p peer) bool { return !p.isUp || p.identity.NodeId == nodeID })
+	return !slices.ContainsFunc(c.peers.listPeers(), func(p peer) bool {
+		return (p.isUp && p.identity.NodeId == nodeID) || (!p.isUp && !slices.Contains(c.config.LostPeers, p.address))
+	})
 }
 
 // Identify implements pb.CoordinatorServer.
@@ -107,8 +110,9 @@ func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse
 
 func (c *coordinator) publishIdentity(state *pb.CoordinatorState) {
 	identity := &pb.IdentifyResponse{NodeId: c.GetID(), ClusterId: c.GetClusterID(), FounderNodeIds: state.GetFounderNodeIds()}
+	identity.IsRebuilt = len(c.config.RebuildFrom) > 0
 	if state != nil {
-		identity.ClusterId = deriveClusterID(state.FounderNodeIds)
+		identity.ClusterId, identity.IsRebuilt = deriveClusterID(state.FounderNodeIds), state.Rebuild != nil
 	}
 	c.identity.Store(identity)
 }
@@ -131,11 +135,18 @@ func (c *coordinator) findCluster(state *pb.CoordinatorState) (*pb.CoordinatorSt
 		if err := rpc.Sleep(c.ctx, startupPollInterval/5); err != nil {
 			return nil, err
 		}
+		peers := c.peers.listPeers()
+		if err := c.checkPeersAreEmpty(peers); err != nil {
+			return nil, err
+		}
 		var founders []uint64
-		if founders, clusterID = chooseCluster(c.GetID(), c.peers.listPeers()); founders != nil {
+		if founders, clusterID = chooseCluster(c.GetID(), peers); founders != nil {
 			state = &pb.CoordinatorState{
 				AppliedTerm: multiraft.InitialPosition.Term, AppliedIndex: multiraft.InitialPosition.Index,
 				Membership: pb.NewMembership(founders), FounderNodeIds: founders, Directory: &pb.Directory{},
+			}
+			if slices.ContainsFunc(peers, func(p peer) bool { return p.isUp && p.identity.IsRebuilt }) {
+				state.Rebuild = &pb.Rebuild{}
 			}
 			if err := c.saveState(state); err != nil {
 				return nil, err

@@ -26,7 +26,7 @@ type replica struct {
 	leader      atomic.Pointer[leader]
 
 	mutex sync.RWMutex
-	// state has no Shards. Its message fields are replaced, never modified.
+	// state has no Shards. Its message fields are replaced, never modified, unlike its map.
 	state  *pb.CoordinatorState
 	shards shardmap.Map[struct{}]
 }
@@ -112,6 +112,10 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state := r.state
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
+	r.applyShardTerms(command.ShardTerms)
+	if command.Rebuild != nil {
+		r.applyRebuild(command.Rebuild)
+	}
 	if command.AllocatesShardId {
 		state.LastShardId++
 	}
@@ -129,6 +133,7 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	}
 	for _, shard := range command.Shards {
 		if r.shards.IsNewer(shard) {
+			r.forgetMergedShards(shard)
 			r.shards.Put(shard, struct{}{})
 		}
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -30,9 +31,18 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	if err != nil {
 		return nil, err
 	}
-	if request.ClusterId != 0 && request.ClusterId != c.GetClusterID() {
+	if err := l.adoptCluster(request); err != nil {
+		return nil, err
+	}
+	clusterID := l.getStoreClusterID()
+	if request.ClusterId != 0 && request.ClusterId != clusterID {
 		return nil, status.Errorf(codes.FailedPrecondition, "the data directory of store %q belongs to cluster %x, but the coordinators serve cluster %x",
-			request.Store.GetName(), request.ClusterId, c.GetClusterID())
+			request.Store.GetName(), request.ClusterId, clusterID)
+	}
+	if request.ClusterId != 0 {
+		if err := l.checkGeneration(request.Generation); err != nil {
+			return nil, err
+		}
 	}
 	nodeID := request.Store.GetNodeId()
 	if err := l.registerStore(request.Store); err != nil {
@@ -44,7 +54,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	if err := l.createFirstShard(); err != nil {
 		return nil, err
 	}
-	response := &pb.HeartbeatResponse{ClusterId: c.GetClusterID(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
+	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
 	response.SplitLoad = float64(l.splitLoad.Load())
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)
@@ -70,6 +80,9 @@ func (l *leader) registerStore(store *pb.StoreRecord) error {
 	stores := l.replica.getDirectory().GetStores()
 	index := slices.IndexFunc(stores, func(other *pb.StoreRecord) bool { return other.NodeId == store.NodeId })
 	if index >= 0 {
+		if stores[index].IsFenced {
+			return status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
+		}
 		if store.IsDraining = stores[index].IsDraining; stores[index].EqualVT(store) {
 			return nil
 		}
@@ -100,6 +113,7 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 	command := &pb.CoordinatorCommand{}
 	l.mutex.Lock()
 	l.heartbeats[nodeID] = heartbeat{time: time.Now(), delay: time.Duration(request.DelayUs) * time.Microsecond, events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage}
+	l.lastStoreTimestamp = max(l.lastStoreTimestamp, request.LastTimestamp)
 	for _, report := range request.Reports {
 		if previous := l.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {
 			report.IsUnderused = report.IsUnderused || isStillUnderused(previous, report)
@@ -129,7 +143,7 @@ func isStillUnderused(previous, report *pb.ShardReport) bool {
 
 // createFirstShard places the shard of all rows, once enough stores are live.
 func (l *leader) createFirstShard() error {
-	if l.replica.getFirstShard() != nil {
+	if l.replica.getFirstShard() != nil || l.replica.getRebuild() != nil {
 		return nil
 	}
 	nodeIDs := placement.ChooseInitialStores(l.listPlacementStores(), l.config.ReplicaCount)
@@ -191,6 +205,10 @@ func (c *coordinator) RetireStore(_ context.Context, request *pb.RetireStoreRequ
 			otherLiveCount++
 		}
 	}
+	// Rebuilt coordinators know a store that never returned only by the ID in its shards.
+	if nodeID, err := strconv.ParseUint(request.Name, 16, 64); target == nil && request.IsLost && err == nil && l.replica.getRebuild() != nil && l.findStore(nodeID) == nil {
+		target = &pb.StoreRecord{NodeId: nodeID, Name: request.Name}
+	}
 	switch {
 	case target == nil:
 		return nil, status.Errorf(codes.NotFound, "no store is named %q", request.Name)
@@ -205,4 +223,32 @@ func (c *coordinator) RetireStore(_ context.Context, request *pb.RetireStoreRequ
 		target.IsDraining = true
 	}
 	return &pb.Empty{}, l.propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{target}}, nil)
+}
+
+func (l *leader) findStore(nodeID uint64) *pb.StoreRecord {
+	for _, store := range l.replica.getDirectory().GetStores() {
+		if store.NodeId == nodeID {
+			return store
+		}
+	}
+	return nil
+}
+
+// FenceStores implements pb.CoordinatorServer.
+func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequest) (*pb.Empty, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	l.directoryMutex.Lock()
+	defer l.directoryMutex.Unlock()
+	command := &pb.CoordinatorCommand{}
+	for _, nodeID := range request.NodeIds {
+		store := l.findStore(nodeID).CloneVT()
+		if !store.GetIsLost() {
+			return nil, status.Errorf(codes.FailedPrecondition, "store %016x is not lost; it may have returned", nodeID)
+		}
+		store.IsFenced, command.Stores = true, append(command.Stores, store)
+	}
+	return &pb.Empty{}, l.propose(command, nil)
 }

@@ -133,7 +133,7 @@ func TestConsoleAsksForToken(t *testing.T) {
 func TestConsoleDataIsClosedToOtherOrigins(t *testing.T) {
 	skipWithoutChromium(t)
 	statusCodes := make(chan int, 100)
-	handler := newHandler(new(atomic.Pointer[service]), accessPolicy{isLoopback: true}, newRequestMetrics(nil), slog.New(slog.DiscardHandler))
+	handler := newHandler(new(atomic.Pointer[service]), nil, accessPolicy{isLoopback: true}, newRequestMetrics(nil), slog.New(slog.DiscardHandler))
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
 		recorder := httptest.NewRecorder()
 		handler.ServeHTTP(recorder, incoming)

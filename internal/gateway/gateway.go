@@ -98,7 +98,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	defer endStreams()
 	var current atomic.Pointer[service]
 	server := &http.Server{
-		Handler:           newHandler(&current, policy, newRequestMetrics(config.Monitor), logger),
+		Handler:           newHandler(&current, cluster, policy, newRequestMetrics(config.Monitor), logger),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,

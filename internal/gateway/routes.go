@@ -70,6 +70,8 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 	return s
 }
 
+const declareLostPath = "/v1/declare-lost"
+
 // request is an HTTP request with its parsed query string.
 type request struct {
 	*http.Request
@@ -153,13 +155,14 @@ func listRoutes() []route {
 		{get, "/v1/observers", read, (*service).handleObservers, nil, queryTimeout, newConcurrencyLimit("observer lists", 16)},
 		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, waits},
 		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store"}, 0, waits},
-		{post, "/v1/declare-lost", admin, (*service).handleDeclareLost, []string{"store"}, queryTimeout, waits},
+		{post, declareLostPath, admin, (*service).handleDeclareLost, []string{"store"}, queryTimeout, waits},
 	}
 }
 
 // newHandler returns the handler of the whole API. It answers 503 while current
-// is nil. It refuses the requests that a page of another origin makes a browser send.
-func newHandler(current *atomic.Pointer[service], policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
+// is nil, except to declare-lost, which the index may be waiting for. It refuses
+// the requests that a page of another origin makes a browser send.
+func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
 		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q; /openapi.yaml lists them", incoming.URL.Path))
@@ -170,7 +173,11 @@ func newHandler(current *atomic.Pointer[service], policy accessPolicy, metrics r
 		}
 		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
 			startTime := time.Now()
-			response, failure := route.serveRequest(current.Load(), policy, &request{Request: incoming, writer: writer})
+			s := current.Load()
+			if s == nil && route.path == declareLostPath {
+				s = &service{cluster: cluster}
+			}
+			response, failure := route.serveRequest(s, policy, &request{Request: incoming, writer: writer})
 			metrics.recordRequest(route.path, startTime, failure)
 			switch {
 			case failure != nil:

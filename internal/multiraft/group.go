@@ -91,6 +91,11 @@ type Group struct {
 	// leaderCommitIndex is the greatest commit index received, which may be past the log.
 	// keepUpIndex is its value at the last tick, or zero.
 	leaderCommitIndex, keepUpIndex uint64
+	// wonTerm is the last term that the replica has led since it started.
+	wonTerm uint64
+	// heldVoteRequests have a term above registeredTerm, and wait for the TermRegistry.
+	registeredTerm   uint64
+	heldVoteRequests []*pb.RaftMessage
 }
 
 type contact struct {
@@ -271,6 +276,9 @@ func (g *Group) hasContactWithin(replicaID, tickCount uint64) bool {
 }
 
 func (g *Group) send(message *pb.RaftMessage) {
+	if g.holdVoteRequest(message) {
+		return
+	}
 	message.GroupId, message.From = g.id.Group, g.id.Replica
 	g.host.transport.enqueue(g.findNodeID(message.To), message)
 }

@@ -75,18 +75,21 @@ type Config struct {
 	LogRetentionBytes int64
 	MemoryBudget      memory.Budget
 	Owner             Owner
-	DialOptions       []grpc.DialOption
-	Logger            *slog.Logger
+	// TermRegistry may be nil. A restarted replica then needs more peers to recover.
+	TermRegistry TermRegistry
+	DialOptions  []grpc.DialOption
+	Logger       *slog.Logger
 }
 
 // Host runs the Raft groups of one node.
 type Host struct {
-	config    Config
-	transport *transport
-	events    *queue.Queue[func()]
-	writes    *queue.Queue[logWrite]
-	closing   chan struct{}
-	// tasks counts snapshot transfers and truncations; loops, the two goroutines.
+	config        Config
+	transport     *transport
+	events        *queue.Queue[func()]
+	writes        *queue.Queue[logWrite]
+	registrations *queue.Queue[registration]
+	closing       chan struct{}
+	// tasks counts snapshot transfers and truncations; loops, the permanent goroutines.
 	tasks, loops sync.WaitGroup
 	// writeStart is nil unless the log is being written. longestDelay is a time.Duration.
 	writeStart    atomic.Pointer[time.Time]
@@ -110,6 +113,7 @@ func NewHost(config Config) *Host {
 		config:        config,
 		events:        queue.New[func()](),
 		writes:        queue.New[logWrite](),
+		registrations: queue.New[registration](),
 		closing:       make(chan struct{}),
 		syncDurations: newSyncDurationHistogram(),
 		groups:        map[uint64]*Group{},
@@ -119,6 +123,7 @@ func NewHost(config Config) *Host {
 	h.transport = newTransport(h)
 	h.loops.Go(h.runEventLoop)
 	h.loops.Go(h.runLogWriter)
+	h.loops.Go(h.runRegistrar)
 	return h
 }
 

@@ -104,7 +104,7 @@ func (g *Group) updateLeadership() {
 	}
 	if g.leadership == nil || g.leadership.term != status.GetTerm() {
 		g.endLeadership()
-		g.leadership = &leadership{term: status.GetTerm()}
+		g.leadership, g.wonTerm = &leadership{term: status.GetTerm()}, status.GetTerm()
 	}
 	l := g.leadership
 	// Raft would drop proposals during a transfer, which may yet fail.

@@ -113,17 +113,21 @@ func (g *Group) commitRemoval(removedReplicaID uint64, committed *pb.Membership)
 		!isVoter(g.membership.FindReplica(removedReplicaID)) || !isVoter(g.membership.FindReplica(g.id.Replica)) || g.leadership != nil {
 		return
 	}
-	status := g.node.BasicStatus()
-	for index, last := status.GetCommit()+1, g.getLogState().Last.Index; index <= last; index++ {
+	for index, last := g.node.BasicStatus().GetCommit()+1, g.getLogState().Last.Index; index <= last; index++ {
 		entries, err := g.host.config.Log.GetEntries(g.id, index, index+1, math.MaxUint64)
 		if err != nil || entries[0].GetType() != raftpb.EntryConfChange {
 			continue
 		}
 		if _, next, err := decodeMembershipChange(entries[0].Data); err == nil && next.EqualVT(committed) {
-			_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &removedReplicaID, Term: new(status.GetTerm()), Commit: &index})
+			g.commitThrough(index, removedReplicaID)
 			return
 		}
 	}
+}
+
+// commitThrough raises the commit index as a heartbeat of leaderID would.
+func (g *Group) commitThrough(index, leaderID uint64) {
+	_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(g.node.BasicStatus().GetTerm()), Commit: &index})
 }
 
 // listCaughtUpReplicas returns the leader and the followers that keep up with it.

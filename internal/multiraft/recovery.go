@@ -22,8 +22,9 @@ const recoveryRefreshTicks = 3 * electionTicks
 // An old copy of a disk looks valid, but lacks votes and acknowledgements that
 // its replica once gave. So a starting replica ignores Raft until enough peers
 // have told it their term and log position that every quorum it was ever in has
-// a member among them. From then on it rejects leaders of earlier terms, votes
-// only in later terms, and votes only for a log as new as the newest of theirs.
+// a member among them, or until the winner of the last election has: see
+// TermRegistry. From then on it rejects leaders of earlier terms, votes only in
+// later terms, and votes only for a log as new as the newest of theirs.
 type Standing struct {
 	isRecovered bool
 	term        uint64
@@ -50,6 +51,9 @@ type recoveryRound struct {
 	// membership is the newest that any replica has reported.
 	membership *pb.Membership
 	startTick  uint64
+	// wonTerm is the greatest of the replies'. registeredTerm is zero until it is known.
+	wonTerm, registeredTerm uint64
+	hasAskedRegistry        bool
 }
 
 // pendingQuery waits until the entries committed at its arrival are applied, so
@@ -135,6 +139,7 @@ func (g *Group) tickRecovery() {
 			g.host.transport.enqueue(nodeID, &pb.RaftMessage{GroupId: g.id.Group, From: g.id.Replica, To: replicaID, RecoveryQuery: query})
 		}
 	}
+	g.readRegisteredTerm(round)
 	g.finishRecoveryIfComplete()
 }
 
@@ -143,7 +148,10 @@ func (g *Group) receiveRecoveryReply(from uint64, reply *pb.RecoveryReply) {
 	if round == nil || reply.Nonce != round.nonce {
 		return
 	}
-	round.replies[from] = reply
+	// A delayed reply must not replace the one that showed the win.
+	if reply.WonTerm >= round.replies[from].GetWonTerm() {
+		round.replies[from], round.wonTerm = reply, max(round.wonTerm, reply.WonTerm)
+	}
 	if reply.Membership.GetVersion() > round.membership.Version {
 		round.membership = reply.Membership
 	}
@@ -153,7 +161,7 @@ func (g *Group) receiveRecoveryReply(from uint64, reply *pb.RecoveryReply) {
 // isComplete reports whether the replies cover every quorum that self was in.
 // That holds if a majority of the voters are recovered peers. It also holds if
 // every other voter has answered or is lost, given that only a minority of disks
-// are rolled back or lost.
+// are rolled back or lost. The winner of the last election covers them alone.
 func (r *recoveryRound) isComplete(self uint64, isLost func(nodeID uint64) bool) bool {
 	recoveredCount, presentCount, silentCount := 0, 0, 0
 	for _, member := range r.membership.Members {
@@ -171,7 +179,8 @@ func (r *recoveryRound) isComplete(self uint64, isLost func(nodeID uint64) bool)
 		}
 	}
 	majority := r.membership.CountVoters()/2 + 1
-	return r.membership.FindReplica(self) != nil && (recoveredCount >= majority || (silentCount == 0 && presentCount >= majority))
+	hasLastWinner := r.registeredTerm != 0 && r.wonTerm >= r.registeredTerm
+	return r.membership.FindReplica(self) != nil && (hasLastWinner || recoveredCount >= majority || (silentCount == 0 && presentCount >= majority))
 }
 
 func (g *Group) finishRecoveryIfComplete() {
@@ -221,7 +230,7 @@ func (g *Group) answerRecoveryQueries() {
 			continue
 		}
 		delete(g.pendingQueries, replicaID)
-		reply := &pb.RecoveryReply{Nonce: query.nonce, IsRecovered: g.isCaughtUp(), Membership: g.membership}
+		reply := &pb.RecoveryReply{Nonce: query.nonce, IsRecovered: g.isCaughtUp(), Membership: g.membership, WonTerm: g.wonTerm}
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == replicaID && g.leadership != nil {
 				reply.MatchIndex = progress.Match

@@ -80,6 +80,7 @@ func (n *Node) readIdentity(role string) error {
 		return fmt.Errorf("data directory %s belongs to a %s, not a %s", n.DataDirectory, identity.Role, role)
 	}
 	n.identity = identity
+	n.generation.Store(identity.Generation)
 	return nil
 }
 
@@ -129,6 +130,19 @@ func (n *Node) JoinCluster(clusterID uint64) error {
 		return fmt.Errorf("data directory %s belongs to cluster %x, but the coordinators serve cluster %x", n.DataDirectory, n.identity.ClusterId, clusterID)
 	}
 	n.identity.ClusterId = clusterID
+	return n.writeIdentity()
+}
+
+// GetGeneration returns that of the newest coordinator group that a store has followed.
+func (n *Node) GetGeneration() uint64 { return n.generation.Load() }
+
+// RaiseGeneration stores generation, if it is greater.
+func (n *Node) RaiseGeneration(generation uint64) error {
+	if generation <= n.GetGeneration() {
+		return nil
+	}
+	n.identity.Generation = generation
+	n.generation.Store(generation)
 	return n.writeIdentity()
 }
 

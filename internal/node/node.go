@@ -44,9 +44,6 @@ type Config struct {
 	MemoryBudget memory.Budget
 	// Monitor, if not nil, receives the metrics and the readiness check.
 	Monitor *monitor.Monitor
-	// HandoverTimeout bounds the transfer of leadership when Run's context ends. With
-	// zero the node stops at once, and its groups hold elections.
-	HandoverTimeout time.Duration
 
 	// FS replaces the operating system's file system.
 	FS vfs.FS
@@ -67,6 +64,7 @@ type Node struct {
 	raftService multiraft.Service
 	cancel      context.CancelCauseFunc
 	handOver    atomic.Pointer[func(context.Context)]
+	generation  atomic.Uint64
 	isStopping  atomic.Bool
 	// readiness is the last result of AwaitReadiness's check.
 	readiness atomic.Pointer[error]
@@ -115,7 +113,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	stopContext := ctx
 	ctx, n.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer n.cancel(nil)
-	defer context.AfterFunc(stopContext, func() { n.stopRole(ctx) })()
+	defer context.AfterFunc(stopContext, func() { n.stopRole(ctx, context.Cause(stopContext)) })()
 	result := make(chan error, 1)
 	go func() {
 		err := runRole(ctx, n)
@@ -163,10 +161,10 @@ func (n *Node) Serve() {
 }
 
 // NewHost starts the Raft host of a node that has joined its cluster.
-func (n *Node) NewHost(owner multiraft.Owner) *multiraft.Host {
+func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry) *multiraft.Host {
 	return multiraft.NewHost(multiraft.Config{
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, LogRetentionBytes: n.LogRetentionBytes,
-		Owner: owner, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget,
+		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget,
 	})
 }
 

@@ -8,20 +8,27 @@ import (
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
-const readinessPollInterval = 100 * time.Millisecond
+const (
+	handoverTimeout       = 10 * time.Second
+	readinessPollInterval = 100 * time.Millisecond
+)
+
+// ErrAborted is a cause for the end of Run's context that skips the handover. The node's
+// groups then hold elections.
+var ErrAborted = errors.New("node is stopped without a handover")
 
 // SetHandover registers what the role does between the end of Run's context and the
-// end of its own, for up to HandoverTimeout.
+// end of its own, for up to handoverTimeout.
 func (n *Node) SetHandover(handOver func(context.Context)) { n.handOver.Store(&handOver) }
 
 // IsStopping reports whether the handover has begun.
 func (n *Node) IsStopping() bool { return n.isStopping.Load() }
 
-// stopRole ends roleContext after the handover.
-func (n *Node) stopRole(roleContext context.Context) {
+// stopRole ends roleContext after the handover. cause is that of Run's context.
+func (n *Node) stopRole(roleContext context.Context, cause error) {
 	n.isStopping.Store(true)
-	if handOver := n.handOver.Load(); handOver != nil && n.HandoverTimeout > 0 {
-		ctx, cancel := context.WithTimeout(roleContext, n.HandoverTimeout)
+	if handOver := n.handOver.Load(); handOver != nil && !errors.Is(cause, ErrAborted) {
+		ctx, cancel := context.WithTimeout(roleContext, handoverTimeout)
 		defer cancel()
 		startTime := time.Now()
 		(*handOver)(ctx)

@@ -85,7 +85,7 @@ func (a *applier) updateLeader(update func(*leader)) {
 func (a *applier) isMerging() bool { return a.state.Merge != nil || a.state.Freeze != nil }
 
 func (a *applier) applyMembership(entry *multiraft.Entry) error {
-	if a.isMerging() {
+	if a.isMerging() || a.isSalvageSource.Load() {
 		entry.Result = multiraft.ErrRejected
 		return nil
 	}

@@ -75,7 +75,7 @@ func (f *fixture) startStore() {
 			if err := s.openEngine(); err != nil {
 				return err
 			}
-			s.host = s.NewHost(isolatedOwner{s})
+			s.host = s.NewHost(isolatedOwner{s}, nil)
 			defer s.host.Close()
 			if err := s.openReplicas(); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"sync/atomic"
@@ -84,12 +85,16 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		Events:           h.events.getTotals(),
 		UptimeMs:         time.Since(h.startTime).Milliseconds(),
 		DelayUs:          h.peakDelay.Microseconds(),
+		Generation:       h.GetGeneration(),
+		LastTimestamp:    h.router.GetLastTimestamp(),
 		Usage:            rpc.ReadUsage(),
 	}
 	reported, leaderLoad := map[uint64]*pb.ShardReport{}, 0.0
 	for _, l := range h.listLeaders() {
 		report, previous := l.newReport(), h.reported[l.shard.Id]
 		leaderLoad += report.Load
+		state := l.replica.state.Load()
+		request.LastTimestamp = max(request.LastTimestamp, state.MaxTimestamp, state.Fence)
 		if reported[l.shard.Id] = previous; previous == nil || isWorthReporting(previous, report) {
 			reported[l.shard.Id], request.Reports = report, append(request.Reports, report)
 		}
@@ -100,10 +105,10 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if h.reported = reported; response.Term != h.coordinatorTerm {
+	if h.reported = reported; response.Term != h.coordinatorTerm || response.Generation != request.Generation {
 		h.coordinatorTerm, h.reported = response.Term, nil
 	}
-	if err := h.JoinCluster(response.ClusterId); err != nil {
+	if err := cmp.Or(h.JoinCluster(response.ClusterId), h.RaiseGeneration(response.Generation)); err != nil {
 		return nil, err
 	}
 	h.router.UpdateDirectory(response.Directory)

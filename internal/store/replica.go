@@ -24,6 +24,8 @@ type replica struct {
 	// leader is nil unless this replica leads.
 	leader atomic.Pointer[leader]
 	gaps   mvcc.Gaps
+	// isSalvageSource keeps a membership change from destroying the last copy of the rows.
+	isSalvageSource atomic.Bool
 
 	// applyMutex is held while entries are applied. The apply goroutine may read
 	// writer without it.

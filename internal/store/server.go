@@ -35,6 +35,12 @@ func (s *store) serve(c call, l *leader, response *pb.Response) (err error) {
 	case *pb.Request_HandOverClaims:
 		s.acceptClaims(body.HandOverClaims)
 		err = s.checkLeadershipOffer(body.HandOverClaims.ShardStart)
+	case *pb.Request_Describe:
+		response.Description, err = s.describe(body.Describe)
+	case *pb.Request_CommitLog:
+		err = s.commitLog(body.CommitLog)
+	case *pb.Request_Salvage:
+		err = s.salvage(body.Salvage)
 	case *pb.Request_AwaitFreeze:
 		err = s.confirmFreeze(body.AwaitFreeze)
 	case *pb.Request_AwaitChecksum:

@@ -137,7 +137,7 @@ func (s *store) run() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.closeEngine()) }()
-	s.host = s.NewHost(s)
+	s.host = s.NewHost(s, s.registerTerms)
 	defer s.host.Close()
 
 	if err := s.openReplicas(); err != nil {
@@ -202,6 +202,12 @@ func (s *store) GetRemoval(shardID uint64) *pb.Membership {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.tombstones[shardID].GetRemoval()
+}
+
+// registerTerms is a multiraft.TermRegistry.
+func (s *store) registerTerms(terms map[uint64]uint64) (map[uint64]uint64, error) {
+	response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterTerms, &pb.ShardTerms{Terms: terms})
+	return response.GetTerms(), err
 }
 
 // findReplica returns the local replica that holds row, or nil.

@@ -65,7 +65,9 @@ type IdentifyResponse struct {
 	FounderNodeIds []uint64      `protobuf:"fixed64,3,rep,packed,name=founder_node_ids,json=founderNodeIds,proto3" json:"founder_node_ids,omitempty"`
 	Usage          *ProcessUsage `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The node has caught up since it started, and is not stopping.
-	IsReady       bool `protobuf:"varint,40,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	IsReady bool `protobuf:"varint,40,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	// The node is to found a rebuilt group, or belongs to one.
+	IsRebuilt     bool `protobuf:"varint,41,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,13 @@ func (x *IdentifyResponse) GetUsage() *ProcessUsage {
 func (x *IdentifyResponse) GetIsReady() bool {
 	if x != nil {
 		return x.IsReady
+	}
+	return false
+}
+
+func (x *IdentifyResponse) GetIsRebuilt() bool {
+	if x != nil {
+		return x.IsRebuilt
 	}
 	return false
 }
@@ -231,7 +240,9 @@ type StoreRecord struct {
 	FailureDomain string                 `protobuf:"bytes,4,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	IsDraining    bool                   `protobuf:"varint,5,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The store's disk is gone: its replicas are rebuilt, and not waited for.
-	IsLost        bool `protobuf:"varint,6,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsLost bool `protobuf:"varint,6,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// Shards were recovered without the store, so its disk must not return.
+	IsFenced      bool `protobuf:"varint,40,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +315,13 @@ func (x *StoreRecord) GetIsDraining() bool {
 func (x *StoreRecord) GetIsLost() bool {
 	if x != nil {
 		return x.IsLost
+	}
+	return false
+}
+
+func (x *StoreRecord) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
 	}
 	return false
 }
@@ -621,8 +639,12 @@ type HeartbeatRequest struct {
 	// The longest recent log write, wait for the event loop or heartbeat round trip.
 	DelayUs int64 `protobuf:"varint,7,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
 	// The store's age when it read events, so that rates need no other clock.
-	UptimeMs      int64         `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	Usage         *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	UptimeMs int64         `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Usage    *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	// As in NodeIdentity.
+	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The greatest timestamp that the store has allocated, or that a shard it leads holds.
+	LastTimestamp uint64 `protobuf:"varint,41,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +742,20 @@ func (x *HeartbeatRequest) GetUsage() *ProcessUsage {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -733,6 +769,7 @@ type HeartbeatResponse struct {
 	// The rows per second at which a shard should split to spread the cluster's
 	// load, or zero if no split is needed for that.
 	SplitLoad     float64 `protobuf:"fixed64,6,opt,name=split_load,json=splitLoad,proto3" json:"split_load,omitempty"`
+	Generation    uint64  `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +842,13 @@ func (x *HeartbeatResponse) GetFirstShard() *ShardDescriptor {
 func (x *HeartbeatResponse) GetSplitLoad() float64 {
 	if x != nil {
 		return x.SplitLoad
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -1189,6 +1233,96 @@ func (x *RetireStoreRequest) GetIsLost() bool {
 	return false
 }
 
+// FenceStoresRequest bars stores that are lost from ever returning.
+type FenceStoresRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds       []uint64               `protobuf:"fixed64,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceStoresRequest) Reset() {
+	*x = FenceStoresRequest{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceStoresRequest) ProtoMessage() {}
+
+func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
+func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FenceStoresRequest) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+type ShardTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By shard ID. Zero only reads in a request, and is unknown in a response.
+	Terms         map[uint64]uint64 `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardTerms) Reset() {
+	*x = ShardTerms{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardTerms) ProtoMessage() {}
+
+func (x *ShardTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
+func (*ShardTerms) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ShardTerms) GetTerms() map[uint64]uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 type ClusterStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Coordinators  []*CoordinatorStatus   `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
@@ -1202,7 +1336,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1348,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1361,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -1279,7 +1413,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1425,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1438,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -1361,7 +1495,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1507,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1520,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -1430,7 +1564,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1576,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1589,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -1503,7 +1637,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1649,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1662,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -1558,13 +1692,17 @@ type CoordinatorState struct {
 	Directory        *Directory         `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
 	FirstShard       *ShardDescriptor   `protobuf:"bytes,8,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
 	Shards           []*ShardDescriptor `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By shard ID, the greatest term in which a replica has asked for votes.
+	ShardTerms map[uint64]uint64 `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Unset in a cluster's first group.
+	Rebuild       *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1714,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1727,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -1655,6 +1793,84 @@ func (x *CoordinatorState) GetShards() []*ShardDescriptor {
 	return nil
 }
 
+func (x *CoordinatorState) GetShardTerms() map[uint64]uint64 {
+	if x != nil {
+		return x.ShardTerms
+	}
+	return nil
+}
+
+func (x *CoordinatorState) GetRebuild() *Rebuild {
+	if x != nil {
+		return x.Rebuild
+	}
+	return nil
+}
+
+// Rebuild describes a group that replaces one that lost its quorum. It is stored on disk.
+type Rebuild struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stores' cluster. Both fields are zero until a store has reported.
+	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Greater than that of every earlier group. A cluster's first group has zero.
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The shard map is complete, and the timestamp ceiling is above the stores'.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebuild) Reset() {
+	*x = Rebuild{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebuild) ProtoMessage() {}
+
+func (x *Rebuild) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
+func (*Rebuild) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Rebuild) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Rebuild) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Rebuild) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // CoordinatorCommand is an entry of the coordinator's Raft log.
 type CoordinatorCommand struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1663,13 +1879,15 @@ type CoordinatorCommand struct {
 	Stores           []*StoreRecord         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
 	FirstShard       *ShardDescriptor       `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
 	Shards           []*ShardDescriptor     `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	ShardTerms       map[uint64]uint64      `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Rebuild          *Rebuild               `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1899,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1912,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -1732,12 +1950,26 @@ func (x *CoordinatorCommand) GetShards() []*ShardDescriptor {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetShardTerms() map[uint64]uint64 {
+	if x != nil {
+		return x.ShardTerms
+	}
+	return nil
+}
+
+func (x *CoordinatorCommand) GetRebuild() *Rebuild {
+	if x != nil {
+		return x.Rebuild
+	}
+	return nil
+}
+
 var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xbd\x01\n" +
+	"\x05Empty\"\xdc\x01\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1745,7 +1977,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x10founder_node_ids\x18\x03 \x03(\x06R\x0efounderNodeIds\x12,\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12\x19\n" +
-	"\bis_ready\x18( \x01(\bR\aisReady\"\x83\x02\n" +
+	"\bis_ready\x18( \x01(\bR\aisReady\x12\x1d\n" +
+	"\n" +
+	"is_rebuilt\x18) \x01(\bR\tisRebuilt\"\x83\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -1754,7 +1988,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12sent_message_count\x18\x04 \x01(\x03R\x10sentMessageCount\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
-	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\"\xb5\x01\n" +
+	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\"\xd2\x01\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1762,7 +1996,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x04 \x01(\tR\rfailureDomain\x12\x1f\n" +
 	"\vis_draining\x18\x05 \x01(\bR\n" +
 	"isDraining\x12\x17\n" +
-	"\ais_lost\x18\x06 \x01(\bR\x06isLost\"T\n" +
+	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12\x1b\n" +
+	"\tis_fenced\x18( \x01(\bR\bisFenced\"T\n" +
 	"\tDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\"n\n" +
@@ -1782,7 +2017,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
 	"\fis_underused\x18\x05 \x01(\bR\visUnderused\x12&\n" +
-	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\"\xc6\x03\n" +
+	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\"\x8d\x04\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -1793,10 +2028,14 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\x19\n" +
 	"\bdelay_us\x18\a \x01(\x03R\adelayUs\x12\x1b\n" +
 	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
-	"\x05usage\x18\x14 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x1a9\n" +
+	"\x05usage\x18\x14 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12\x1e\n" +
+	"\n" +
+	"generation\x18( \x01(\x04R\n" +
+	"generation\x12%\n" +
+	"\x0elast_timestamp\x18) \x01(\x04R\rlastTimestamp\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb6\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1806,7 +2045,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vfirst_shard\x18\x05 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x12\x1d\n" +
 	"\n" +
-	"split_load\x18\x06 \x01(\x01R\tsplitLoad\"\xc2\x02\n" +
+	"split_load\x18\x06 \x01(\x01R\tsplitLoad\x12\x1e\n" +
+	"\n" +
+	"generation\x18( \x01(\x04R\n" +
+	"generation\"\xc2\x02\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -1835,7 +2077,16 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"A\n" +
 	"\x12RetireStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"\xff\x01\n" +
+	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"/\n" +
+	"\x12FenceStoresRequest\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"}\n" +
+	"\n" +
+	"ShardTerms\x125\n" +
+	"\x05terms\x18\x01 \x03(\v2\x1f.cutwater.ShardTerms.TermsEntryR\x05terms\x1a8\n" +
+	"\n" +
+	"TermsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xff\x01\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -1870,7 +2121,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xad\x03\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xe6\x04\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -1883,14 +2134,34 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tdirectory\x18\a \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12:\n" +
 	"\vfirst_shard\x18\b \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x121\n" +
-	"\x06shards\x18\t \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\"\x8d\x02\n" +
+	"\x06shards\x18\t \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12K\n" +
+	"\vshard_terms\x18( \x03(\v2*.cutwater.CoordinatorState.ShardTermsEntryR\n" +
+	"shardTerms\x12+\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x1a=\n" +
+	"\x0fShardTermsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"i\n" +
+	"\aRebuild\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\"\xc8\x03\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
 	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\x12:\n" +
 	"\vfirst_shard\x18\x04 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x121\n" +
-	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards2\xad\x05\n" +
+	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12M\n" +
+	"\vshard_terms\x18( \x03(\v2,.cutwater.CoordinatorCommand.ShardTermsEntryR\n" +
+	"shardTerms\x12+\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x1a=\n" +
+	"\x0fShardTermsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa8\x06\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -1900,7 +2171,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
 	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12@\n" +
 	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12<\n" +
-	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x125\n" +
+	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12<\n" +
+	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x0f.cutwater.Empty\x12;\n" +
+	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x125\n" +
 	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
@@ -1915,7 +2188,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
@@ -1934,79 +2207,94 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*PinRequest)(nil),              // 14: cutwater.PinRequest
 	(*AdvanceOracleRequest)(nil),    // 15: cutwater.AdvanceOracleRequest
 	(*RetireStoreRequest)(nil),      // 16: cutwater.RetireStoreRequest
-	(*ClusterStatus)(nil),           // 17: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 18: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 19: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 20: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 21: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 22: cutwater.CoordinatorState
-	(*CoordinatorCommand)(nil),      // 23: cutwater.CoordinatorCommand
-	nil,                             // 24: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 25: cutwater.StoreStatus.EventsEntry
-	(*ShardLocation)(nil),           // 26: cutwater.ShardLocation
-	(*ShardDescriptor)(nil),         // 27: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 28: cutwater.Membership
-	(*TimestampRequest)(nil),        // 29: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),       // 30: cutwater.TimestampResponse
+	(*FenceStoresRequest)(nil),      // 17: cutwater.FenceStoresRequest
+	(*ShardTerms)(nil),              // 18: cutwater.ShardTerms
+	(*ClusterStatus)(nil),           // 19: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 20: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 21: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 22: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 23: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 24: cutwater.CoordinatorState
+	(*Rebuild)(nil),                 // 25: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 26: cutwater.CoordinatorCommand
+	nil,                             // 27: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 28: cutwater.ShardTerms.TermsEntry
+	nil,                             // 29: cutwater.StoreStatus.EventsEntry
+	nil,                             // 30: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 31: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 32: cutwater.ShardLocation
+	(*ShardDescriptor)(nil),         // 33: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 34: cutwater.Membership
+	(*TimestampRequest)(nil),        // 35: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),       // 36: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	3,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	26, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	32, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	4,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	27, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	33, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	3,  // 5: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	8,  // 6: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	24, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	27, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
 	2,  // 8: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
 	4,  // 9: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	27, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	27, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	33, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	33, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
 	12, // 12: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
 	2,  // 13: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
 	4,  // 14: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	19, // 15: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	20, // 16: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	21, // 17: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	18, // 18: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	2,  // 19: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	2,  // 20: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 21: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	25, // 22: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	2,  // 23: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	8,  // 24: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	28, // 25: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	4,  // 26: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	27, // 27: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	27, // 28: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	3,  // 29: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	27, // 30: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	27, // 31: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	0,  // 32: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	29, // 33: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 34: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	0,  // 35: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	9,  // 36: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	11, // 37: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	14, // 38: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	15, // 39: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	16, // 40: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	0,  // 41: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,  // 42: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	30, // 43: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	6,  // 44: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	7,  // 45: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	10, // 46: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	13, // 47: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	0,  // 48: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	0,  // 49: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	0,  // 50: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	17, // 51: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	42, // [42:52] is the sub-list for method output_type
-	32, // [32:42] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	28, // 15: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	21, // 16: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	22, // 17: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	23, // 18: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	20, // 19: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	2,  // 20: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	2,  // 21: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 22: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	29, // 23: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	2,  // 24: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	8,  // 25: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	34, // 26: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	4,  // 27: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	33, // 28: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	33, // 29: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	30, // 30: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	25, // 31: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	3,  // 32: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	33, // 33: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	33, // 34: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	31, // 35: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	25, // 36: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	0,  // 37: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	35, // 38: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 39: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	0,  // 40: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	9,  // 41: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	11, // 42: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	14, // 43: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	15, // 44: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	16, // 45: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	17, // 46: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	18, // 47: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	0,  // 48: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,  // 49: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	36, // 50: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	6,  // 51: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	7,  // 52: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	10, // 53: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	13, // 54: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	0,  // 55: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	0,  // 56: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	0,  // 57: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	0,  // 58: cutwater.Coordinator.FenceStores:output_type -> cutwater.Empty
+	18, // 59: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	19, // 60: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	49, // [49:61] is the sub-list for method output_type
+	37, // [37:49] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -2024,7 +2312,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

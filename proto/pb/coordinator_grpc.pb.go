@@ -28,6 +28,8 @@ const (
 	Coordinator_PinSnapshot_FullMethodName        = "/cutwater.Coordinator/PinSnapshot"
 	Coordinator_AdvanceOracle_FullMethodName      = "/cutwater.Coordinator/AdvanceOracle"
 	Coordinator_RetireStore_FullMethodName        = "/cutwater.Coordinator/RetireStore"
+	Coordinator_FenceStores_FullMethodName        = "/cutwater.Coordinator/FenceStores"
+	Coordinator_RegisterTerms_FullMethodName      = "/cutwater.Coordinator/RegisterTerms"
 	Coordinator_GetStatus_FullMethodName          = "/cutwater.Coordinator/GetStatus"
 )
 
@@ -49,6 +51,9 @@ type CoordinatorClient interface {
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(ctx context.Context, in *AdvanceOracleRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
+	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Raises the registered terms of shards, and returns them.
+	RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error)
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
 
@@ -153,6 +158,26 @@ func (c *coordinatorClient) RetireStore(ctx context.Context, in *RetireStoreRequ
 	return out, nil
 }
 
+func (c *coordinatorClient) FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_FenceStores_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShardTerms)
+	err := c.cc.Invoke(ctx, Coordinator_RegisterTerms_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
@@ -181,6 +206,9 @@ type CoordinatorServer interface {
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
+	FenceStores(context.Context, *FenceStoresRequest) (*Empty, error)
+	// Raises the registered terms of shards, and returns them.
+	RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error)
 	GetStatus(context.Context, *Empty) (*ClusterStatus, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
@@ -218,6 +246,12 @@ func (UnimplementedCoordinatorServer) AdvanceOracle(context.Context, *AdvanceOra
 }
 func (UnimplementedCoordinatorServer) RetireStore(context.Context, *RetireStoreRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireStore not implemented")
+}
+func (UnimplementedCoordinatorServer) FenceStores(context.Context, *FenceStoresRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FenceStores not implemented")
+}
+func (UnimplementedCoordinatorServer) RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error) {
+	return nil, status.Error(codes.Unimplemented, "method RegisterTerms not implemented")
 }
 func (UnimplementedCoordinatorServer) GetStatus(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -394,6 +428,42 @@ func _Coordinator_RetireStore_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_FenceStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceStoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).FenceStores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_FenceStores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).FenceStores(ctx, req.(*FenceStoresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_RegisterTerms_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShardTerms)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).RegisterTerms(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_RegisterTerms_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).RegisterTerms(ctx, req.(*ShardTerms))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -450,6 +520,14 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireStore",
 			Handler:    _Coordinator_RetireStore_Handler,
+		},
+		{
+			MethodName: "FenceStores",
+			Handler:    _Coordinator_FenceStores_Handler,
+		},
+		{
+			MethodName: "RegisterTerms",
+			Handler:    _Coordinator_RegisterTerms_Handler,
 		},
 		{
 			MethodName: "GetStatus",

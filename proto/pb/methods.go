@@ -5,6 +5,7 @@ package pb
 import (
 	"bytes"
 	"fmt"
+	"strconv"
 )
 
 // NewFailure returns a Failure with a formatted message.
@@ -18,6 +19,12 @@ func (f *Failure) Error() string { return f.Message }
 // ContainsRow reports whether the shard holds the row key.
 func (d *ShardDescriptor) ContainsRow(row []byte) bool {
 	return bytes.Compare(d.Start, row) <= 0 && bytes.Compare(row, d.End) < 0
+}
+
+// FormatRowKey returns a row key with its unprintable bytes escaped.
+func FormatRowKey(rowKey []byte) string {
+	quoted := strconv.QuoteToASCII(string(rowKey))
+	return quoted[1 : len(quoted)-1]
 }
 
 // Supersedes reports whether d is newer than other, which it overlaps.

@@ -596,8 +596,10 @@ type RecoveryReply struct {
 	LastIndex   uint64      `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Membership  *Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The last entry that the asking replica acknowledged, if the peer leads.
-	MatchTerm     uint64 `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
-	MatchIndex    uint64 `protobuf:"varint,9,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	MatchTerm  uint64 `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
+	MatchIndex uint64 `protobuf:"varint,9,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	// The last term that the peer has led since it started, or zero.
+	WonTerm       uint64 `protobuf:"varint,40,opt,name=won_term,json=wonTerm,proto3" json:"won_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *RecoveryReply) GetMatchTerm() uint64 {
 func (x *RecoveryReply) GetMatchIndex() uint64 {
 	if x != nil {
 		return x.MatchIndex
+	}
+	return 0
+}
+
+func (x *RecoveryReply) GetWonTerm() uint64 {
+	if x != nil {
+		return x.WonTerm
 	}
 	return 0
 }
@@ -855,7 +864,9 @@ type NodeIdentity struct {
 	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	NodeId        uint64                 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Zero until the node has joined a cluster.
-	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// In a store, the generation of the newest coordinator group that it has followed.
+	Generation    uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +929,13 @@ func (x *NodeIdentity) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *NodeIdentity) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_cutwater_raft_proto protoreflect.FileDescriptor
 
 const file_cutwater_raft_proto_rawDesc = "" +
@@ -971,7 +989,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"%\n" +
 	"\rRecoveryQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xab\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xc6\x02\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tis_absent\x18\x02 \x01(\bR\bisAbsent\x12!\n" +
@@ -986,7 +1004,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\n" +
 	"match_term\x18\b \x01(\x04R\tmatchTerm\x12\x1f\n" +
 	"\vmatch_index\x18\t \x01(\x04R\n" +
-	"matchIndex\"\xea\x01\n" +
+	"matchIndex\x12\x19\n" +
+	"\bwon_term\x18( \x01(\x04R\awonTerm\"\xea\x01\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +
@@ -1000,13 +1019,16 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\rSnapshotChunk\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x81\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xa1\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId2\x87\x01\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18( \x01(\x04R\n" +
+	"generation2\x87\x01\n" +
 	"\x04Raft\x127\n" +
 	"\aDeliver\x12\x13.cutwater.RaftBatch\x1a\x15.cutwater.RaftReceipt(\x01\x12F\n" +
 	"\x10TransferSnapshot\x12\x17.cutwater.SnapshotChunk\x1a\x15.cutwater.RaftReceipt(\x010\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"

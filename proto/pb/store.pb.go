@@ -245,7 +245,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type RequestBatch struct {
@@ -369,6 +369,9 @@ type Request struct {
 	//	*Request_AwaitFreeze
 	//	*Request_AwaitChecksum
 	//	*Request_HandOverClaims
+	//	*Request_Describe
+	//	*Request_CommitLog
+	//	*Request_Salvage
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -657,6 +660,33 @@ func (x *Request) GetHandOverClaims() *HandOverClaimsRequest {
 	return nil
 }
 
+func (x *Request) GetDescribe() *DescribeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Describe); ok {
+			return x.Describe
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCommitLog() *ShardDescriptor {
+	if x != nil {
+		if x, ok := x.Body.(*Request_CommitLog); ok {
+			return x.CommitLog
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSalvage() *SalvageRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -763,6 +793,19 @@ type Request_HandOverClaims struct {
 	HandOverClaims *HandOverClaimsRequest `protobuf:"bytes,30,opt,name=hand_over_claims,json=handOverClaims,proto3,oneof"`
 }
 
+type Request_Describe struct {
+	Describe *DescribeRequest `protobuf:"bytes,50,opt,name=describe,proto3,oneof"`
+}
+
+type Request_CommitLog struct {
+	// Applies the whole log of a replica whose shard has lost its quorum.
+	CommitLog *ShardDescriptor `protobuf:"bytes,51,opt,name=commit_log,json=commitLog,proto3,oneof"`
+}
+
+type Request_Salvage struct {
+	Salvage *SalvageRequest `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Body() {}
 
 func (*Request_Prewrite) isRequest_Body() {}
@@ -813,6 +856,12 @@ func (*Request_AwaitChecksum) isRequest_Body() {}
 
 func (*Request_HandOverClaims) isRequest_Body() {}
 
+func (*Request_Describe) isRequest_Body() {}
+
+func (*Request_CommitLog) isRequest_Body() {}
+
+func (*Request_Salvage) isRequest_Body() {}
+
 type Response struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -831,7 +880,8 @@ type Response struct {
 	Backup        *BackupResponse    `protobuf:"bytes,70,opt,name=backup,proto3" json:"backup,omitempty"`
 	Occupancy     *OccupancyResponse `protobuf:"bytes,71,opt,name=occupancy,proto3" json:"occupancy,omitempty"`
 	// If not zero, the timestamp of the restore that the shard has finished.
-	RestoreTimestamp uint64 `protobuf:"varint,72,opt,name=restore_timestamp,json=restoreTimestamp,proto3" json:"restore_timestamp,omitempty"`
+	RestoreTimestamp uint64            `protobuf:"varint,72,opt,name=restore_timestamp,json=restoreTimestamp,proto3" json:"restore_timestamp,omitempty"`
+	Description      *StoreDescription `protobuf:"bytes,50,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -955,6 +1005,13 @@ func (x *Response) GetRestoreTimestamp() uint64 {
 		return x.RestoreTimestamp
 	}
 	return 0
+}
+
+func (x *Response) GetDescription() *StoreDescription {
+	if x != nil {
+		return x.Description
+	}
+	return nil
 }
 
 type Failure struct {
@@ -1913,6 +1970,243 @@ func (x *FinishClaimRequest) GetRows() []*NotifiedRow {
 	return nil
 }
 
+type DescribeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ListsReplicas bool                   `protobuf:"varint,1,opt,name=lists_replicas,json=listsReplicas,proto3" json:"lists_replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeRequest) Reset() {
+	*x = DescribeRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeRequest) ProtoMessage() {}
+
+func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
+func (*DescribeRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DescribeRequest) GetListsReplicas() bool {
+	if x != nil {
+		return x.ListsReplicas
+	}
+	return false
+}
+
+type StoreDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are as in NodeIdentity.
+	ClusterId     uint64                `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation    uint64                `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Replicas      []*ReplicaDescription `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreDescription) Reset() {
+	*x = StoreDescription{}
+	mi := &file_cutwater_store_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreDescription) ProtoMessage() {}
+
+func (x *StoreDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
+func (*StoreDescription) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StoreDescription) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *StoreDescription) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *StoreDescription) GetReplicas() []*ReplicaDescription {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The end of the replica's log.
+	LastTerm      uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaDescription) Reset() {
+	*x = ReplicaDescription{}
+	mi := &file_cutwater_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaDescription) ProtoMessage() {}
+
+func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
+func (*ReplicaDescription) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReplicaDescription) GetState() *ShardState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaDescription) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+// SalvageRequest creates shards in place of rows that have lost their quorum.
+type SalvageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica that holds all their rows, and is destroyed. Unset for empty shards.
+	Source *ShardDescriptor   `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Shards []*ShardDescriptor `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The observed columns and the greatest safe point of all surviving replicas.
+	ObservedColumns []*ObservedColumn `protobuf:"bytes,3,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
+	SafePoint       uint64            `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SalvageRequest) Reset() {
+	*x = SalvageRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvageRequest) ProtoMessage() {}
+
+func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvageRequest.ProtoReflect.Descriptor instead.
+func (*SalvageRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SalvageRequest) GetSource() *ShardDescriptor {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *SalvageRequest) GetShards() []*ShardDescriptor {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *SalvageRequest) GetObservedColumns() []*ObservedColumn {
+	if x != nil {
+		return x.ObservedColumns
+	}
+	return nil
+}
+
+func (x *SalvageRequest) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
+	}
+	return 0
+}
+
 // HandOverClaimsRequest precedes a transfer of leadership to the addressed store,
 // which fails it to refuse the leadership.
 type HandOverClaimsRequest struct {
@@ -1927,7 +2221,7 @@ type HandOverClaimsRequest struct {
 
 func (x *HandOverClaimsRequest) Reset() {
 	*x = HandOverClaimsRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2233,7 @@ func (x *HandOverClaimsRequest) String() string {
 func (*HandOverClaimsRequest) ProtoMessage() {}
 
 func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2246,7 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
 func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HandOverClaimsRequest) GetShardStart() []byte {
@@ -1979,7 +2273,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2285,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2298,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -2036,7 +2330,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2342,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2355,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -2141,7 +2435,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2447,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2460,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -2203,7 +2497,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2509,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2522,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -2272,7 +2566,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2578,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2591,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -2369,7 +2663,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2675,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2688,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -2435,7 +2729,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2741,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2754,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -2480,7 +2774,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2786,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2799,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -2530,7 +2824,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2836,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2849,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -2595,7 +2889,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2901,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2914,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -2643,7 +2937,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2949,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2962,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -2708,7 +3002,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +3014,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +3027,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -2768,7 +3062,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +3074,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +3087,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -2821,7 +3115,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3127,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3140,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -2867,7 +3161,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3173,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3186,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -2917,7 +3211,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\"A\n" +
 	"\rResponseBatch\x120\n" +
-	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\xeb\v\n" +
+	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\x96\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2949,8 +3243,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"renewClaim\x12:\n" +
 	"\fawait_freeze\x18\x14 \x01(\v2\x15.cutwater.MergeIntentH\x00R\vawaitFreeze\x12B\n" +
 	"\x0eawait_checksum\x18\x15 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rawaitChecksum\x12K\n" +
-	"\x10hand_over_claims\x18\x1e \x01(\v2\x1f.cutwater.HandOverClaimsRequestH\x00R\x0ehandOverClaimsB\x06\n" +
-	"\x04body\"\xcf\x04\n" +
+	"\x10hand_over_claims\x18\x1e \x01(\v2\x1f.cutwater.HandOverClaimsRequestH\x00R\x0ehandOverClaims\x127\n" +
+	"\bdescribe\x182 \x01(\v2\x19.cutwater.DescribeRequestH\x00R\bdescribe\x12:\n" +
+	"\n" +
+	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
+	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvageB\x06\n" +
+	"\x04body\"\x8d\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -2964,7 +3262,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\x120\n" +
 	"\x06backup\x18F \x01(\v2\x18.cutwater.BackupResponseR\x06backup\x129\n" +
 	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x12+\n" +
-	"\x11restore_timestamp\x18H \x01(\x04R\x10restoreTimestamp\"\xaf\x02\n" +
+	"\x11restore_timestamp\x18H \x01(\x04R\x10restoreTimestamp\x12<\n" +
+	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\"\xaf\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +
@@ -3060,7 +3359,27 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x12FinishClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
-	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"n\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"8\n" +
+	"\x0fDescribeRequest\x12%\n" +
+	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\"\x8b\x01\n" +
+	"\x10StoreDescription\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x128\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1c.cutwater.ReplicaDescriptionR\breplicas\"|\n" +
+	"\x12ReplicaDescription\x12*\n" +
+	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xda\x01\n" +
+	"\x0eSalvageRequest\x121\n" +
+	"\x06source\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x06source\x121\n" +
+	"\x06shards\x18\x02 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12C\n" +
+	"\x10observed_columns\x18\x03 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x12\x1d\n" +
+	"\n" +
+	"safe_point\x18\x04 \x01(\x04R\tsafePoint\"n\n" +
 	"\x15HandOverClaimsRequest\x12\x1f\n" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +
@@ -3155,7 +3474,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),             // 0: cutwater.Failure.Code
 	(DecideRequest_Action)(0),     // 1: cutwater.DecideRequest.Action
@@ -3179,34 +3498,39 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*NotifiedRow)(nil),           // 19: cutwater.NotifiedRow
 	(*RenewClaimRequest)(nil),     // 20: cutwater.RenewClaimRequest
 	(*FinishClaimRequest)(nil),    // 21: cutwater.FinishClaimRequest
-	(*HandOverClaimsRequest)(nil), // 22: cutwater.HandOverClaimsRequest
-	(*ProgressRequest)(nil),       // 23: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),      // 24: cutwater.ProgressResponse
-	(*InspectRequest)(nil),        // 25: cutwater.InspectRequest
-	(*InspectResponse)(nil),       // 26: cutwater.InspectResponse
-	(*InspectedEntry)(nil),        // 27: cutwater.InspectedEntry
-	(*BlockedRow)(nil),            // 28: cutwater.BlockedRow
-	(*SplitRequest)(nil),          // 29: cutwater.SplitRequest
-	(*MergeRequest)(nil),          // 30: cutwater.MergeRequest
-	(*MoveRequest)(nil),           // 31: cutwater.MoveRequest
-	(*TransferLeaderRequest)(nil), // 32: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),          // 33: cutwater.BackupCursor
-	(*BackupRequest)(nil),         // 34: cutwater.BackupRequest
-	(*BackupResponse)(nil),        // 35: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),      // 36: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),     // 37: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),        // 38: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),      // 39: cutwater.SafePointCommand
-	(*MergeCommand)(nil),          // 40: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 41: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil), // 42: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),          // 43: cutwater.RestoreState
-	(*ImportCommand)(nil),         // 44: cutwater.ImportCommand
-	(*MergeIntent)(nil),           // 45: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),       // 46: cutwater.ShardDescriptor
-	(*BackupChunk)(nil),           // 47: cutwater.BackupChunk
-	(*TimestampRequest)(nil),      // 48: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),     // 49: cutwater.TimestampResponse
+	(*DescribeRequest)(nil),       // 22: cutwater.DescribeRequest
+	(*StoreDescription)(nil),      // 23: cutwater.StoreDescription
+	(*ReplicaDescription)(nil),    // 24: cutwater.ReplicaDescription
+	(*SalvageRequest)(nil),        // 25: cutwater.SalvageRequest
+	(*HandOverClaimsRequest)(nil), // 26: cutwater.HandOverClaimsRequest
+	(*ProgressRequest)(nil),       // 27: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),      // 28: cutwater.ProgressResponse
+	(*InspectRequest)(nil),        // 29: cutwater.InspectRequest
+	(*InspectResponse)(nil),       // 30: cutwater.InspectResponse
+	(*InspectedEntry)(nil),        // 31: cutwater.InspectedEntry
+	(*BlockedRow)(nil),            // 32: cutwater.BlockedRow
+	(*SplitRequest)(nil),          // 33: cutwater.SplitRequest
+	(*MergeRequest)(nil),          // 34: cutwater.MergeRequest
+	(*MoveRequest)(nil),           // 35: cutwater.MoveRequest
+	(*TransferLeaderRequest)(nil), // 36: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),          // 37: cutwater.BackupCursor
+	(*BackupRequest)(nil),         // 38: cutwater.BackupRequest
+	(*BackupResponse)(nil),        // 39: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),      // 40: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),     // 41: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),        // 42: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),      // 43: cutwater.SafePointCommand
+	(*MergeCommand)(nil),          // 44: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 45: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil), // 46: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),          // 47: cutwater.RestoreState
+	(*ImportCommand)(nil),         // 48: cutwater.ImportCommand
+	(*MergeIntent)(nil),           // 49: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),       // 50: cutwater.ShardDescriptor
+	(*ShardState)(nil),            // 51: cutwater.ShardState
+	(*BackupChunk)(nil),           // 52: cutwater.BackupChunk
+	(*TimestampRequest)(nil),      // 53: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),     // 54: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	6,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -3216,64 +3540,73 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	14, // 4: cutwater.Request.decide:type_name -> cutwater.DecideRequest
 	16, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
 	21, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	23, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	38, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	39, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	29, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	30, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	40, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	31, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	32, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	41, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	42, // 16: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	25, // 17: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	34, // 18: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	36, // 19: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	43, // 20: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	44, // 21: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	27, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	42, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	43, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	33, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	34, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	44, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	35, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	36, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	45, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	46, // 16: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	29, // 17: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	38, // 18: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	40, // 19: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	47, // 20: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	48, // 21: cutwater.Request.import:type_name -> cutwater.ImportCommand
 	17, // 22: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
 	20, // 23: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	45, // 24: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	41, // 25: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	22, // 26: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	8,  // 27: cutwater.Response.failure:type_name -> cutwater.Failure
-	12, // 28: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	15, // 29: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	24, // 30: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	18, // 31: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	46, // 32: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	26, // 33: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	35, // 34: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	37, // 35: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	0,  // 36: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	9,  // 37: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	10, // 38: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	46, // 39: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	10, // 40: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	10, // 41: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	10, // 42: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 43: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	2,  // 44: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	19, // 45: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	19, // 46: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	21, // 47: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	28, // 48: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	3,  // 49: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	38, // 50: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	27, // 51: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	46, // 52: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	47, // 53: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	33, // 54: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	43, // 55: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	4,  // 56: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	48, // 57: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 58: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	49, // 59: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	58, // [58:60] is the sub-list for method output_type
-	56, // [56:58] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	49, // 24: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	45, // 25: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	26, // 26: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	22, // 27: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	50, // 28: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	25, // 29: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	8,  // 30: cutwater.Response.failure:type_name -> cutwater.Failure
+	12, // 31: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	15, // 32: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	28, // 33: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	18, // 34: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	50, // 35: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	30, // 36: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	39, // 37: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	41, // 38: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	23, // 39: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	0,  // 40: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	9,  // 41: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	10, // 42: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	50, // 43: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	10, // 44: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	10, // 45: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	10, // 46: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 47: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	2,  // 48: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	19, // 49: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	19, // 50: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	24, // 51: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	51, // 52: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	50, // 53: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	50, // 54: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	42, // 55: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	21, // 56: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	32, // 57: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	3,  // 58: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	42, // 59: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	31, // 60: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	50, // 61: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	52, // 62: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	37, // 63: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	47, // 64: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	4,  // 65: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	53, // 66: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 67: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	54, // 68: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	67, // [67:69] is the sub-list for method output_type
+	65, // [65:67] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -3309,6 +3642,9 @@ func file_cutwater_store_proto_init() {
 		(*Request_AwaitFreeze)(nil),
 		(*Request_AwaitChecksum)(nil),
 		(*Request_HandOverClaims)(nil),
+		(*Request_Describe)(nil),
+		(*Request_CommitLog)(nil),
+		(*Request_Salvage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3316,7 +3652,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

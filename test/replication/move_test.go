@@ -245,13 +245,14 @@ func TestReplicasOfDeadStoreAreRebuilt(t *testing.T) {
 	f.workload.verifyData()
 }
 
-// A replica that restarts while another is down cannot know that its disk is
+// A replica that restarts while the last leader is down cannot know that its disk is
 // current. It waits for that peer until the operator declares it lost.
 func TestDeclareLostReleasesRestartedReplicaAndRebuilds(t *testing.T) {
 	f := startFixture(t, clustertest.Options{})
 	lost, restarted := f.StoreNodes[0], f.StoreNodes[1]
 	f.workload.verifyReplicas()
 	require.ErrorContains(t, f.client.DeclareLost(f.ctx, lost.Name), "is running")
+	f.transferLeader(leftRow, lost)
 	lost.Stop()
 	restarted.Stop()
 	f.markCrashed(restarted.Name)

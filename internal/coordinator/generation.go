@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// A store remembers the generation of the newest group that it has followed. A group that
+// has been replaced may get no heartbeat from which to learn that, so its leader asks.
+const (
+	generationCheckTimeout = 500 * time.Millisecond
+	// generationCheckCount bounds the stores that one check asks.
+	generationCheckCount = 5
+)
+
+var errSuperseded = errors.New("the stores follow a rebuilt coordinator group, which has replaced this one; delete this data directory")
+
+// getStoreClusterID returns the cluster ID of the stores, which only after a rebuild
+// differs from that of the coordinators.
+func (l *leader) getStoreClusterID() uint64 {
+	return cmp.Or(l.replica.getRebuild().GetClusterId(), l.GetClusterID())
+}
+
+// checkGeneration stops the node if a store of its cluster has followed a later group.
+func (l *leader) checkGeneration(storeGeneration uint64) error {
+	if storeGeneration > l.replica.getRebuild().GetGeneration() {
+		l.Fail(errSuperseded)
+		return errNotLeader
+	}
+	l.markCurrent()
+	return nil
+}
+
+// watchGeneration asks silent stores, at once and then periodically.
+func (l *leader) watchGeneration() {
+	l.router.UpdateDirectory(l.replica.getDirectory())
+	l.askSilentStores()
+	// With no store in reach there is nothing to protect.
+	l.markCurrent()
+	rpc.Repeat(l.ctx, suspectTimeout, l.askSilentStores)
+}
+
+func (l *leader) askSilentStores() {
+	stores := slices.DeleteFunc(slices.Clone(l.replica.getDirectory().GetStores()), func(store *pb.StoreRecord) bool {
+		return store.IsLost || l.getSilence(store.NodeId) < suspectTimeout
+	})
+	ctx, cancel := context.WithTimeout(l.ctx, generationCheckTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, index := range rand.Perm(len(stores))[:min(len(stores), generationCheckCount)] {
+		group.Go(func() {
+			response, _ := l.router.CallStore(ctx, stores[index].NodeId, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{}}})
+			if description := response.GetDescription(); description.GetClusterId() == l.getStoreClusterID() {
+				_ = l.checkGeneration(description.Generation) // Its error is for a heartbeat's sender.
+			}
+		})
+	}
+	group.Wait()
+}
+
+// awaitOracle returns once this leader may allocate timestamps.
+func (l *leader) awaitOracle() error {
+	if !l.hasState.Load() {
+		return errRebuilding
+	}
+	select {
+	case <-l.isCurrent:
+	case <-l.ctx.Done():
+	}
+	if l.ctx.Err() != nil {
+		return errNotLeader
+	}
+	return nil
+}

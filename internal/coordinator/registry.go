@@ -1,0 +1,45 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// RegisterTerms implements pb.CoordinatorServer, and is the stores' multiraft.TermRegistry.
+func (c *coordinator) RegisterTerms(_ context.Context, request *pb.ShardTerms) (*pb.ShardTerms, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	// A read is proposed too, so that a deposed leader cannot answer it.
+	if err := l.propose(&pb.CoordinatorCommand{ShardTerms: request.Terms}, nil); err != nil {
+		return nil, err
+	}
+	l.replica.mutex.RLock()
+	defer l.replica.mutex.RUnlock()
+	for shardID := range request.Terms {
+		request.Terms[shardID] = l.replica.state.ShardTerms[shardID]
+	}
+	return request, nil
+}
+
+func (r *replica) applyShardTerms(terms map[uint64]uint64) {
+	if r.state.ShardTerms == nil {
+		r.state.ShardTerms = map[uint64]uint64{}
+	}
+	for shardID, term := range terms {
+		if term > r.state.ShardTerms[shardID] {
+			r.state.ShardTerms[shardID] = term
+		}
+	}
+}
+
+// forgetMergedShards drops the terms of the shards whose first row successor has taken.
+func (r *replica) forgetMergedShards(successor *pb.ShardDescriptor) {
+	for _, shard := range r.shards.ListOverlapping(successor) {
+		if shard.Id != successor.Id && successor.ContainsRow(shard.Start) {
+			delete(r.state.ShardTerms, shard.Id)
+		}
+	}
+}

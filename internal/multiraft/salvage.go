@@ -1,0 +1,27 @@
+package multiraft
+
+import (
+	"errors"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+)
+
+// GetLastPosition returns the end of the replica's stored log.
+func (g *Group) GetLastPosition() raftlog.Position { return g.getLogState().Last }
+
+// CommitLog has the whole log applied, without a quorum. Any of its entries may have been
+// committed with the vote of a lost replica. The group must never regain a quorum.
+func (g *Group) CommitLog() (err error) {
+	g.host.call(func() {
+		switch {
+		case g.isStopped:
+			err = ErrStopped
+		case g.leadership != nil:
+			err = errors.New("the replica leads its group")
+		default:
+			g.commitThrough(g.GetLastPosition().Index, g.membership.NextReplicaId)
+			g.markChanged()
+		}
+	})
+	return err
+}

@@ -1,0 +1,93 @@
+package salvage
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// replica is a copy of some rows on a store that is not lost.
+type replica struct {
+	*pb.ReplicaDescription
+	nodeID uint64
+}
+
+// piece is a range of rows that has no quorum, and becomes one new shard.
+type piece struct {
+	start, end []byte
+	// shard is the newest descriptor of the rows, and source their newest copy. Either may be nil.
+	shard  *pb.ShardDescriptor
+	source *replica
+}
+
+// isNewerThan compares two replicas that overlap. Within a shard the log decides, as in
+// an election: the longest has every committed entry that any of them has.
+func (r *replica) isNewerThan(other *replica) bool {
+	if r.State.Shard.Id != other.State.Shard.Id {
+		return r.State.Shard.Epoch > other.State.Shard.Epoch
+	}
+	return cmp.Or(cmp.Compare(r.LastTerm, other.LastTerm), cmp.Compare(r.LastIndex, other.LastIndex), cmp.Compare(r.State.AppliedIndex, other.State.AppliedIndex)) > 0
+}
+
+func hasQuorum(shard *pb.ShardDescriptor, isLost func(nodeID uint64) bool) bool {
+	survivorCount := 0
+	for _, member := range shard.GetMembership().GetMembers() {
+		if !member.IsLearner && !isLost(member.NodeId) {
+			survivorCount++
+		}
+	}
+	return survivorCount > shard.GetMembership().CountVoters()/2
+}
+
+// planPieces returns the ranges without a quorum, in order. The shard map and the replicas
+// may each have missed splits, merges and moves, so the rows are cut at every boundary
+// that any of them has.
+func planPieces(shardMap []*pb.ShardDescriptor, replicas []*replica, isLost func(nodeID uint64) bool) (pieces []*piece) {
+	shards := slices.Clone(shardMap)
+	for _, r := range replicas {
+		shards = append(shards, r.State.Shard)
+	}
+	boundaries := [][]byte{nil, mvcc.MaxRow}
+	for _, shard := range shards {
+		boundaries = append(boundaries, shard.Start, shard.End)
+	}
+	slices.SortFunc(boundaries, bytes.Compare)
+	boundaries = slices.CompactFunc(boundaries, bytes.Equal)
+	intervals := make([]*piece, len(boundaries)-1)
+	for index := range intervals {
+		intervals[index] = &piece{start: boundaries[index], end: boundaries[index+1]}
+	}
+	listIntervals := func(shard *pb.ShardDescriptor) []*piece {
+		low, _ := slices.BinarySearchFunc(boundaries, shard.Start, bytes.Compare)
+		high, _ := slices.BinarySearchFunc(boundaries, shard.End, bytes.Compare)
+		return intervals[low:high]
+	}
+	for _, shard := range shards {
+		for _, interval := range listIntervals(shard) {
+			if interval.shard == nil || shard.Supersedes(interval.shard) {
+				interval.shard = shard
+			}
+		}
+	}
+	for _, r := range replicas {
+		for _, interval := range listIntervals(r.State.Shard) {
+			if interval.source == nil || r.isNewerThan(interval.source) {
+				interval.source = r
+			}
+		}
+	}
+	last := &piece{}
+	for _, interval := range intervals {
+		switch {
+		case hasQuorum(interval.shard, isLost):
+		case len(pieces) > 0 && bytes.Equal(last.end, interval.start) && last.shard == interval.shard && last.source == interval.source:
+			last.end = interval.end
+		default:
+			last, pieces = interval, append(pieces, interval)
+		}
+	}
+	return pieces
+}

@@ -1,0 +1,118 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// survey is what the coordinator and the surviving stores hold, and the plan for it.
+type survey struct {
+	router   *routing.Router
+	stores   map[uint64]*pb.StoreRecord
+	replicas []*replica
+	pieces   []*piece
+}
+
+// surveyCluster fails unless some range has lost its quorum for good.
+func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error) {
+	shardMap, err := router.ListShards(ctx, nil, mvcc.MaxRow)
+	if err != nil {
+		return nil, fmt.Errorf("read the shard map: %w", err)
+	}
+	s := &survey{router: router, stores: router.GetDirectory().Stores}
+	if err := s.listReplicas(ctx); err != nil {
+		return nil, err
+	}
+	if len(s.replicas) == 0 {
+		return nil, errors.New("no store has any replica; start a new cluster and restore a backup")
+	}
+	for _, r := range s.replicas {
+		for _, member := range r.State.Shard.Membership.Members {
+			// Rebuilt coordinators know only the stores that have contacted them.
+			if s.stores[member.NodeId] == nil {
+				return nil, fmt.Errorf("shard %d has a replica on a store that the coordinators have not heard from; start it, or run declare-lost %016x", r.State.Shard.Id, member.NodeId)
+			}
+		}
+	}
+	if s.pieces = planPieces(shardMap, s.replicas, s.isLost); len(s.pieces) == 0 {
+		return nil, ErrQuorumIntact
+	}
+	return s, s.checkStoresAreGone(ctx)
+}
+
+func (s *survey) isLost(nodeID uint64) bool { return s.stores[nodeID].GetIsLost() }
+
+// listReplicas needs every store that is not lost, since any may have the newest copy.
+func (s *survey) listReplicas(ctx context.Context) error {
+	nodeIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.stores)), s.isLost)
+	responses, errs := make([]*pb.Response, len(nodeIDs)), make([]error, len(nodeIDs))
+	var group sync.WaitGroup
+	for index, nodeID := range nodeIDs {
+		group.Go(func() {
+			responses[index], errs[index] = s.callStore(ctx, nodeID, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}})
+		})
+	}
+	group.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return fmt.Errorf("every store must answer or be declared lost; nothing was changed:\n%w", err)
+	}
+	for index, response := range responses {
+		for _, description := range response.Description.GetReplicas() {
+			s.replicas = append(s.replicas, &replica{description, nodeIDs[index]})
+		}
+	}
+	return nil
+}
+
+func (s *survey) callStore(ctx context.Context, nodeID uint64, request *pb.Request) (*pb.Response, error) {
+	for {
+		response, err := s.router.CallStore(ctx, nodeID, request)
+		if err == nil {
+			return response, nil
+		}
+		if code, _ := routing.GetFailureCode(err); code != pb.Failure_PENDING || rpc.Sleep(ctx, pollInterval) != nil {
+			return nil, fmt.Errorf("store %q: %w", s.stores[nodeID].Name, err)
+		}
+	}
+}
+
+// listLostVoters returns the lost stores that could restore the quorum of a piece.
+func (s *survey) listLostVoters() (nodeIDs []uint64) {
+	for _, p := range s.pieces {
+		for _, member := range p.shard.GetMembership().GetMembers() {
+			if s.isLost(member.NodeId) && !slices.Contains(nodeIDs, member.NodeId) {
+				nodeIDs = append(nodeIDs, member.NodeId)
+			}
+		}
+	}
+	return nodeIDs
+}
+
+// checkStoresAreGone fails if a store that was declared lost is only paused or slow.
+func (s *survey) checkStoresAreGone(ctx context.Context) error {
+	isReused := map[string]bool{"": true}
+	for _, store := range s.stores {
+		isReused[store.Address] = isReused[store.Address] || !store.IsLost
+	}
+	var group errgroup.Group
+	for _, nodeID := range s.listLostVoters() {
+		group.Go(func() error {
+			if store := s.stores[nodeID]; !isReused[store.Address] && rpc.IsListening(ctx, store.Address) {
+				return fmt.Errorf("store %q is declared lost, but %s accepts connections, so it may only be slow; nothing was changed", store.Name, store.Address)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
