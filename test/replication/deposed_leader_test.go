@@ -133,3 +133,26 @@ func TestProposalOfEndedTermIsNeitherAcknowledgedNorRepeated(t *testing.T) {
 	require.Equal(t, "successor", f.getCell(leftRow))
 	f.workload.verifyReplicas()
 }
+
+// Failure: a deposed leader that has missed an observer's removal confirms its
+// registration, and the successor notifies it of nothing.
+func TestDeposedLeaderConfirmsNoRegistration(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	newRegistration := func() *pb.Request {
+		column := &pb.ObservedColumn{Observer: "removed", TablePrefix: []byte("other:"), Column: []byte("c")}
+		return &pb.Request{Start: []byte("other:"), End: []byte("other;"), Body: &pb.Request_Observe{Observe: column}}
+	}
+	require.NoError(t, f.callRow(leftRow, newRegistration()))
+	deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
+	deposedID := f.getStoreID(deposed)
+	f.hideFromClient(deposed)
+	f.retryUntilSuccess("remove the observer", func() error { return f.client.Unsubscribe(f.ctx, "removed") })
+
+	result := startCall(func() error {
+		_, err := f.callStore(deposedID, newRegistration())
+		return err
+	})
+	f.waitForHeartbeats(firstShardID, deposed)
+	reconnect()
+	requireFailure(t, pb.Failure_WRONG_STORE, <-result)
+}
