@@ -38,4 +38,4 @@ A gRPC message cost 250 µs of CPU as a lone unary call, 108 µs alone on a stre
 
 ## Not built
 
-Read locks, and reads from followers. With three stores every store leads a third of the shards, so follower reads would only shorten the stall of a failover.
+Reads from followers. With three stores every store leads a third of the shards, so follower reads would only shorten the stall of a failover.

@@ -21,7 +21,8 @@ import (
 
 const usage = `Usage: referringdomains -coordinators ADDRESSES COMMAND
 
-  work          register the view, backfill it and keep it current
+  register      add the view, and start its backfill
+  work          keep it current
   wait          return once the view reflects every page ingested so far
   count DOMAIN  print the number of domains that link to DOMAIN
   list DOMAIN   print those domains, each with its number of linking pages
@@ -63,10 +64,9 @@ func runCommand(ctx context.Context, config client.Config, arguments []string, o
 	}
 	v := newView(index)
 	switch command, argumentCount := arguments[0], len(arguments)-1; {
+	case command == "register" && argumentCount == 0:
+		return observer.Register(ctx, cluster, v.pageObserver, v.pairObserver)
 	case command == "work" && argumentCount == 0:
-		if err := observer.Register(ctx, cluster, v.pageObserver, v.pairObserver); err != nil {
-			return err
-		}
 		return observer.Run(ctx, cluster, observer.Options{}, v.pageObserver, v.pairObserver)
 	case command == "wait" && argumentCount == 0:
 		_, err := v.waitForPages(ctx, cluster)

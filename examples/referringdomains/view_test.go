@@ -14,7 +14,6 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/linkindex"
-	"github.com/cutwater/cutwater/observer"
 )
 
 // fixture is a link index with its worker, to which a test adds the view.
@@ -101,7 +100,7 @@ func TestCommandsFollowChangesAndDeletions(t *testing.T) {
 	f.writePage("https://blog.a.com/2", "https://target.org/")
 	f.writePage("https://b.com/", "https://target.org/x")
 	f.cluster.WaitForObserver(f.index.Observer())
-	require.NoError(t, observer.Register(t.Context(), f.cluster.NewClient(), f.pageObserver))
+	f.runCommand("register")
 	_, err := f.tryCommand("count", "target.org")
 	require.ErrorContains(t, err, "the backfill is incomplete")
 	stopWorker := f.startViewWorker()
