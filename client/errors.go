@@ -39,7 +39,7 @@ var (
 // from the call, so that the same call may succeed later.
 func IsTransient(err error) bool {
 	return errors.Is(err, ErrConflict) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable) ||
-		errors.Is(err, ErrUndetermined) || errors.Is(err, ErrSnapshotTooOld)
+		errors.Is(err, ErrUndetermined) || errors.Is(err, ErrSnapshotTooOld) || errors.Is(err, ErrIncompatibleCluster)
 }
 
 // maxPrintedKeys is how many of its Keys the message of a ConflictError has.
