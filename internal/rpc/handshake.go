@@ -62,16 +62,13 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	if err := h.checkServer(raw); err != nil {
 		return nil, nil, err
 	}
-	if !h.greeting.UsesTLS {
-		return h.TransportCredentials.ClientHandshake(ctx, "", raw)
+	connection, info, err = h.TransportCredentials.ClientHandshake(ctx, h.serverName, raw)
+	if err == nil && h.greeting.UsesTLS {
+		// The first greeting is not authenticated. Besides, in TLS 1.3 a client learns
+		// only from a read that its certificate was refused.
+		err = h.checkServer(connection)
 	}
-	batcher := &recordBatcher{Conn: raw}
-	if connection, info, err = h.TransportCredentials.ClientHandshake(ctx, h.serverName, batcher); err != nil {
-		return nil, nil, err
-	}
-	// The first greeting is not authenticated. Besides, in TLS 1.3 a client learns
-	// only from a read that its certificate was refused.
-	return batchedConnection{connection, batcher}, info, h.checkServer(connection)
+	return connection, info, err
 }
 
 func (h *handshaker) checkServer(connection net.Conn) error {
@@ -93,14 +90,11 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (connection net.Conn, info cr
 	if err := errors.Join(h.greeting.checkPeer(peer), h.greeting.send(raw)); err != nil {
 		return nil, nil, err
 	}
-	if !h.greeting.UsesTLS {
-		return h.TransportCredentials.ServerHandshake(raw)
+	connection, info, err = h.TransportCredentials.ServerHandshake(raw)
+	if err == nil && h.greeting.UsesTLS {
+		err = h.greeting.send(connection)
 	}
-	batcher := &recordBatcher{Conn: raw}
-	if connection, info, err = h.TransportCredentials.ServerHandshake(batcher); err != nil {
-		return nil, nil, err
-	}
-	return batchedConnection{connection, batcher}, info, h.greeting.send(connection)
+	return connection, info, err
 }
 
 // finishHandshake returns err, marked and logged if it is a refusal.
