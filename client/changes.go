@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"strings"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -32,8 +32,8 @@ type Change struct {
 // Applied to the snapshot at since, they give this snapshot. rows.Limit is ignored.
 //
 // It fails with ErrSnapshotTooOld once garbage collection has passed since, and ends
-// after yielding an error. Its memory does not depend on the number of changes, which
-// share blocks of memory: clone what is kept for long.
+// after yielding an error. Its memory does not depend on the number of changes, whose
+// values share blocks of memory: clone what is kept for long.
 func (s *Snapshot) ScanChanges(ctx context.Context, rows Range, since Timestamp) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		for page, err := range s.ScanChangePages(ctx, rows, since) {
@@ -41,8 +41,8 @@ func (s *Snapshot) ScanChanges(ctx context.Context, rows Range, since Timestamp)
 				yield(Change{}, err)
 				return
 			}
-			for change := range page.All() {
-				if !yield(*change, nil) {
+			for row, change := range page.All() {
+				if !yield(Change{Key: change.GetKey(row), First: change.First, Last: change.Last, Delta: slices.Clone(change.Delta)}, nil) {
 					return
 				}
 			}
@@ -77,22 +77,21 @@ func (s *Snapshot) ScanChangePages(ctx context.Context, rows Range, since Timest
 	}
 }
 
-// All yields the changes of the page, in one Change that it overwrites. A copy of that
-// stays valid.
-func (p ChangePage) All() iter.Seq[*Change] {
-	return func(yield func(*Change) bool) {
-		var decoder changeDecoder
+// All yields each change of the page with its row, and allocates nothing for it: the
+// Change has no Row, and it, its Delta and the row are valid only until the next.
+func (p ChangePage) All() iter.Seq2[[]byte, *Change] {
+	return func(yield func([]byte, *Change) bool) {
+		var delta mvcc.Vector
 		change := &Change{Key: Key{Table: p.table}}
 		for rowKey, mutations := range p.changes.All() {
-			change.Row = decoder.copyRow(rowKey[len(p.table)+1:])
-			hasChange := false
+			row, hasChange := rowKey[len(p.table)+1:], false
 			for mutation := range mutations.All() {
 				write, isSameColumn := Write{Value: mutation.Value, IsDelete: mutation.Operation == mvcc.OperationDelete}, change.Column == string(mutation.Column)
 				if hasChange && isSameColumn && mutation.WritesCell() {
 					change.Last = write
 					continue
 				}
-				if hasChange && !yield(change) {
+				if hasChange && !yield(row, change) {
 					return
 				}
 				if hasChange = true; !isSameColumn {
@@ -101,40 +100,18 @@ func (p ChangePage) All() iter.Seq[*Change] {
 				if mutation.WritesCell() {
 					change.First, change.Last, change.Delta = write, write, nil
 				} else {
-					change.First, change.Last, change.Delta = Write{}, Write{}, decoder.decodeDelta(mutation.Value)
+					delta = delta[:0].AddEncoded(mutation.Value)
+					change.First, change.Last, change.Delta = Write{}, Write{}, delta
 				}
 			}
-			if !yield(change) {
+			if !yield(row, change) {
 				return
 			}
 		}
 	}
 }
 
-// changeDecoder holds the blocks that the rows and deltas of the next changes are allocated from.
-type changeDecoder struct {
-	rows   strings.Builder
-	deltas mvcc.Vector
-}
-
-// The lengths of those blocks.
-const rowBlockLength, deltaBlockLength = 8 << 10, 1 << 10
-
-func (d *changeDecoder) copyRow(row []byte) string {
-	if d.rows.Cap()-d.rows.Len() < len(row) {
-		d.rows.Reset()
-		d.rows.Grow(max(len(row), rowBlockLength))
-	}
-	d.rows.Write(row)
-	return d.rows.String()[d.rows.Len()-len(row):]
-}
-
-func (d *changeDecoder) decodeDelta(encoded []byte) []int64 {
-	// An element takes at least one byte.
-	if cap(d.deltas) < len(encoded) {
-		d.deltas = make(mvcc.Vector, 0, max(len(encoded), deltaBlockLength))
-	}
-	delta := d.deltas.AddEncoded(encoded)
-	d.deltas = delta[len(delta):]
-	return delta[:len(delta):len(delta)]
+// GetKey returns the key of a change that ChangePage.All yielded with row.
+func (c *Change) GetKey(row []byte) Key {
+	return Key{Table: c.Table, Row: string(row), Column: c.Column}
 }

@@ -113,8 +113,8 @@ func TestScanChangePagesCoversEachRowOnceInOrder(t *testing.T) {
 	nextIndex, pageCount := 0, 0
 	for page, err := range snapshot.ScanChangePages(t.Context(), client.Range{Table: "t"}, since) {
 		require.NoError(t, err)
-		for change := range page.All() {
-			require.Equal(t, formatRow(nextIndex), change.Row)
+		for row := range page.All() {
+			require.Equal(t, formatRow(nextIndex), string(row))
 			nextIndex++
 		}
 		if pageCount++; pageCount == 1 {

@@ -27,6 +27,13 @@ const (
 	LinkRemoved
 )
 
+// LinkChange is what happened to one link.
+type LinkChange struct {
+	Kind                   LinkChangeKind
+	Target, Source, Anchor []byte
+	Rel                    crawl.Rel
+}
+
 // ChangeQuery selects changes to the views. A view whose handler is nil is not read.
 type ChangeQuery struct {
 	// Domain, a result of Index.GetDomain, or URLPrefix, a normalized URL, restricts
@@ -41,8 +48,9 @@ type ChangeQuery struct {
 
 // ChangeHandlers receive the changes to each view.
 type ChangeHandlers struct {
-	OnLink  func(kind LinkChangeKind, link Inlink) error
-	OnCount func(target string, delta, total int64) error
+	// The arguments of OnLink and OnCount are valid only during the call, and must not be modified.
+	OnLink  func(*LinkChange) error
+	OnCount func(target []byte, delta, total int64) error
 	// OnCluster gets the new state of a cluster whose members changed. Size is zero
 	// if none is left.
 	OnCluster func(Cluster) error
@@ -161,26 +169,34 @@ func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, h
 		return err
 	}
 	var decoder inlinkDecoder
-	for change := range page.All() {
+	var link LinkChange
+	for row, change := range page.All() {
+		isValid, hasChanged := true, false
 		switch {
 		case change.Delta == nil && s.query.OnLink != nil:
-			var link Inlink
-			link, err = decoder.decodeLink(change.Key, change.Last)
-			if kind, hasChanged := classifyLinkChange(change); err == nil && hasChanged && s.isInDomain(link.Target) {
-				err = handlers.OnLink(kind, link)
+			link.Anchor, link.Rel, isValid = decoder.readLink(aliasString(row), change.Column, change.Last)
+			if link.Kind, hasChanged = classifyLinkChange(change); isValid && hasChanged && s.isTargetInDomain(&decoder) {
+				link.Target, link.Source = decoder.target, decoder.source
+				err = handlers.OnLink(&link)
 			}
 		case change.Delta != nil && s.query.OnCount != nil:
-			var delta InlinkCount
-			delta, err = decoder.decodeCount(client.Counter{Key: change.Key, Values: change.Delta})
-			if total := totals.takeNext(); err == nil && s.isInDomain(delta.Target) {
-				err = handlers.OnCount(delta.Target, delta.Count, total.GetValue(0))
+			total := totals.takeNext()
+			if isValid = decoder.readCount(aliasString(row), change.Column, change.Delta); isValid && s.isTargetInDomain(&decoder) {
+				err = handlers.OnCount(decoder.target, change.Delta[0], total.GetValue(0))
 			}
+		}
+		if !isValid {
+			err = &MalformedRowError{Key: change.GetKey(row)}
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *changeScan) isTargetInDomain(decoder *inlinkDecoder) bool {
+	return s.query.Domain == "" || s.isInDomain(decoder.getTargetText())
 }
 
 // classifyLinkChange infers from the first write whether the link existed before it:
@@ -202,8 +218,8 @@ func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, h
 	if err != nil {
 		return err
 	}
-	for change := range page.All() {
-		delta, err := decodeDomainCounter(client.Counter{Key: change.Key, Values: change.Delta})
+	for row, change := range page.All() {
+		delta, err := decodeDomainCounter(client.Counter{Key: change.GetKey(row), Values: change.Delta})
 		if err == nil {
 			err = handlers.OnDomain(delta, newDomainSummary(delta.Domain, totals.takeNext()))
 		}
@@ -215,8 +231,8 @@ func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, h
 }
 
 func (s *changeScan) visitPages(_ context.Context, page client.ChangePage, handlers ChangeHandlers) error {
-	for change := range page.All() {
-		version, err := decodePageCell(client.Cell{Key: change.Key, Value: change.Last.Value})
+	for row, change := range page.All() {
+		version, err := decodePageCell(client.Cell{Key: change.GetKey(row), Value: change.Last.Value})
 		if err == nil && s.isInDomain(version.URL) {
 			err = handlers.OnPage(version)
 		}
@@ -236,9 +252,9 @@ func (s *changeScan) readTotals(ctx context.Context, page client.ChangePage, isS
 		return nil, nil
 	}
 	var keys []client.Key
-	for change := range page.All() {
+	for row, change := range page.All() {
 		if change.Delta != nil {
-			keys = append(keys, change.Key)
+			keys = append(keys, change.GetKey(row))
 		}
 	}
 	return s.snapshot.BatchSum(ctx, keys)

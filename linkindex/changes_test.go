@@ -51,14 +51,16 @@ func setRow[Key comparable, Row any](rows map[Key]Row, key Key, row Row, exists 
 
 // addHandlers makes query apply every view's changes to c, and check them against it.
 func (c viewCopy) addHandlers(t *testing.T, query ChangeQuery) ChangeQuery {
-	query.OnLink = func(kind LinkChangeKind, link Inlink) error {
+	query.OnLink = func(change *LinkChange) error {
+		kind, link := change.Kind, Inlink{Target: string(change.Target), Source: string(change.Source), Anchor: string(change.Anchor), Rel: change.Rel}
 		key := [2]string{link.Target, link.Source}
 		_, exists := c.links[key]
 		require.Equal(t, kind != LinkAdded, exists, "link %v of kind %d", key, kind)
 		setRow(c.links, key, link, kind != LinkRemoved)
 		return nil
 	}
-	query.OnCount = func(target string, delta, total int64) error {
+	query.OnCount = func(targetBytes []byte, delta, total int64) error {
+		target := string(targetBytes)
 		require.NotZero(t, delta)
 		count := c.counts[target] + delta
 		require.True(t, !query.ReadsTotals || total == count, "total of %s is %d, expected %d", target, total, count)

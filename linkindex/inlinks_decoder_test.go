@@ -20,11 +20,11 @@ func TestInlinkDecoderShortcutsMatchKeyDecoding(t *testing.T) {
 			targetKey := hosts.Draw(t, "host") + starts.Draw(t, "start") + generateText("a", "b", "/").Draw(t, "path")
 			decoder.decodeTarget(targetKey)
 			target, isValid := decodeURLKey(targetKey)
-			require.Equal(t, []any{target, isValid}, []any{decoder.target, decoder.isTargetValid}, "target key %q", targetKey)
+			require.Equal(t, []any{target, isValid}, []any{string(decoder.target), decoder.isTargetValid}, "target key %q", targetKey)
 			relative := string(rapid.ByteRange(otherHostMarker, sameHostMarker+5).Draw(t, "marker")) + generateText("a", "b", "/", "s/", "h/", "\x00").Draw(t, "rest")
 			expected, isExpectedValid := decodeURLKey(decodeRelativeSourceKey(targetKey, relative))
-			source, isValid := decoder.decodeSource(relative)
-			require.Equal(t, []any{expected, isExpectedValid}, []any{source, isValid}, "relative key %q of %q", relative, targetKey)
+			isValid = decoder.decodeSource(relative)
+			require.Equal(t, []any{expected, isExpectedValid}, []any{string(decoder.source), isValid}, "relative key %q of %q", relative, targetKey)
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-const watchBufferBytes = 64 << 10
+const watchBufferBytes = 256 << 10
 
 func newWatchCommand() *cobra.Command {
 	options := api.ChangeOptions{Interval: api.DefaultChangeInterval}
@@ -79,15 +79,15 @@ func watchChanges(ctx context.Context, connection *connection, options api.Chang
 		}
 	}
 	watcher := connection.gateway.NewWatcher(options)
-	var buffer []byte
 	for isDone := false; !isDone && err == nil; {
 		// An attempt that delivers a line counts as a success, so --retry-timeout bounds each outage.
 		isDone, err = callGateway(ctx, connection, func(ctx context.Context) (bool, error) {
 			hasProgressed := false
-			err := watcher.ReadLines(ctx, func(line []byte, isCheckpoint bool) (err error) {
+			err := watcher.ReadLines(ctx, func(line []byte, isCheckpoint bool) error {
 				hasProgressed = true
-				if buffer, err = appendLine(buffer[:0], line); err == nil {
-					_, err = output.Write(buffer)
+				text, err := appendLine(output.AvailableBuffer(), line)
+				if err == nil {
+					_, err = output.Write(text)
 				}
 				if err == nil && isCheckpoint {
 					err = output.Flush()

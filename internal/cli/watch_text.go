@@ -15,11 +15,11 @@ type eventFormatter struct {
 	hasCheckpoint bool
 
 	// These describe the current event. totals has the numbers that precede its delta.
-	text        []byte
-	eventType   string
-	totals      []int64
-	isEmpty     bool
-	deltaLength int
+	text                  []byte
+	isBegin, isCheckpoint bool
+	totals                []int64
+	isEmpty               bool
+	deltaLength           int
 }
 
 // appendText omits the starts of batches, and the checkpoints of empty batches but the first.
@@ -29,10 +29,10 @@ func (f *eventFormatter) appendText(buffer, line []byte) ([]byte, error) {
 	if err := f.decoder.ObjBytes(f.appendField); err != nil {
 		return buffer, fmt.Errorf("decode event %.200q: %w", line, err)
 	}
-	if len(f.text) == len(buffer) || f.eventType == api.EventBegin || (f.isEmpty && f.hasCheckpoint) {
+	if len(f.text) == len(buffer) || f.isBegin || (f.isEmpty && f.hasCheckpoint) {
 		return buffer, nil
 	}
-	f.hasCheckpoint = f.hasCheckpoint || f.eventType == api.EventCheckpoint
+	f.hasCheckpoint = f.hasCheckpoint || f.isCheckpoint
 	f.text[len(f.text)-1] = '\n'
 	return f.text, nil
 }
@@ -41,8 +41,9 @@ func (f *eventFormatter) appendField(decoder *jx.Decoder, name []byte) (err erro
 	var number int64
 	switch string(name) {
 	case "type":
-		f.eventType, err = decoder.Str()
-		f.text = append(f.text, escapeText(f.eventType)...)
+		start := len(f.text)
+		err = f.appendString(decoder)
+		f.isBegin, f.isCheckpoint = string(f.text[start:]) == api.EventBegin, string(f.text[start:]) == api.EventCheckpoint
 	case "target", "source", "anchor", "content_hash", "canonical_url", "domain", "url", "fetched_at", "redirect_to", "checkpoint":
 		err = f.appendString(decoder)
 	case "rel":

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -15,6 +16,8 @@ type eventEncoder struct {
 	ctx       context.Context
 	hasTotals bool
 	buffer    []byte
+	// targetField is the encoding of target.
+	target, targetField []byte
 	// chunks receives whole lines. Once it is closed, eventCount and err are final.
 	chunks     chan []byte
 	eventCount int64
@@ -62,20 +65,30 @@ func (e *eventEncoder) encodePart(part linkindex.ChangePart) {
 	}
 }
 
-func (e *eventEncoder) addLink(kind linkindex.LinkChangeKind, link linkindex.Inlink) error {
-	switch kind {
+func (e *eventEncoder) addLink(link *linkindex.LinkChange) error {
+	switch link.Kind {
 	case linkindex.LinkAdded:
-		return e.addEvent(appendRowEvent(e.buffer, api.EventLinkAdded, appendInlinkLine, link))
+		line := e.appendTarget(`{"type":"`+api.EventLinkAdded+`"`, link.Target)
+		return e.addEvent(appendLinkFields(line, link.Source, link.Anchor, link.Rel))
 	case linkindex.LinkChanged:
-		return e.addEvent(appendRowEvent(e.buffer, api.EventLinkChanged, appendInlinkLine, link))
+		line := e.appendTarget(`{"type":"`+api.EventLinkChanged+`"`, link.Target)
+		return e.addEvent(appendLinkFields(line, link.Source, link.Anchor, link.Rel))
 	default:
-		line := appendStringField(e.buffer, `{"type":"`+api.EventLinkRemoved+`","target":`, link.Target)
+		line := e.appendTarget(`{"type":"`+api.EventLinkRemoved+`"`, link.Target)
 		return e.addEvent(append(appendStringField(line, `,"source":`, link.Source), "}\n"...))
 	}
 }
 
-func (e *eventEncoder) addCount(target string, delta, total int64) error {
-	line := appendStringField(e.buffer, `{"type":"`+api.EventCount+`","target":`, target)
+// appendTarget returns e.buffer with the start of a line. Consecutive events share the encoding of their target.
+func (e *eventEncoder) appendTarget(typeField string, target []byte) []byte {
+	if !bytes.Equal(target, e.target) {
+		e.target, e.targetField = append(e.target[:0], target...), appendStringField(e.targetField[:0], `,"target":`, target)
+	}
+	return append(append(e.buffer, typeField...), e.targetField...)
+}
+
+func (e *eventEncoder) addCount(target []byte, delta, total int64) error {
+	line := e.appendTarget(`{"type":"`+api.EventCount+`"`, target)
 	if e.hasTotals {
 		line = appendNumberField(line, `,"count":`, total)
 	}

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 
 	"github.com/go-faster/jx"
 
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -33,26 +35,33 @@ func (e *lineEncoder[Row]) flushRows() error {
 }
 
 // appendStringField appends prefix, which ends in a field name, and value.
-func appendStringField(line []byte, prefix, value string) []byte {
+func appendStringField[Text string | []byte](line []byte, prefix string, value Text) []byte {
 	line = append(line, prefix...)
-	if quoted := append(append(line, '"'), value...); isPlainText(quoted[len(line)+1:]) {
+	quoted := append(append(line, '"'), value...)
+	if isPlainText(quoted[len(line)+1:]) {
 		return append(quoted, '"')
 	}
 	writer := jx.Writer{Buf: line}
-	writer.Str(value)
+	writer.Str(string(value))
 	return writer.Buf
 }
 
-// isPlainText reports, eight bytes at a time, whether text has that many and none is
-// a control character, a quotation mark or a backslash.
+// isPlainText reports, eight bytes at a time, whether text has no control character,
+// quotation mark or backslash.
 func isPlainText(text []byte) bool {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	var borrows uint64
-	for start := 0; start < len(text) && len(text) >= 8; start += 8 {
-		word := binary.LittleEndian.Uint64(text[min(start, len(text)-8):])
-		borrows |= ((word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)) &^ word
+	if len(text) < 8 {
+		return !slices.ContainsFunc(text, func(character byte) bool { return character < ' ' || character == '"' || character == '\\' })
 	}
-	return len(text) >= 8 && borrows&highBits == 0
+	findSpecial := func(word uint64) uint64 {
+		// The first term finds the control characters and the quotation mark.
+		return (((word ^ 2*ones) - '!'*ones) | ((word ^ '\\'*ones) - ones)) &^ word
+	}
+	borrows := findSpecial(binary.LittleEndian.Uint64(text[len(text)-8:]))
+	for ; len(text) > 8; text = text[8:] {
+		borrows |= findSpecial(binary.LittleEndian.Uint64(text))
+	}
+	return borrows&highBits == 0
 }
 
 func appendNumberField(line []byte, prefix string, value int64) []byte {
@@ -66,12 +75,16 @@ func appendInlinkCountLine(line []byte, count linkindex.InlinkCount) []byte {
 }
 
 func appendInlinkLine(line []byte, link linkindex.Inlink) []byte {
-	line = appendStringField(line, `{"target":`, link.Target)
-	line = appendStringField(line, `,"source":`, link.Source)
-	line = appendStringField(line, `,"anchor":`, link.Anchor)
+	return appendLinkFields(appendStringField(line, `{"target":`, link.Target), link.Source, link.Anchor, link.Rel)
+}
+
+// appendLinkFields appends the rest of a link's line after its target.
+func appendLinkFields[Text string | []byte](line []byte, source, anchor Text, rel crawl.Rel) []byte {
+	line = appendStringField(line, `,"source":`, source)
+	line = appendStringField(line, `,"anchor":`, anchor)
 	line = append(line, `,"rel":[`...)
 	separator := ""
-	for _, name := range link.Rel.ListNames() {
+	for _, name := range rel.ListNames() {
 		line, separator = appendStringField(line, separator, name), ","
 	}
 	return append(line, "]}\n"...)

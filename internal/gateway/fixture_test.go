@@ -33,7 +33,7 @@ type testGateway struct {
 }
 
 // startInBackground runs run until stop is called or the test ends.
-func startInBackground(t *testing.T, run func(context.Context) error) (stop func()) {
+func startInBackground(t testing.TB, run func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- run(ctx) }()
@@ -73,7 +73,7 @@ func startGateway(t *testing.T, cluster *clustertest.Cluster, limits ingestLimit
 	return gateway
 }
 
-func openTestIndex(t *testing.T, cluster *clustertest.Cluster) (*client.Client, *linkindex.Index) {
+func openTestIndex(t testing.TB, cluster *clustertest.Cluster) (*client.Client, *linkindex.Index) {
 	t.Helper()
 	clusterClient := cluster.NewClient()
 	index, err := linkindex.Open(t.Context(), clusterClient)
@@ -81,7 +81,7 @@ func openTestIndex(t *testing.T, cluster *clustertest.Cluster) (*client.Client, 
 	return clusterClient, index
 }
 
-func startWorker(t *testing.T, cluster *clustertest.Cluster) (stop func()) {
+func startWorker(t testing.TB, cluster *clustertest.Cluster) (stop func()) {
 	t.Helper()
 	clusterClient, index := openTestIndex(t, cluster)
 	return startInBackground(t, func(ctx context.Context) error {

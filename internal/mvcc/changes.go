@@ -3,17 +3,21 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 )
 
 const (
-	minChangeBufferBytes = 4 << 10
+	// maxPooledChangeBytes keeps the buffers of unusually large rows out of the pool.
+	maxPooledChangeBytes = 1 << 20
 	maxSplitRows         = 64
 )
+
+// changeBufferPool lets a scan allocate its result once, at its final size.
+var changeBufferPool = sync.Pool{New: func() any { return new(Batch) }}
 
 // ChangeOptions selects the versions that ScanChanges reads.
 type ChangeOptions struct {
@@ -40,6 +44,15 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 	if options.Since == options.Until {
 		return nil, nil, nil
 	}
+	buffer := changeBufferPool.Get().(*Batch)
+	*buffer, resumeRow, splitRows = r.appendChanges((*buffer)[:0], options)
+	if changes = slices.Clone(*buffer); cap(*buffer) <= maxPooledChangeBytes {
+		changeBufferPool.Put(buffer)
+	}
+	return changes, resumeRow, splitRows
+}
+
+func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, resumeRow []byte, splitRows [][]byte) {
 	var column, rowPrefix, row, previousRow []byte
 	if len(options.Column) > 0 {
 		column = appendEscaped(nil, options.Column)
@@ -47,10 +60,6 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 	var scan changeScan
 	finishRow := func() {
 		if len(scan.mutations) > 0 {
-			// Quadrupling copies far less than append's growth by a quarter.
-			if cap(changes)-len(changes) < len(rowPrefix)+len(scan.mutations)+2*binary.MaxVarintLen32 {
-				changes = slices.Grow(changes, min(3*len(changes), options.MaxBytes-len(changes))+minChangeBufferBytes)
-			}
 			row = appendUnescaped(row[:0], rowPrefix[1:len(rowPrefix)-1])
 			changes, scan.mutations = changes.Append(previousRow, row, scan.mutations), scan.mutations[:0]
 			row, previousRow = previousRow, row

@@ -146,12 +146,11 @@ func cutEscaped(key []byte) (text, rest []byte) {
 // appendUnescaped inverts appendEscaped. escaped has no terminator.
 func appendUnescaped(text, escaped []byte) []byte {
 	for {
-		before, after, found := bytes.Cut(escaped, []byte{1})
-		text = append(text, before...)
-		if !found {
-			return text
+		index := bytes.IndexByte(escaped, 1)
+		if index < 0 {
+			return append(text, escaped...)
 		}
-		text, escaped = append(text, after[0]-1), after[1:]
+		text, escaped = append(append(text, escaped[:index]...), escaped[index+1]-1), escaped[index+2:]
 	}
 }
 

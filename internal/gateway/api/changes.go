@@ -7,12 +7,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/cutwater/cutwater/client"
 )
@@ -115,13 +116,13 @@ type Watcher struct {
 
 type lineDigest struct {
 	lineCount int64
-	checksum  uint32
+	checksum  uint64
 }
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
-
+// addLine multiplies the checksum, so that it depends on the order of the lines.
 func (d *lineDigest) addLine(line []byte) {
-	d.lineCount, d.checksum = d.lineCount+1, crc32.Update(d.checksum, checksumTable, line)
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	d.lineCount, d.checksum = d.lineCount+1, d.checksum*oddMultiplier+xxh3.Hash(line)
 }
 
 // NewWatcher returns a Watcher that has not connected yet.
