@@ -26,7 +26,7 @@ const (
 var requiredChecks = []string{
 	history.CheckSnapshotRead, history.CheckCounterSum, history.CheckWriteConflict, history.CheckBankTotal, history.CheckTimestampOrder,
 	history.CheckExactlyOnce, history.CheckWatermark, workload.CheckIngest, workload.CheckQueryAfterWait, workload.CheckVerify,
-	workload.CheckFinalViews, checkReplicas,
+	workload.CheckFinalViews, workload.CheckFeedBatch, workload.CheckFeedExport, checkReplicas,
 }
 
 // totals has counts by section and by name.

@@ -48,6 +48,7 @@ type run struct {
 	recorder   *history.Recorder
 	storage    *workload.Storage
 	crawl      *workload.Crawl
+	feed       *workload.FeedConsumer
 	lastStatus atomic.Pointer[pb.ClusterStatus]
 
 	mutex       sync.Mutex
@@ -90,6 +91,7 @@ func (r *run) execute() (err error) {
 	defer gateway.Close()
 	r.storage = &workload.Storage{Client: r.client, Recorder: r.recorder}
 	r.crawl = &workload.Crawl{Gateway: gateway, Recorder: r.recorder, Directory: r.directory}
+	r.feed = &workload.FeedConsumer{Crawl: r.crawl, Retention: retention}
 
 	for _, phase := range []func() error{r.startCluster, r.injectFaultsUnderLoad, r.recordFinalState} {
 		if r.failOnError(phase()); r.ctx.Err() != nil {
@@ -131,6 +133,7 @@ func (r *run) injectFaultsUnderLoad() error {
 	defer stopCrawl()
 	defer stopLoad()
 	load.Go(func() { r.crawl.Run(crawlContext, loadContext, r.seed) })
+	load.Go(func() { r.feed.Run(loadContext) })
 
 	plan := newSchedule(r.seed, r.duration, r.cluster.layout)
 	r.failOnError(os.WriteFile(filepath.Join(r.directory, "schedule.txt"), []byte(plan.String()), 0o644))
@@ -185,6 +188,7 @@ func (r *run) terminateProcesses(roles ...role) error {
 
 func (r *run) recordFinalState() error {
 	for _, step := range []func() error{
+		func() error { return r.waitForProgress("compare the feed's copy with an export", r.feed.RunSession) },
 		func() error { return r.waitForProgress("wait for the observers", r.storage.WaitForObservers) },
 		func() error {
 			ctx, cancel := r.withProgressTimeout()
