@@ -119,6 +119,7 @@ func (r *repairRound) correctCells(ctx context.Context, transaction client.ReadW
 		}
 		if row.id.view == ViewInlinks {
 			key, _ = inlinks.buildKeys(encodeURLKey(row.id.subkey), row.id.key)
+			key.Row = strings.Clone(key.Row)
 		}
 		keys = append(keys, key, client.Key{Table: pageTable, Row: pageRow, Column: indexedColumn})
 	}
