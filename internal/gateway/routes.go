@@ -140,7 +140,7 @@ func listRoutes() []route {
 		{get, "/v1/page", read, (*service).handlePage, reading("url"), queryTimeout, queries},
 		{post, "/v1/lookup", read, (*service).handleLookup, reading(), queryTimeout, lookups},
 		{get, "/v1/export/{file}", read, (*service).handleExport, reading(), 0, newScanLimit("export streams", 40, 24<<20)},
-		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newScanLimit("change feeds", 64, 8<<20)},
+		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newScanLimit("change feeds", 64, 16<<20)},
 		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, newScanLimit("verifications", 4, 64<<20)},
 		{post, "/v1/repair", admin, (*service).handleRepair, []string{"replicas"}, 0, newScanLimit("repairs", 2, 64<<20)},
 		{post, "/v1/backup/begin", admin, (*service).handleBeginBackup, nil, backupTimeout, backups},
