@@ -33,14 +33,14 @@ func (p *Parser) decodeLinkObject() (crawl.Link, error) {
 	var link crawl.Link
 	hasURL := false
 	err := p.scanner.readList('}', func() error {
-		name, err := p.scanner.readFieldName()
+		name, err := p.readLinkFieldName()
 		if err != nil {
 			return err
 		}
 		if p.scanner.peekByte() == 'n' {
 			return p.scanner.skipValue()
 		}
-		switch string(name) {
+		switch name {
 		case "url":
 			hasURL = true
 			link.URL, err = p.decodeString("links[].url")
@@ -60,8 +60,26 @@ func (p *Parser) decodeLinkObject() (crawl.Link, error) {
 	return link, err
 }
 
+// readLinkFieldName matches the usual spellings before it scans a string. The result
+// may alias the line.
+func (p *Parser) readLinkFieldName() (string, error) {
+	switch s := &p.scanner; {
+	case s.skipText(`"url":`):
+		return "url", nil
+	case s.skipText(`"anchor":`):
+		return "anchor", nil
+	case s.skipText(`"rel":`):
+		return "rel", nil
+	}
+	name, err := p.scanner.readFieldName()
+	return unsafe.String(unsafe.SliceData(name), len(name)), err
+}
+
 // decodeRel accepts a list of names, or one string as in an HTML attribute.
 func (p *Parser) decodeRel() (crawl.Rel, error) {
+	if p.scanner.skipText("[]") {
+		return 0, nil
+	}
 	if p.scanner.peekByte() != '[' {
 		names, err := p.decodeString("links[].rel")
 		return crawl.ParseRel(names), err

@@ -37,6 +37,15 @@ func (s *scanner) skipByte(expected byte) bool {
 	return true
 }
 
+// skipText consumes text if it is next, without any whitespace.
+func (s *scanner) skipText(text string) bool {
+	if len(s.unread) < len(text) || string(s.unread[:len(text)]) != text {
+		return false
+	}
+	s.unread = s.unread[len(text):]
+	return true
+}
+
 // readRaw validates and returns the next value.
 func (s *scanner) readRaw() (jx.Raw, error) {
 	s.peekByte()

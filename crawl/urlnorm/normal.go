@@ -77,11 +77,14 @@ func skipNormalOrigin(url string) (rest string, ok bool) {
 // that depends on the bytes.
 func isPlain(text string) bool {
 	classes := uint8(classPlain)
-	for ; len(text) >= 4; text = text[4:] {
-		classes &= byteClasses[text[0]] & byteClasses[text[1]] & byteClasses[text[2]] & byteClasses[text[3]]
+	if len(text) < 8 {
+		return skipClass(text, 0, classPlain) == len(text)
 	}
-	for index := range len(text) {
-		classes &= byteClasses[text[index]]
+	// The last eight bytes overlap those before, in place of a loop over the remainder.
+	for start, last := 0, len(text)-8; start < len(text); start += 8 {
+		word := text[min(start, last):][:8]
+		classes &= byteClasses[word[0]] & byteClasses[word[1]] & byteClasses[word[2]] & byteClasses[word[3]] &
+			byteClasses[word[4]] & byteClasses[word[5]] & byteClasses[word[6]] & byteClasses[word[7]]
 	}
 	return classes != 0
 }
