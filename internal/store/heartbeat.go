@@ -145,8 +145,8 @@ func (h *heartbeater) getLeaderlessSince() map[*replica]time.Time {
 
 func (l *leader) newReport() *pb.ShardReport {
 	state := l.replica.state.Load()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
 	return &pb.ShardReport{
 		Shard: state.Shard, Term: l.term, ByteCount: l.replica.tree.GetStatus().Total.ByteCount,
 		Load: l.load.rowsPerSecond, IsLoadUnknown: !l.load.isMeasured,

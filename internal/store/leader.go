@@ -44,18 +44,23 @@ type leader struct {
 	isAdvancingStable, isRollingUp, isScanning, isBackfilling atomic.Bool
 	latches                                                   latchTable
 
-	mutex           sync.Mutex
+	// readMutex is all that a read at the stable timestamp needs, so it does not wait
+	// while the locks of a large transaction are added or released. It is taken after mutex.
+	readMutex sync.Mutex
+	// stableTimestamp is written with both mutexes held.
 	stableTimestamp uint64
 	// stableSums has long sums at stableTimestamp, where they cannot change. A hot
 	// counter has thousands of deltas above its last rollup.
-	stableSums    map[counterAddress]*pb.Cell
+	stableSums map[counterAddress]*pb.Cell
+	rollups    map[counterAddress]struct{}
+	load       loadMeter
+
+	mutex         sync.Mutex
 	locks         lockIndex
 	history       commitHistory
 	notifications map[string]*notificationQueue
 	// observedColumns follows the state together with notifications.
 	observedColumns []*pb.ObservedColumn
-	rollups         map[counterAddress]struct{}
-	load            loadMeter
 }
 
 func newLeader(r *replica, term uint64) *leader {

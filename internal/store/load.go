@@ -159,7 +159,7 @@ func (l *leader) sampleWrites(lock *mvcc.Lock) {
 			}
 		}
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
 	l.load.record(requestLoad+lock.RowCount+len(lock.Rows)/bytesPerLoad, func(index int) []byte { return samples[index%len(samples)] })
 }

@@ -24,6 +24,8 @@ func (l *leader) maintain(now time.Time) {
 	if !isRestoring(state) {
 		l.startBackfill()
 	}
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
 	l.load.update(now, byteCount, l.store)
 	if len(l.rollups) > 0 && l.stableTimestamp != 0 {
 		l.startJob(&l.isRollingUp, l.writeRollups)
@@ -44,8 +46,8 @@ type counterAddress struct{ row, column string }
 
 // requestRollup notes a counter that has, or may have, many deltas.
 func (l *leader) requestRollup(row, column []byte) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
 	if len(l.rollups) < maxPendingRollups {
 		l.rollups[counterAddress{string(row), string(column)}] = struct{}{}
 	}
@@ -53,14 +55,14 @@ func (l *leader) requestRollup(row, column []byte) {
 
 // writeRollups records the sums of the requested counters at the stable timestamp.
 func (l *leader) writeRollups() {
-	l.mutex.Lock()
+	l.readMutex.Lock()
 	var requested []*pb.Cell
 	for address := range l.rollups {
 		requested = append(requested, &pb.Cell{Row: []byte(address.row), Column: []byte(address.column)})
 	}
 	stable := l.stableTimestamp
 	l.rollups = map[counterAddress]struct{}{}
-	l.mutex.Unlock()
+	l.readMutex.Unlock()
 	command := &pb.MaintenanceCommand{ReadTimestamp: stable}
 	err := l.readEngine(l.shard.Start, l.shard.End, stable, func(reader *mvcc.Reader) {
 		for _, counter := range requested {

@@ -23,7 +23,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 	if err := validateRead(c, request); err != nil {
 		return nil, err
 	}
-	l.mutex.Lock()
+	l.readMutex.Lock()
 	stable := l.stableTimestamp
 	l.load.record(requestLoad+len(request.Keys), func(index int) []byte {
 		if len(request.Keys) == 0 {
@@ -31,7 +31,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		}
 		return request.Keys[index%len(request.Keys)].Row
 	})
-	l.mutex.Unlock()
+	l.readMutex.Unlock()
 	lockFreeTimestamp := max(stable, request.MinTimestamp)
 	response := &pb.ReadResponse{Timestamp: request.Timestamp}
 	if response.Timestamp == 0 {
@@ -83,8 +83,8 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 
 // findStableSum returns the cached sum of a counter at timestamp, or nil.
 func (l *leader) findStableSum(counter *pb.Cell, timestamp uint64) *pb.Cell {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
 	if timestamp != l.stableTimestamp {
 		return nil
 	}
@@ -94,8 +94,8 @@ func (l *leader) findStableSum(counter *pb.Cell, timestamp uint64) *pb.Cell {
 // storeStableSum caches sum, which must not be modified afterwards, while timestamp
 // is the stable timestamp.
 func (l *leader) storeStableSum(counter *pb.Cell, timestamp uint64, sum *pb.Cell) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
 	if timestamp == l.stableTimestamp && len(l.stableSums) < maxStableSums {
 		l.stableSums[counterAddress{string(counter.Row), string(counter.Column)}] = sum
 	}

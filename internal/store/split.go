@@ -41,8 +41,8 @@ func (l *leader) splitBySize() {
 		_ = l.split(row, false)
 		return
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
 	l.load.unsplittableBytes = byteCount + byteCount/2
 }
 

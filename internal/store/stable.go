@@ -81,6 +81,8 @@ func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
 		close(l.hasStable)
 	}
 	if timestamp = max(timestamp, 1); timestamp > l.stableTimestamp {
+		l.readMutex.Lock()
+		defer l.readMutex.Unlock()
 		l.stableTimestamp = timestamp
 		clear(l.stableSums)
 	}

@@ -152,9 +152,9 @@ func isSmallGet(request *pb.Request) bool {
 // runGets serves gets that have all arrived, with one confirmation of leadership.
 // Those that need none go first, so that they never wait for a quorum.
 func (l *leader) runGets(calls []call) {
-	l.mutex.Lock()
+	l.readMutex.Lock()
 	stable := l.stableTimestamp
-	l.mutex.Unlock()
+	l.readMutex.Unlock()
 	confirm := sync.OnceValue(l.confirmWithWrites)
 	for _, isAboveStable := range [...]bool{false, true} {
 		for _, c := range calls {
