@@ -10,6 +10,8 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // The events that the figures are computed from.
@@ -146,6 +148,8 @@ func (r *crawlRun) addEventMetrics(ctx context.Context) {
 			r.report.addMetric("event_"+name, "Events: "+name, float64(counts[name]), "")
 		}
 	}
+	r.load.classifyRetriedChanges(counts[pb.FormatObserverEvent(pb.EventNotifiedChanges, linkindex.ObserverName)])
+	r.report.addMetric("indexed_percent", "Changes indexed by a run of their own", min(100*float64(counts[eventProcessedRows])/r.countEffectiveChanges(), 100), "%")
 	// A run is needed if it clears a notification. A claim that is lost before its run
 	// begins counts too, so the figure is an upper bound.
 	runCount := float64(counts[eventClaimedRows] + counts[eventRepeatedRows])

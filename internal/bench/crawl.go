@@ -226,6 +226,7 @@ func (r *crawlRun) addLoadMetrics(ctx context.Context) error {
 	report.addMetric("elapsed_s", "Time, drain included", r.elapsed.Seconds(), "s")
 	report.addMetric("drain_s", "Drain time", r.drainTime.Seconds(), "s")
 	report.addMetric(metricChangesPerSecond, "Changes per second", changesPerSecond, "")
+	report.addMetric("acknowledged_per_s", "Changes per second, overtaken ones included", float64(r.load.acknowledgedCount.Load())/r.elapsed.Seconds(), "")
 	report.addMetric("link_changes_per_s", "Link changes per second", changesPerSecond*linkChangesPerChange, "")
 	report.addMetric("link_changes_per_change", "Link changes per change", linkChangesPerChange, "")
 	r.prober.freshness.addMetrics(report, "freshness", "Freshness")

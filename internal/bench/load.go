@@ -67,7 +67,10 @@ type load struct {
 	// unchangedCount counts the acknowledged changes that needed no write, because
 	// a later change to their page overtook them.
 	unchangedCount atomic.Int64
-	retryCount     atomic.Int64
+	// retriedUnchangedCount counts those that needed none in a retry. An earlier attempt
+	// may have written them.
+	retriedUnchangedCount atomic.Int64
+	retryCount            atomic.Int64
 }
 
 // sendChanges returns once every change of the partition before getSentEnd is acknowledged.
@@ -110,6 +113,13 @@ func (l *load) getSentEnd() int64 {
 // getAcknowledgedEnd estimates the length of the prefix that all partitions have committed.
 func (l *load) getAcknowledgedEnd() int64 {
 	return l.firstIndex + l.acknowledgedCount.Load()*l.partition.getCount()
+}
+
+// classifyRetriedChanges adds to unchangedCount the retried changes that no attempt
+// wrote, given the stores' count of written pages.
+func (l *load) classifyRetriedChanges(writtenCount int64) {
+	unwrittenCount := l.acknowledgedCount.Load() - l.unchangedCount.Load() - writtenCount
+	l.unchangedCount.Add(min(max(unwrittenCount, 0), l.retriedUnchangedCount.Load()))
 }
 
 func (l *load) sendRequest(ctx context.Context, start, end int64) error {
@@ -158,8 +168,10 @@ func (l *load) sendRequest(ctx context.Context, start, end int64) error {
 	l.acknowledgedCount.Add(changeCount)
 	l.liveCount.Add(liveCount)
 	l.retryCount.Add(retryCount)
-	if retryCount == 0 { // Otherwise an earlier attempt may have written them.
+	if retryCount == 0 {
 		l.unchangedCount.Add(response.Unchanged)
+	} else {
+		l.retriedUnchangedCount.Add(response.Unchanged)
 	}
 	if l.prober != nil {
 		l.prober.addProbes(samples, scheduledTime)

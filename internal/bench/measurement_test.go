@@ -92,3 +92,16 @@ func TestSustainedCriteria(t *testing.T) {
 		}
 	}
 }
+
+func TestRetriedChangesCountOnlyIfAnAttemptWroteThem(t *testing.T) {
+	t.Parallel()
+	// A killed store loses counts, and other load processes add to them.
+	for writtenCount, expected := range map[int64]int64{0: 40, 60: 40, 75: 25, 90: 10, 200: 10} {
+		var sent load
+		sent.acknowledgedCount.Store(100)
+		sent.unchangedCount.Store(10)
+		sent.retriedUnchangedCount.Store(30)
+		sent.classifyRetriedChanges(writtenCount)
+		require.Equal(t, expected, sent.unchangedCount.Load(), "with %d written pages", writtenCount)
+	}
+}

@@ -12,12 +12,12 @@ import (
 
 // crawlResult is what one partition has measured of a crawl.
 type crawlResult struct {
-	AcknowledgedCount, UnchangedCount, RetryCount, QueryFailureCount int64
-	FirstQueryFailure                                                string
-	Elapsed, DrainTime                                               time.Duration
-	Probes                                                           []probeResult
-	CountLatencies, InlinkLatencies                                  []time.Duration
-	Timeline                                                         []TimelineEntry
+	AcknowledgedCount, UnchangedCount, RetriedUnchangedCount, RetryCount, QueryFailureCount int64
+	FirstQueryFailure                                                                       string
+	Elapsed, DrainTime                                                                      time.Duration
+	Probes                                                                                  []probeResult
+	CountLatencies, InlinkLatencies                                                         []time.Duration
+	Timeline                                                                                []TimelineEntry
 	// Gateway is the last usage of the partition's gateway.
 	Gateway client.ProcessUsage
 }
@@ -31,7 +31,8 @@ func (r *crawlRun) mergePartitions(ctx context.Context) error {
 	r.readStatus(ctx)
 	own := crawlResult{
 		AcknowledgedCount: r.load.acknowledgedCount.Load(), UnchangedCount: r.load.unchangedCount.Load(), RetryCount: r.load.retryCount.Load(),
-		QueryFailureCount: r.queries.failureCount.Load(), Elapsed: r.elapsed, DrainTime: r.drainTime, Timeline: r.report.Timeline,
+		RetriedUnchangedCount: r.load.retriedUnchangedCount.Load(),
+		QueryFailureCount:     r.queries.failureCount.Load(), Elapsed: r.elapsed, DrainTime: r.drainTime, Timeline: r.report.Timeline,
 		CountLatencies: r.queries.countLatencies.samples, InlinkLatencies: r.queries.inlinkLatencies.samples, Gateway: r.counters.getGatewayUsage(),
 	}
 	if failure := r.queries.firstFailure.Load(); failure != nil {
@@ -84,6 +85,7 @@ func (r *crawlRun) completePrefix(ctx context.Context) error {
 func (r *crawlRun) mergeResult(result crawlResult) {
 	r.load.acknowledgedCount.Add(result.AcknowledgedCount)
 	r.load.unchangedCount.Add(result.UnchangedCount)
+	r.load.retriedUnchangedCount.Add(result.RetriedUnchangedCount)
 	r.load.retryCount.Add(result.RetryCount)
 	if r.queries.failureCount.Add(result.QueryFailureCount); result.QueryFailureCount > 0 {
 		r.queries.firstFailure.CompareAndSwap(nil, new(errors.New(result.FirstQueryFailure)))
