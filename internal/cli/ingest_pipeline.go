@@ -64,8 +64,8 @@ type ingestBatch struct {
 	response *api.IngestResponse
 }
 
-func newIngestBatch(bodyCapacity int) *ingestBatch {
-	return &ingestBatch{body: make([]byte, 0, bodyCapacity), progressByFile: map[*inputFile]fileProgress{}, skippedByReason: map[string]int64{}}
+func newIngestBatch(body []byte) *ingestBatch {
+	return &ingestBatch{body: body, progressByFile: map[*inputFile]fileProgress{}, skippedByReason: map[string]int64{}}
 }
 
 // ingestPipeline batches records, sends several batches at once, and reports their
@@ -81,7 +81,9 @@ type ingestPipeline struct {
 	maxInFlightBytes int64
 	// unsettled carries the sent batches in input order, and nil after the last.
 	unsettled chan *ingestBatch
-	abort     context.CancelCauseFunc
+	// spareBodies has the buffers of committed batches.
+	spareBodies chan []byte
+	abort       context.CancelCauseFunc
 
 	// Progress: the input bytes read, those whose batches are settled, and the
 	// committed changes.
@@ -100,7 +102,8 @@ func newIngestPipeline(connection *connection, options ingestOptions, checkpoint
 		inFlightBytes:    semaphore.NewWeighted(maxInFlightBytes),
 		maxInFlightBytes: maxInFlightBytes,
 		unsettled:        make(chan *ingestBatch, maxUnsettledBatches),
-		pending:          newIngestBatch(0),
+		pending:          newIngestBatch(nil),
+		spareBodies:      make(chan []byte, options.concurrency),
 	}
 }
 
@@ -233,7 +236,12 @@ func (p *ingestPipeline) flushLocked(ctx context.Context) error {
 	if err := p.inFlightBytes.Acquire(ctx, weight); err != nil {
 		return context.Cause(ctx)
 	}
-	p.pending = newIngestBatch(min(len(batch.body), batchBytes) * 9 / 8)
+	select {
+	case body := <-p.spareBodies:
+		p.pending = newIngestBatch(body[:0])
+	default:
+		p.pending = newIngestBatch(make([]byte, 0, min(len(batch.body), batchBytes)*9/8))
+	}
 	batch.readBytes, batch.done = p.readBytes.Load(), make(chan struct{})
 	go func() {
 		defer close(batch.done)
@@ -263,7 +271,9 @@ func (p *ingestPipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*ap
 	if lineCount == 0 {
 		return &api.IngestResponse{}, nil
 	}
+	attemptCount := 0
 	response, err := callGateway(ctx, p.connection, func(ctx context.Context) (*api.IngestResponse, error) {
+		attemptCount++
 		requestContext, cancel := context.WithTimeout(ctx, ingestRequestTimeout)
 		defer cancel()
 		response, err := p.connection.gateway.IngestWithPriority(requestContext, batch.body, p.priority)
@@ -287,6 +297,13 @@ func (p *ingestPipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*ap
 		batch.problems = append(batch.problems, problem{source: batch.lineSources[lineNumber-1], reason: rejection.Reason, cause: rejection.Cause})
 	}
 	p.committedCount.Add(response.Committed)
+	// The HTTP transport may still be reading the body of a failed attempt.
+	if attemptCount == 1 && cap(batch.body) <= 2*batchBytes {
+		select {
+		case p.spareBodies <- batch.body:
+		default:
+		}
+	}
 	return response, nil
 }
 
