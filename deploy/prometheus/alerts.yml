@@ -138,3 +138,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its --memory."
           runbook: docs/runbook.md#cutwatermemoryoverbudget
+
+      - alert: CutwaterCertificateExpiring
+        expr: cutwater_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."
+          runbook: docs/runbook.md#cutwatercertificateexpiring

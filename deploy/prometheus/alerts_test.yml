@@ -266,3 +266,18 @@ tests:
             exp_annotations:
               summary: a uses 120% of its --memory.
               runbook: docs/runbook.md#cutwatermemoryoverbudget
+
+  # The node certificate expires after 30 days and 90 seconds, the other after a year.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_certificate_expiry_timestamp_seconds{job="cutwater", instance="a", certificate="node"}', values: 2592090x2}
+      - {series: 'cutwater_certificate_expiry_timestamp_seconds{job="cutwater", instance="a", certificate="gateway"}', values: 31536000x2}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CutwaterCertificateExpiring}
+      - eval_time: 2m
+        alertname: CutwaterCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, instance: a, certificate: node}
+            exp_annotations:
+              summary: The node certificate of a expires within 30 days.
+              runbook: docs/runbook.md#cutwatercertificateexpiring

@@ -53,7 +53,7 @@ func runIdleShards(ctx context.Context, s *session) error {
 		return err
 	}
 	run := &idleShardsRun{session: s, storage: clients[0], table: newTableName()}
-	if run.router, err = routing.New(listCoordinatorAddresses(status), nil); err != nil {
+	if run.router, err = s.openRouter(status); err != nil {
 		return err
 	}
 	defer run.router.Close()

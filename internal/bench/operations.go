@@ -10,6 +10,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/security"
 )
 
 // clientStartTime delays a schedule, so that starting its goroutines is not taken for latency.
@@ -133,6 +135,15 @@ func listCoordinatorAddresses(status *client.Status) (addresses []string) {
 		addresses = append(addresses, coordinator.Address)
 	}
 	return addresses
+}
+
+// openRouter returns a connection to the cluster for calls that package client lacks.
+func (s *session) openRouter(status *client.Status) (*routing.Router, error) {
+	options, err := security.LoadDialOptions(s.TLSDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return routing.New(listCoordinatorAddresses(status), options)
 }
 
 // openClients returns count clients of the transaction API, each with connections

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/internal/routing"
 )
 
 const (
@@ -97,7 +96,7 @@ func runSmallTransactions(ctx context.Context, s *session) error {
 func (s *session) spreadShards(ctx context.Context, status *client.Status, load operationLoad) error {
 	s.Logf("Spreading the shards over %d stores", len(status.Stores))
 	if s.Partition.isFirst() {
-		router, err := routing.New(listCoordinatorAddresses(status), nil)
+		router, err := s.openRouter(status)
 		if err != nil {
 			return err
 		}

@@ -95,7 +95,10 @@ func TestPrometheusAnswersDashboardAndAlerts(t *testing.T) {
 	require.Positive(t, queryCount)
 	t.Logf("all %d queries of the dashboard have data", queryCount)
 	for _, name := range regexp.MustCompile(`\b(cutwater|process)_[a-z_]+`).FindAllString(readDeployFile(t, "prometheus/alerts.yml"), -1) {
-		prometheus.waitForData(t, name)
+		// TestClusterWithTLS covers the metric that only a node with TLS has.
+		if name != expiryMetricName {
+			prometheus.waitForData(t, name)
+		}
 	}
 	background.stopLoad(t)
 

@@ -5,10 +5,8 @@ package endtoend
 import (
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +17,8 @@ import (
 	"github.com/cutwater/cutwater/internal/bench"
 	"github.com/cutwater/cutwater/internal/launcher"
 )
+
+const expiryMetricName = "cutwater_certificate_expiry_timestamp_seconds"
 
 func TestClusterWithTLS(t *testing.T) {
 	t.Parallel()
@@ -40,8 +40,7 @@ func TestClusterWithTLS(t *testing.T) {
 	requireFailure("needs scope admin", append(connectionFlags, "--token-file", getPath("client/write.token"), "drain", "store-1")...)
 
 	// A store that restarts must connect again.
-	index := slices.IndexFunc(manifest.Processes, func(process launcher.Process) bool { return process.Role == launcher.RoleStore })
-	require.NoError(t, syscall.Kill(manifest.Processes[index].PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(c.listProcesses(t, launcher.RoleStore)[0].PID, syscall.SIGKILL))
 	pipeGeneratedChanges(t, seed, changeCount, func(changes io.Reader) {
 		c.runClient(t, changes, "ingest", "-", "--token-file", getPath("client/write.token"))
 	})
@@ -72,18 +71,14 @@ func TestClusterWithTLS(t *testing.T) {
 	stdout := c.runClient(t, nil, "bench", "oracle", "--tls-dir", getPath("node"), "--duration", "200ms", "--rate", "1000", "--clients", "2", "--output", "")
 	require.True(t, decodeJSON[bench.Report](t, stdout).Passed)
 
-	response, err := http.Get("http://" + manifest.Processes[len(manifest.Processes)-1].MonitorAddress + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
+	_, metrics := fetchURL(t, "http://"+c.listProcesses(t, launcher.RoleGateway)[0].MonitorAddress+"/metrics")
 	for _, name := range []string{"node", "gateway"} {
-		require.Contains(t, string(metrics), fmt.Sprintf("cutwater_certificate_expiry_timestamp_seconds{certificate=%q}", name))
+		require.Contains(t, metrics, fmt.Sprintf("%s{certificate=%q}", expiryMetricName, name))
 	}
 
 	paths, err := filepath.Glob(filepath.Join(c.dataDirectory, "logs", "*"))
 	require.NoError(t, err)
-	published := stdout + string(metrics)
+	published := stdout + metrics
 	for _, path := range append(paths, c.getManifestPath(), c.dataDirectory+"-up.log") {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
