@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/memory"
 )
 
 const (
@@ -24,7 +25,6 @@ const (
 	// The default rate leaves room for the catch-up after each kill.
 	demoRatePerCore    = 250
 	maxDefaultDemoRate = 2000
-	demoStoreMemory    = 512 << 20
 	// demoCallTimeout bounds every call, so that the demo cannot hang.
 	demoCallTimeout = 3 * time.Minute
 )
@@ -137,7 +137,7 @@ func (d *demo) printHeading(output *console, format string, arguments ...any) {
 
 func (d *demo) startCluster(ctx context.Context, dataDirectory string) (err error) {
 	d.stderr.printLine("%s", d.stderr.applyStyle(styleBold, "1. Starting a local cluster"))
-	config := launcher.Config{DataDirectory: dataDirectory, StoreMemory: demoStoreMemory}
+	config := launcher.Config{DataDirectory: dataDirectory, StoreMemory: memory.MinStoreBudget}
 	if config.BasePort, err = launcher.FindFreeBasePort(config); err != nil {
 		return err
 	}

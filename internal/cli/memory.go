@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"runtime/debug"
@@ -25,7 +26,7 @@ func addMemoryFlag(command *cobra.Command, target *memory.Budget, role, usage st
 	command.Flags().Var(parsedValue[memory.Budget]{target, "size", func(text string) (memory.Budget, error) {
 		byteCount, err := parseSize(text)
 		if err == nil && memory.Budget(byteCount) < minBudgets[role] {
-			err = newUsageError("a %s needs at least %s", role, minBudgets[role])
+			err = fmt.Errorf("a %s needs at least %s", role, minBudgets[role])
 		}
 		return memory.Budget(byteCount), err
 	}}, "memory", usage)

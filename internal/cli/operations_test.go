@@ -3,6 +3,8 @@ package cli
 import (
 	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -89,7 +91,7 @@ func TestDrainMovesDataAndUnknownStoresAreNamed(t *testing.T) {
 	coordinatorAddress := findFreeAddress(t)
 	startNode(t, "coordinator", "--data-dir", t.TempDir(), "--listen", coordinatorAddress, "--replicas", "1")
 	startStore := func(name string) {
-		startNode(t, "store", "--name", name, "--data-dir", t.TempDir(), "--listen", findFreeAddress(t), "--coordinators", coordinatorAddress, "--memory", "256MiB")
+		startNode(t, "store", "--name", name, "--data-dir", t.TempDir(), "--listen", findFreeAddress(t), "--coordinators", coordinatorAddress, "--memory", "512MiB")
 	}
 	startStore("old")
 	gateway := startGatewayFor(t, coordinatorAddress)
@@ -107,4 +109,15 @@ func TestDrainMovesDataAndUnknownStoresAreNamed(t *testing.T) {
 		require.Equal(t, []string{"new"}, shard.Replicas)
 	}
 	gateway.requireInlinkCount(t, 2)
+}
+
+func TestJSONLogIncludesTheExitError(t *testing.T) {
+	dataDirectory := filepath.Join(os.DevNull, "store")
+	result := runCommand(t, "store", "--log-json", "--data-dir", dataDirectory, "--listen", findFreeAddress(t), "--coordinators", findFreeAddress(t)).requireExitCode(t, exitFailure)
+	var record struct{ Level, Error string }
+	for line := range strings.Lines(result.stderr) {
+		require.NoError(t, json.Unmarshal([]byte(line), &record), line)
+	}
+	require.Equal(t, "ERROR", record.Level)
+	require.Contains(t, record.Error, os.DevNull)
 }

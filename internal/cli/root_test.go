@@ -36,7 +36,7 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 		"demo --duration 1s":                 "--duration 1s is less than 3s",
 		"up":                                 "data-dir",
 		"up --data-dir D --stores 0":         "expected an integer from 1",
-		"up --data-dir D --memory 64MiB":     "a store needs at least 256 MiB",
+		"up --data-dir D --memory 64MiB":     "a store needs at least 512 MiB",
 		"gateway --memory 512MiB":            "a gateway needs at least 1.0 GiB",
 		"up --data-dir D --memory much":      "expected a positive size",
 		"up --data-dir D --replicas 5":       "replica count 5 is not between 1 and the store count 3",

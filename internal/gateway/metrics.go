@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,11 +28,15 @@ func newRequestMetrics(m *monitor.Monitor) requestMetrics {
 	return metrics
 }
 
-// recordRequest is called as a request ends. failure is nil if it has succeeded.
-func (m requestMetrics) recordRequest(path string, startTime time.Time, failure *api.Error) {
-	m.durations.WithLabelValues(path).Observe(time.Since(startTime).Seconds())
-	if failure != nil {
-		m.errors.WithLabelValues(path, failure.Code).Inc()
+// newRecorder returns the function to call as a request to path ends. failure is nil
+// if it has succeeded. A route that is never used has no series.
+func (m requestMetrics) newRecorder(path string) func(startTime time.Time, failure *api.Error) {
+	getDurations := sync.OnceValue(func() prometheus.Observer { return m.durations.WithLabelValues(path) })
+	return func(startTime time.Time, failure *api.Error) {
+		getDurations().Observe(time.Since(startTime).Seconds())
+		if failure != nil {
+			m.errors.WithLabelValues(path, failure.Code).Inc()
+		}
 	}
 }
 

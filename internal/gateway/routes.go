@@ -171,6 +171,7 @@ func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy
 		if route.scope == 0 {
 			panic("route " + route.path + " declares no scope")
 		}
+		recordRequest := metrics.newRecorder(route.path)
 		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
 			startTime := time.Now()
 			s := current.Load()
@@ -178,7 +179,7 @@ func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy
 				s = &service{cluster: cluster}
 			}
 			response, failure := route.serveRequest(s, policy, &request{Request: incoming, writer: writer})
-			metrics.recordRequest(route.path, startTime, failure)
+			recordRequest(startTime, failure)
 			switch {
 			case failure != nil:
 				if failure.Code == api.CodeInternal {

@@ -114,7 +114,7 @@ func addInlink(t *testing.T, endpoint string, pageNumber int) {
 func TestClusterServesStopsAndReopens(t *testing.T) {
 	config := newConfig(t, launcher.Config{
 		StoreCount: 4, WorkerCount: 1, EnableDebug: true, Retention: time.Minute, DeadStoreTimeout: time.Hour,
-		SplitBytes: 8 << 20, StoreMemory: 256 << 20, LogRetentionBytes: 64 << 20, MaxBacklog: 5000, WorkerConcurrency: 2,
+		SplitBytes: 8 << 20, StoreMemory: 512 << 20, LogRetentionBytes: 64 << 20, MaxBacklog: 5000, WorkerConcurrency: 2,
 	})
 	cluster := startCluster(t, config)
 	processes := cluster.ListProcesses()

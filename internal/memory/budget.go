@@ -16,8 +16,8 @@ type Budget int64
 const (
 	// DefaultBudget is the budget for which the limits of all roles are tuned.
 	DefaultBudget Budget = 4 << 30
-	// MinStoreBudget is the least with which a store can serve ordinary pages.
-	MinStoreBudget Budget = 256 << 20
+	// MinStoreBudget is the least with which a store can serve pages of the largest size.
+	MinStoreBudget Budget = 512 << 20
 )
 
 // GetBytes returns the size of the budget.

@@ -24,8 +24,8 @@ var (
 	errStopping = errors.New("the node is stopping")
 )
 
-// Monitor holds the metrics and the readiness check of one node. Register, AddSource
-// and SetReadinessCheck do nothing on a nil Monitor.
+// Monitor holds the metrics and the readiness check of one node. A nil Monitor discards
+// what is added to it or set.
 type Monitor struct {
 	// Registry starts with the metrics of the process and of the Go runtime.
 	Registry *prometheus.Registry

@@ -8,12 +8,12 @@ import (
 
 const namePrefix = "cutwater_"
 
-// LatencyBuckets holds the bounds of every histogram of durations, in seconds.
-var LatencyBuckets = []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30}
+// latencyBuckets holds the bounds of every histogram of durations, in seconds.
+var latencyBuckets = []float64{0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30}
 
 // NewLatencyOptions describes a histogram of durations, in seconds.
 func NewLatencyOptions(name, help string) prometheus.HistogramOpts {
-	return prometheus.HistogramOpts{Name: namePrefix + name, Help: help, Buckets: LatencyBuckets}
+	return prometheus.HistogramOpts{Name: namePrefix + name, Help: help, Buckets: latencyBuckets}
 }
 
 // FormatLabelValue makes any string a valid value of a label.

@@ -13,32 +13,39 @@ import (
 
 // latencySampleInterval is the mean number of requests for each one that is timed.
 // A small request takes a few microseconds, so timing each would show in the profile.
-const latencySampleInterval = 16
+const latencySampleInterval = 32
 
-func newRequestDurationHistogram() *prometheus.HistogramVec {
-	help := fmt.Sprintf("Time from the arrival of a request to its response, for a random 1 in %d.", latencySampleInterval)
-	return prometheus.NewHistogramVec(monitor.NewLatencyOptions("store_sampled_request_duration_seconds", help), []string{"type"})
+// requestDurations has a histogram for each type of request that does not wait by design.
+type requestDurations struct {
+	*prometheus.HistogramVec
+	read, prewrite, decide, resolve prometheus.Observer
 }
 
-// sampleLatency is called as c is answered. It ignores the requests that wait by design.
+func newRequestDurations() requestDurations {
+	help := fmt.Sprintf("Time from the arrival of a request to its response, for a random 1 in %d.", latencySampleInterval)
+	all := prometheus.NewHistogramVec(monitor.NewLatencyOptions("store_sampled_request_duration_seconds", help), []string{"type"})
+	return requestDurations{all, all.WithLabelValues("read"), all.WithLabelValues("prewrite"), all.WithLabelValues("decide"), all.WithLabelValues("resolve")}
+}
+
+// sampleLatency is called as c is answered.
 func (c *call) sampleLatency() {
 	if rand.Uint32N(latencySampleInterval) != 0 {
 		return
 	}
-	var requestType string
-	switch c.Body.(type) {
+	var histogram prometheus.Observer
+	switch durations := &c.store.requestDurations; c.Body.(type) {
 	case *pb.Request_Read:
-		requestType = "read"
+		histogram = durations.read
 	case *pb.Request_Prewrite:
-		requestType = "prewrite"
+		histogram = durations.prewrite
 	case *pb.Request_Decide:
-		requestType = "decide"
+		histogram = durations.decide
 	case *pb.Request_Resolve:
-		requestType = "resolve"
+		histogram = durations.resolve
 	default:
 		return
 	}
-	c.store.requestDurations.WithLabelValues(requestType).Observe((waitTimeout - time.Until(c.deadline)).Seconds())
+	histogram.Observe((waitTimeout - time.Until(c.deadline)).Seconds())
 }
 
 // publishMetrics is called once the store serves.

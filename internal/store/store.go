@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/node"
@@ -92,7 +90,7 @@ type store struct {
 	unsentBytes         atomic.Int64
 	prewriteBytes       atomic.Int64
 	isCompactionLagging atomic.Bool
-	requestDurations    *prometheus.HistogramVec
+	requestDurations    requestDurations
 }
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
@@ -111,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 
 func newStore(ctx context.Context, n *node.Node, config Config) *store {
 	return &store{
-		Node: n, config: config, ctx: ctx, requestDurations: newRequestDurationHistogram(),
+		Node: n, config: config, ctx: ctx, requestDurations: newRequestDurations(),
 		lifecycle:       make(chan struct{}, 1),
 		replayed:        make(chan struct{}),
 		storageSignal:   make(chan struct{}, 1),

@@ -3,7 +3,10 @@
 package endtoend
 
 import (
+	"context"
+	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,8 +20,11 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/observer"
 )
 
 func fetchURL(t *testing.T, url string) (statusCode int, body string) {
@@ -138,6 +144,36 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	waitForReadiness(t, http.StatusOK, processes...)
 	waitForMetric(coordinators, "cluster_leaderless_shards", isZero)
 	c.requireRestartCount(t, 0)
+}
+
+func TestStoresReportQuarantinedRowsOfAnyObserver(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	storage, err := client.Open(client.Config{Coordinators: c.readManifest(t).Coordinators})
+	require.NoError(t, err)
+	defer storage.Close()
+	failing := observer.Observer{Name: "failing", Table: "source", Column: "c", Observe: func(context.Context, client.ReadWriter, []string) error {
+		return errors.New("the row is malformed")
+	}}
+	require.NoError(t, observer.Register(t.Context(), storage, failing))
+	_, err = storage.Update(t.Context(), func(transaction client.ReadWriter) error {
+		transaction.Set(client.Key{Table: failing.Table, Row: "row", Column: failing.Column}, []byte("value"))
+		return nil
+	})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var worker errgroup.Group
+	worker.Go(func() error {
+		return observer.Run(ctx, storage, observer.Options{Logger: slog.New(slog.DiscardHandler)}, failing)
+	})
+	defer func() {
+		cancel()
+		require.NoError(t, worker.Wait())
+	}()
+	waitUntil(t, "the stores report one quarantined row", func() bool {
+		families := scrapeMetrics(t, c.listProcesses(t, launcher.RoleStore)...)
+		return sumMetric(families, "observer_quarantined_rows", failing.Name) == 1 && sumMetric(families, "observer_blocked_rows") == 1
+	})
 }
 
 // requireDocumentedMetrics fails for a metric that breaks Prometheus's conventions, or
