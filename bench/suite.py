@@ -22,7 +22,7 @@ KILL = "commit_resume_s freshness_recovery_s"
 INLINKS = " ".join(
     f"{stage}_inlinks_query_{figure}_ms" for stage in ("before", "after", "settled") for figure in ("p99", "max")
 )
-LARGER_THAN_MEMORY = "--memory 256MiB --preload 780000 --rate 2000"
+LARGER_THAN_MEMORY = "--memory 512MiB --preload 780000 --rate 2000"
 CAPPED_RUN = "memory-capped"
 SHORT = "--duration 15s --preload 20000"
 WORKLOADS = ["crawl", "first-crawl", "text-recrawl", "mass-deletion", "hot-pages", "giant-cluster", "viral-target", "hot-domain"]

@@ -88,12 +88,14 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			return err
 		}
 		defer stopMonitor()
-		// The default logger receives the records of gRPC and of package log.
-		slog.SetDefault(options.logger)
 		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version, "memory", options.budget.String())
 		ballast := tuneCollector(command.Name())
 		defer runtime.KeepAlive(ballast)
-		limitRuntimeMemory(options.budget, ballast)
+		if ctx.Value(wholeProcessKey{}) != nil {
+			// The default logger receives the records of gRPC and of package log.
+			slog.SetDefault(options.logger)
+			limitRuntimeMemory(options.budget, ballast)
+		}
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {
 			return err

@@ -40,6 +40,10 @@ func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
+// wholeProcessKey marks the context of a command that is alone in its process, and so
+// may change global settings.
+type wholeProcessKey struct{}
+
 // Main runs the command in os.Args and returns its exit code. The first SIGINT,
 // SIGTERM or SIGHUP stops the command in order; a second one ends the process.
 func Main() int {
@@ -54,7 +58,7 @@ func Main() int {
 	if len(os.Args) > 1 && os.Args[1] == "ingest" {
 		limitIngestMemory()
 	}
-	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+	return Run(context.WithValue(ctx, wholeProcessKey{}, true), os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
 // Run runs the command that arguments select until it finishes or ctx ends. It
