@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -95,9 +96,18 @@ func TestDocumentHasTheScopeOfEveryRoute(t *testing.T) {
 func TestRefusedIngestReportsItsStatusAndCommitsNothing(t *testing.T) {
 	gateway, tokens := launchTLSGateway(t, clustertest.Start(t, clustertest.Options{}).Coordinators())
 	waitUntil(t, func() bool { return gateway.CheckReady(t.Context()) == nil })
-	body := strings.Repeat(sampleLines[0], 4<<20/len(sampleLines[0]))
-	gateway.requireRefusal(api.CodeUnauthorized, http.MethodPost, "/v1/ingest", body)
-	gateway.requireRefusal(api.CodeForbidden, http.MethodPost, "/v1/ingest", body, "Authorization", "Bearer "+tokens[security.ScopeRead])
+	// Like most clients, this one sends its whole body before it reads.
+	request, err := http.NewRequest(http.MethodPost, gateway.endpoint+"/v1/ingest", strings.NewReader(strings.Repeat(sampleLines[0], 16<<20/len(sampleLines[0]))))
+	require.NoError(t, err)
+	connection, err := tls.Dial("tcp", request.Host, gateway.httpClient.Transport.(*http.Transport).TLSClientConfig)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, request.Write(connection))
+	refusal, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusUnauthorized, refusal.StatusCode)
+	require.Equal(t, `Bearer realm="cutwater"`, refusal.Header.Get("WWW-Authenticate"))
+	gateway.requireRefusal(api.CodeForbidden, http.MethodPost, "/v1/ingest", sampleLines[0], "Authorization", "Bearer "+tokens[security.ScopeRead])
 	require.Zero(t, gateway.getStatus().Ingest.Committed)
 
 	statusCode, response := gateway.sendRaw(http.MethodPost, "/v1/ingest", sampleLines[0], "Authorization", "bearer "+tokens[security.ScopeWrite], "Host", "proxied.example")

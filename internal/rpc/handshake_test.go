@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"net"
 	"net/http"
@@ -108,4 +110,32 @@ func TestOnlyAnAnswerIsARefusal(t *testing.T) {
 	defer httpServer.Close()
 	reason, _ := GetRefusal(callHeartbeat(t, strings.TrimPrefix(httpServer.URL, "http://")))
 	require.Equal(t, "the peer does not speak the protocol of Cutwater nodes", reason)
+}
+
+// The greeting in clear text may have been altered on its way.
+func TestGreetingInsideTLSIsChecked(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	defer certificateSource.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer connection.Close()
+		// After a failure here, the client's error is not the expected one.
+		_, _ = receiveGreeting(connection)
+		_ = greeting{greetingMagic, CurrentProtocol, true}.send(connection)
+		secured := tls.Server(connection, &tls.Config{Certificates: certificateSource.TLS.Certificates, NextProtos: []string{"h2"}})
+		_ = greeting{greetingMagic, Protocol{999, 999}, true}.send(secured)
+	}()
+	config := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1"}
+	config.RootCAs.AddCert(certificateSource.Certificate())
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	_, _, err = NewCredentials(config, nil).ClientHandshake(t.Context(), "", connection)
+	require.ErrorContains(t, err, "the peer has protocol version 999")
 }
