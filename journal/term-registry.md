@@ -36,4 +36,6 @@ The stores' override, `declare-lost`, had a hole: a gateway answered 503 until i
 
 `TestDeclareLostReleasesRestartedReplicaAndRebuilds` asserted the old limit whichever replica led, and timed out once the shard went on. It now gives the leadership to the store that it stops.
 
-Twelve fault seeds (9100 to 9111) passed. `TestMergeSurvivesLeaderChangeAtEachStep/UNFREEZE/replicated=true` timed out once, on a machine with a load average of 40, waiting for a new leader. That left no log, and about 2,400 further runs of its cases under load did not repeat it. One history fits and is within the limit above: the third store's replica of the new shard had not recovered when its leader was isolated. It is not confirmed.
+Each of these changes makes its test fail: trusting any winner, sending votes before the registration, and never trusting a winner.
+
+Twelve fault seeds (9100 to 9111) passed. `TestMergeSurvivesLeaderChangeAtEachStep/UNFREEZE/replicated=true` timed out once, on a machine with a load average of 40, waiting for a new leader. That left no log, and about 2,600 further runs of its cases under load did not repeat it. One history fits and is within the limit above: the third store's replica of the new shard had not recovered when its leader was isolated. It is not confirmed.

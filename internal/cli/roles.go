@@ -163,6 +163,7 @@ func newGatewayCommand() *cobra.Command {
 	})
 	addAddressFlag(command, &config.ListenAddress, "listen", "address of the HTTP API")
 	addDurationFlag(command, &config.ShutdownDelay, "shutdown-delay", "how long to go on serving, as not ready, after SIGTERM")
+	addDurationFlag(command, &config.ShutdownTimeout, "shutdown-timeout", "how long the requests in flight may take after that (default 30s)")
 	return command
 }
 

@@ -33,8 +33,8 @@ const (
 	readHeaderTimeout = 10 * time.Second
 	// idleTimeout closes a connection that has no request, and fails a request
 	// whose peer neither sends its body nor reads the response.
-	idleTimeout     = 2 * time.Minute
-	shutdownTimeout = 30 * time.Second
+	idleTimeout            = 2 * time.Minute
+	defaultShutdownTimeout = 30 * time.Second
 	// openTimeout bounds one attempt to open the index, so that its cause is logged.
 	openTimeout    = 30 * time.Second
 	openRetryDelay = 250 * time.Millisecond
@@ -55,6 +55,8 @@ type Config struct {
 	// ShutdownDelay is how long the gateway goes on serving, as not ready, after the
 	// context of Run has ended, so that a load balancer can stop sending it requests.
 	ShutdownDelay time.Duration
+	// ShutdownTimeout is how long the requests in flight may take after that. The default is 30 s.
+	ShutdownTimeout time.Duration
 	// Logger receives the log. nil means slog.Default().
 	Logger *slog.Logger
 	// MemoryBudget sizes the queues and the admission limits.
@@ -86,7 +88,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	}
 	defer cluster.Close()
 
-	// Requests outlive ctx by up to ShutdownDelay and shutdownTimeout, so that ingests can finish.
+	// Requests outlive ctx by up to ShutdownDelay and ShutdownTimeout, so that ingests can finish.
 	requestContext, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancelRequests(errShuttingDown)
 	policy := accessPolicy{isLoopback: security.IsLoopback(listener.Addr().String())}
@@ -133,7 +135,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 		time.Sleep(config.ShutdownDelay)
 	}
 	endStreams()
-	shutdownContext, cancelShutdown := context.WithTimeout(requestContext, shutdownTimeout)
+	shutdownContext, cancelShutdown := context.WithTimeout(requestContext, cmp.Or(config.ShutdownTimeout, defaultShutdownTimeout))
 	defer cancelShutdown()
 	isIdle := server.Shutdown(shutdownContext) == nil
 	cancelRequests(errShuttingDown)

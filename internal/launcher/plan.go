@@ -104,8 +104,9 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 	case RoleWorker:
 		arguments = appendFlag(arguments, "concurrency", config.WorkerConcurrency)
 	case RoleGateway:
-		// No load balancer has another gateway to turn to.
-		arguments = append(arguments, "--shutdown-delay=0")
+		// No load balancer has another gateway to turn to, and the workers that a request
+		// may wait for stop at the same time.
+		arguments = append(arguments, "--shutdown-delay=0", "--shutdown-timeout=5s")
 	}
 	return arguments
 }
