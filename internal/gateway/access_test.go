@@ -61,6 +61,9 @@ func TestEveryRouteRequiresItsScope(t *testing.T) {
 			expectedCode := api.CodeUnavailable
 			if scope < route.scope {
 				expectedCode = api.CodeForbidden
+			} else if route.path == declareLostPath {
+				// It needs no index, so it gets as far as its missing parameter.
+				expectedCode = api.CodeInvalidRequest
 			}
 			failure := gateway.requireRefusal(expectedCode, route.method, path, "", "Authorization", "Bearer "+token)
 			require.NotContains(t, failure.Message, token)
