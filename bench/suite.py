@@ -17,7 +17,7 @@ COST = (
     f"{LATENCY} link_changes_per_s cpu_store_us_per_change cpu_gateway_us_per_change cpu_worker_us_per_change"
     " cpu_coordinator_us_per_change disk_bytes_per_change network_bytes_per_change peak_memory_mib verify_s"
 )
-PEAK = "changes_per_s acknowledged_per_s link_changes_per_s changes_per_cpu_s indexed_percent"
+PEAK = "changes_per_s acknowledged_per_s link_changes_per_s changes_per_cpu_s acknowledged_per_cpu_s indexed_percent"
 KILL = "commit_resume_s freshness_recovery_s"
 INLINKS = " ".join(
     f"{stage}_inlinks_query_{figure}_ms" for stage in ("before", "after", "settled") for figure in ("p99", "max")

@@ -83,3 +83,42 @@ One run each, at `c0aac8d`, without queries. Figures are µs per change.
 | `hot-pages`, 10,000/s, per change sent | | 55 | 12 | 114 |
 
 The outlier was the gateway on large pages, where summaries read whole pages; `5fb1980` fixed that. `verify` of 150,000 changes took 1.6 s, with 4.4 s of CPU in the gateway and 5.4 s in the stores, and no function's own time was above 15% of either profile.
+
+## Loading a file
+
+Twice PostgreSQL's efficiency leaves 295 µs a change for a load by `cutwater ingest`. The command, the gateway and the workers took about 130 µs, and now take about 115. **That is still over twice their floor.** The load average was 25 to 230 during these runs, and the same binary varied by a fifth.
+
+| Role | Floor, µs | Before | After | What remains |
+|---|---|---|---|---|
+| `ingest` | 6: read, copy and send 5.5 KB | 10 to 12 | 9 to 12 | Half is the kernel's copies. It parses nothing, so no work is done twice. |
+| Gateway | 18 | 45 | 40 to 47 | Parse and encode 20, sockets 5, scheduler 4, transaction 4 |
+| Workers | 15 | 73 | 54 to 63 | Sort and encode 17, diff 15, gRPC and sockets 8, page faults 4 |
+
+"Replay" runs the observer and the write buffer on eight recorded batches of 1,400 changes, and sums the least thread time of each. "Parse" does the same for parsing and encoding 5,000 lines. Figures are µs a change.
+
+| Commit | Change | Measure | Parent | Child |
+|---|---|---|---|---|
+| `957feed` | A radix sort whose items are ascending runs, with combining and encoding in the same pass | Replay, sort and encode | 16.6, 19.4 | 13.1, 16.9 |
+| | | The same, `hot-domain` | 33.5, 35.5 | 25.1, 24.1 |
+| `9ecfb85` | Link keys in one reused buffer; the diff stops at an equal remainder | Replay, diff | 12.0, 12.9 | 8.4, 10.8 |
+| Both | | Workers, loading 200,000 changes in two clusters at once | 78, 76, 92 | 65, 70, 70 |
+| `e247fc0` | Literal field names; no loop over a URL's last bytes | Parse | 15.1, 18.8, 14.2 | 12.5, 12.6, 13.5 |
+| `67a88d9` | `ingest` reuses its request buffers | The command | 12.1, 11.4 | 11.2, 10.6 |
+
+The gain of `e247fc0` is not visible in the gateway's total at this noise. The parse figures after it include a word-at-a-time ASCII check of anchors, which gained 0 to 1 µs and was dropped. Radix digits of 32 bytes in place of 16 changed nothing.
+
+The profiles are flat now, and mostly cache misses: a batch moves about 6 MB of pages and 7 MB of writes. What would cut that is fewer rows and bytes, which helps the stores more:
+
+| Not built | Saves, of 47 keys and 5,070 bytes a change |
+|---|---|
+| Counts derived from the link rows | 20.5 keys |
+| Links in a column of their own, with their hash in the header | The 26% of changes that alter no link would write and read no list: 650 bytes |
+| A cluster's size next to its members | No key, but one of two random insertion points |
+
+## Queries behind a transaction's locks
+
+`hot-url` read its count at a p99 of 11.8 ms where an ordinary count took 8.9, so most of that tail is common to all queries. Each read took the leader's mutex two to four times, which a prewrite or a release holds for all its cells, up to tens of thousands. Since `8251ea4` a stable read takes only a mutex of its own.
+
+The effect is not established. In three alternating pairs at a load average of 100 to 200, the hot read's p99 was 1,186, 248 and 124 ms before, and 431, 166 and 38 ms after.
+
+`hot-cluster` needs three requests in sequence: the page, the size and the members. Sending the last two at once would add a scan for the 90% of pages that are alone in their cluster.

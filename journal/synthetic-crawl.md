@@ -58,3 +58,13 @@ One polling loop per probe would have added about as many requests as the backgr
 ## Counting disk writes
 
 The benchmark first took `write_bytes` from `/proc/PID/io`. That grows by a whole page cache folio whenever a write dirties one, and gave over 110 KB a change in a long run where the device received 49 KB. The nodes now count their own writes, and a page for each fsync. With 100,000 changes on a loop device that nothing else used, they counted 27,916 bytes a change and `/proc/diskstats` 28,124. At 500 changes a second the file system's journal is a larger share, which they do not see.
+
+## Workloads that looked slow
+
+**`mass-deletion`** cost twice as much CPU a change with 200,000 base pages as with 20,000. The small base was too cheap. Under `--saturate` its deletions and the next crawl met in the backlog, so only 76 to 80% as many rows were indexed as changes sent, and each merged pair changed almost no link. With the large base the figure is 100%. At 4,000 changes a second for 75 s, which is whole cycles of both, 15,000 pages made 1,003 changes per CPU-second and 150,000 made 880: 14% more CPU. Those two ran once, at the same time, on a busy machine. The first guess, that pages were deleted twice, was wrong.
+
+**`hot-pages`** reported 44,948 changes in a run in which the stores wrote 3,198. A retried request counted in full, because an earlier attempt might have written it. About 99% of this workload's changes are overtaken, so its cost is that of parsing them: about 100 µs for each one acknowledged, queries included. The benchmark now checks retried requests against the stores' count, and reports acknowledged changes too.
+
+**`large-pages`** is not slow. Its 58 changes per CPU-second are 47,600 link changes, against 38,800 for `crawl`.
+
+**`viral-target`** was 11% below `crawl` in peak rate, with overlapping ranges, and 5% above it per CPU-second at ten times the data. No cause was found, and none was sought further.

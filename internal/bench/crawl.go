@@ -89,6 +89,7 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	// The usage includes the changes with which partitions completed the prefix.
 	changeCount := float64(r.endIndex - firstIndex - r.load.unchangedCount.Load())
 	meter.addMetrics(r.report, first, last, changeCount, r.elapsed+r.settleTime)
+	r.report.addMetric("acknowledged_per_cpu_s", "Changes per CPU-second, overtaken ones included", float64(r.endIndex-firstIndex)/(last.sumCPUTime()-first.sumCPUTime()).Seconds(), "")
 	r.report.addMetric("disk_bytes_per_change", "Disk writes per change", float64(r.counters.getUsage().sumDiskBytes()-r.firstDiskBytes)/changeCount, "bytes")
 	return r.checkIndex(ctx, r.generator, r.endIndex)
 }
