@@ -83,6 +83,17 @@ func TestRepairCorrectsEachKindOfDifference(t *testing.T) {
 	requireRepair("all at once")
 }
 
+func TestRepairCorrectsEachRowOnce(t *testing.T) {
+	f := newIndexedFixture(t)
+	f.writeCells(func(transaction client.ReadWriter) {
+		for _, source := range []string{sourceA, sourceB} {
+			linkKey, _ := buildInlinkKeys(source, targetURL)
+			transaction.Delete(linkKey)
+		}
+	})
+	require.EqualValues(t, 2, f.repairIndex().RepairedCount)
+}
+
 // startRound returns a function that runs a round of repair on the present snapshot.
 func (f *fixture) startRound() func() error {
 	round := &repairRound{viewScanner: viewScanner{index: f.index, snapshot: f.takeSnapshot()}, result: &RepairReport{}}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -120,18 +121,49 @@ func (r *backupRun) copyRanges(ctx context.Context, namePrefix string, cursors [
 // repeated alone.
 func (r *backupRun) readChunks(ctx context.Context, cursor string, snapshot client.Timestamp) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		// prefetched returns the chunk at cursor, unless it is nil.
+		var prefetched func() (api.BackupChunk, error)
 		for cursor != api.BackupEnd {
-			chunk, err := callGateway(ctx, r.connection, func(ctx context.Context) (api.BackupChunk, error) {
-				return r.connection.gateway.ReadBackupChunk(ctx, cursor, r.since, snapshot)
+			content, err := callGateway(ctx, r.connection, func(context.Context) ([]byte, error) {
+				awaitChunk := prefetched
+				if prefetched = nil; awaitChunk == nil {
+					awaitChunk = r.requestChunk(ctx, cursor, snapshot)
+				}
+				chunk, err := awaitChunk()
+				if err != nil {
+					return nil, err
+				}
+				// The store reads the next chunk while the gateway compresses this one.
+				awaitNext := r.requestChunk(ctx, chunk.NextCursor, snapshot)
+				content, err := chunk.ReadContent()
+				// After a split, a repeated request may end at another cursor.
+				if err == nil {
+					cursor, prefetched = chunk.NextCursor, awaitNext
+				}
+				return content, err
 			})
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if r.byteCount.Add(int64(len(chunk.Content))); len(chunk.Content) > 0 && !yield(chunk.Content, nil) {
+			if r.byteCount.Add(int64(len(content))); len(content) > 0 && !yield(content, nil) {
 				return
 			}
-			cursor = chunk.NextCursor
 		}
 	}
+}
+
+// requestChunk starts a request, and returns a function that waits for it, or nil at the
+// end of the range.
+func (r *backupRun) requestChunk(ctx context.Context, cursor string, snapshot client.Timestamp) func() (api.BackupChunk, error) {
+	if cursor == api.BackupEnd {
+		return nil
+	}
+	awaitChunk := sync.OnceValues(func() (api.BackupChunk, error) {
+		return r.connection.gateway.ReadBackupChunk(ctx, cursor, r.since, snapshot)
+	})
+	go func() { _, _ = awaitChunk() }()
+	return awaitChunk
 }

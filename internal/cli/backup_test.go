@@ -124,7 +124,17 @@ func TestRestoreReproducesEveryTableInAClusterOfAnotherSize(t *testing.T) {
 		transaction.Add(buildKey("deleted", "c49"), -1, 0, 3)
 	})
 	expected := readTable(t, source.takeSnapshot(t), "other")
-	directory, result := source.writeBackup(t)
+	// The first response for each cursor ends after its headers.
+	var requestedURLs sync.Map
+	proxy := source.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if _, isRepeated := requestedURLs.LoadOrStore(request.URL.String(), true); isRepeated {
+			forward.ServeHTTP(response, request)
+			return
+		}
+		response.Header().Set(api.HeaderNextCursor, api.BackupEnd)
+		response.Header().Set("Content-Length", "1")
+	})
+	directory, result := proxy.writeBackup(t)
 
 	target := startSystem(t, clustertest.Options{StoreCount: 4})
 	// A cluster whose data was deleted is empty, and its old deltas must not count.

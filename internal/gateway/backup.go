@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"strconv"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -80,15 +79,14 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	if err != nil {
 		return nil, err
 	}
-	if len(chunk) > 0 {
-		chunk = chunkEncoder.EncodeAll(chunk, make([]byte, 0, len(chunk)/2))
-	}
-	header := incoming.writer.Header()
+	header, output := incoming.writer.Header(), &exportWriter{writer: incoming.writer}
 	header.Set("Content-Type", "application/zstd")
-	header.Set("Content-Length", strconv.Itoa(len(chunk)))
 	header.Set(api.HeaderNextCursor, cmp.Or(base64.RawURLEncoding.EncodeToString(nextCursor), api.BackupEnd))
-	// The client detects a short body.
-	_, _ = (&exportWriter{writer: incoming.writer}).Write(chunk)
+	// With the headers, the client can request the next chunk while this one is compressed.
+	// A write fails only if the connection has, and the client then sees a truncated body.
+	if _, err := output.Write(nil); err == nil && len(chunk) > 0 {
+		_, _ = output.Write(chunkEncoder.EncodeAll(chunk, make([]byte, 0, len(chunk)/2)))
+	}
 	return nil, nil
 }
 

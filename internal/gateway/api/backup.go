@@ -52,11 +52,12 @@ type FinishRestoreRequest struct {
 	Observers []Observer `json:"observers"`
 }
 
-// BackupChunk is a part of a backup.
+// BackupChunk is a part of a backup, whose content may still be on its way.
 type BackupChunk struct {
-	// Content is one Zstandard frame, or empty.
-	Content    []byte
 	NextCursor string
+	// ReadContent returns one Zstandard frame, or nothing. Call it once, or end the
+	// request's context.
+	ReadContent func() ([]byte, error)
 }
 
 // BeginBackup pins a new snapshot, and cuts all tables into ranges.
@@ -73,12 +74,14 @@ func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, since, snap
 	if err != nil {
 		return BackupChunk{}, err
 	}
-	defer func() { _ = response.Body.Close() }()
-	content, err := io.ReadAll(response.Body)
-	if err != nil {
-		return BackupChunk{}, c.wrapConnectionError(ctx, err)
-	}
-	return BackupChunk{Content: content, NextCursor: response.Header.Get(HeaderNextCursor)}, nil
+	return BackupChunk{NextCursor: response.Header.Get(HeaderNextCursor), ReadContent: func() ([]byte, error) {
+		defer func() { _ = response.Body.Close() }()
+		content, err := io.ReadAll(response.Body)
+		if err != nil {
+			return nil, c.wrapConnectionError(ctx, err)
+		}
+		return content, nil
+	}}, nil
 }
 
 // BeginRestore closes an empty cluster to all but the chunks of one backup. It fails
