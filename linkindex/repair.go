@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cutwater/cutwater/client"
@@ -94,6 +95,7 @@ func (r *repairRound) repairSnapshot(ctx context.Context, maxCollectedRows int64
 	}
 	rowCount := (r.estimateRowCount(report.RowCounts)/bucketCount + 1) * int64(len(buckets))
 	return visitDifferingRows(ctx, &r.viewScanner, newBucketFilter(digest, buckets), rowCount/maxCollectedRows+1, func(rows []differingRow) error {
+		slices.SortFunc(rows, func(first, second differingRow) int { return strings.Compare(first.id.subkey, second.id.subkey) })
 		return commitCorrections(ctx, r, rows, r.correctRows)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"math"
 	"os"
@@ -41,7 +42,14 @@ type partitioner struct {
 
 func (p *partitioner) addRow(side side, id rowID, value rowValue) {
 	rowHash, isSelected := p.filter.selectRow(id)
-	if index := rowHash%p.partitionCount - p.firstIndex; isSelected && index < uint64(len(p.partitions)) {
+	if !isSelected {
+		return
+	}
+	// The cells of one page stay together, so that correcting them reads it once.
+	if id.subkey != "" {
+		rowHash = maphash.String(p.filter.digest.seed, id.subkey)
+	}
+	if index := rowHash%p.partitionCount - p.firstIndex; index < uint64(len(p.partitions)) {
 		p.partitions[index].addRow(partitionRow{side, id.view, id.key, id.subkey, value.anchor, value.numbers})
 	}
 }

@@ -105,63 +105,74 @@ func (r *repairRound) correctRows(ctx context.Context, transaction client.ReadWr
 	return r.correctCells(ctx, transaction, cellRows)
 }
 
-// correctCells corrects links and cluster members, whose subkey is the page that owns
-// them. A concurrent change of that page either leaves a cell's expected value as it
-// is, or writes the cell and so conflicts.
+// correctCells corrects links and cluster members, sorted by their subkey, which is the
+// page that owns them. A concurrent change of that page either leaves a cell's expected
+// value as it is, or writes the cell and so conflicts.
 func (r *repairRound) correctCells(ctx context.Context, transaction client.ReadWriter, rows []differingRow) error {
-	slices.SortFunc(rows, func(first, second differingRow) int { return strings.Compare(first.id.subkey, second.id.subkey) })
-	inlinks := inlinkWriter{transaction: transaction}
-	keys := make([]client.Key, 0, 2*len(rows))
-	for _, row := range rows {
-		key, pageRow := buildMemberKey(row.id.key, row.id.subkey), ""
-		if isValidURL(row.id.subkey) {
-			pageRow = encodeURLKey(row.id.subkey)
+	var pageKeys []client.Key
+	var rowsByPage [][]differingRow
+	for index, row := range rows {
+		if index == 0 || row.id.subkey != rows[index-1].id.subkey {
+			// The subkey of an extra member need not be a URL, and no page has the empty row.
+			key := client.Key{Table: pageTable, Column: indexedColumn}
+			if isValidURL(row.id.subkey) {
+				key.Row = encodeURLKey(row.id.subkey)
+			}
+			pageKeys, rowsByPage = append(pageKeys, key), append(rowsByPage, nil)
 		}
-		if row.id.view == ViewInlinks {
-			key, _ = inlinks.buildKeys(encodeURLKey(row.id.subkey), row.id.key)
-			key.Row = strings.Clone(key.Row)
-		}
-		keys = append(keys, key, client.Key{Table: pageTable, Row: pageRow, Column: indexedColumn})
+		rowsByPage[len(rowsByPage)-1] = append(rowsByPage[len(rowsByPage)-1], row)
 	}
-	cells, err := transaction.BatchGetPrefixes(ctx, keys, 1)
-	if err != nil {
-		return err
+	indexedCells, err := transaction.BatchGetPrefixes(ctx, pageKeys, 1)
+	for index := 0; index < len(indexedCells) && err == nil; index++ {
+		err = r.correctPageCells(ctx, transaction, indexedCells[index], rowsByPage[index])
+	}
+	return err
+}
+
+// correctPageCells reads nothing unless the page has changed since the snapshot.
+func (r *repairRound) correctPageCells(ctx context.Context, transaction client.ReadWriter, indexed client.Cell, rows []differingRow) error {
+	inlinks, keys := inlinkWriter{transaction: transaction}, make([]client.Key, len(rows))
+	for index, row := range rows {
+		if row.id.view == ViewInlinks {
+			keys[index], _ = inlinks.buildKeys(encodeURLKey(row.id.subkey), row.id.key)
+			keys[index].Row = strings.Clone(keys[index].Row)
+		} else {
+			keys[index] = buildMemberKey(row.id.key, row.id.subkey)
+		}
 	}
 	var page *crawl.Change
+	var storedCells []client.Cell
+	if indexed.Timestamp > r.snapshot.Timestamp() {
+		cells, err := transaction.BatchGet(ctx, append(keys, indexed.Key))
+		if err != nil {
+			return err
+		}
+		if page, err = decodePageCell(cells[len(keys)]); err != nil {
+			return err
+		}
+		storedCells = cells
+	}
 	for index, row := range rows {
-		stored, indexed, expected := cells[2*index], cells[2*index+1], row.sides[expectedSide]
-		if !indexed.Exists {
+		key, expected, isStored := keys[index], row.sides[expectedSide], row.sides[actualSide] != rowValue{}
+		if page != nil {
+			expected, isStored = computeExpectedCell(page, row.id), storedCells[index].Exists
+		} else if !indexed.Exists {
 			expected = rowValue{}
-		} else if indexed.Timestamp > r.snapshot.Timestamp() {
-			if page == nil || page.URL != row.id.subkey {
-				if page, err = readPageCell(ctx, transaction, indexed.Key); err != nil {
-					return err
-				}
-			}
-			expected = computeExpectedCell(page, row.id)
 		}
 		switch rel := crawl.Rel(expected.numbers[1]); {
 		case expected == rowValue{}:
-			if stored.Exists {
-				transaction.Delete(stored.Key)
+			if isStored {
+				transaction.Delete(key)
 			}
 		case row.id.view == ViewClusterMembers:
-			transaction.Set(stored.Key, nil)
-		case stored.Exists:
-			inlinks.setValue(stored.Key, []byte(expected.anchor), rel|updateFlag)
+			transaction.Set(key, nil)
+		case isStored:
+			inlinks.setValue(key, []byte(expected.anchor), rel|updateFlag)
 		default:
-			inlinks.setValue(stored.Key, []byte(expected.anchor), rel)
+			inlinks.setValue(key, []byte(expected.anchor), rel)
 		}
 	}
 	return nil
-}
-
-func readPageCell(ctx context.Context, reader client.Reader, key client.Key) (*crawl.Change, error) {
-	cell, err := reader.Get(ctx, key)
-	if err != nil {
-		return nil, err
-	}
-	return decodePageCell(cell)
 }
 
 // computeExpectedCell returns the value that page gives to one of its links or members.

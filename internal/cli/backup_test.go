@@ -137,7 +137,7 @@ func TestRestoreReproducesEveryTableInAClusterOfAnotherSize(t *testing.T) {
 	directory, result := proxy.writeBackup(t)
 
 	target := startSystem(t, clustertest.Options{StoreCount: 4})
-	// A cluster whose data was deleted is empty, and its old deltas must not count.
+	// A cluster whose data was deleted is empty, and its tombstones must hide nothing.
 	for _, delta := range []int64{5, -5} {
 		target.writeCells(t, func(transaction client.ReadWriter) {
 			transaction.Add(buildKey("", "c49"), delta)
