@@ -223,6 +223,14 @@ func appendField(buffer, field []byte) []byte {
 
 // cutField returns nil for both results if the field is malformed.
 func cutField(data []byte) (field, rest []byte) {
+	if len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		return data[1:end:end], data[end:]
+	}
+	return cutLongField(data)
+}
+
+func cutLongField(data []byte) (field, rest []byte) {
 	length, width := binary.Uvarint(data)
 	if width <= 0 || length > uint64(len(data)-width) {
 		return nil, nil

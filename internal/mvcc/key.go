@@ -19,6 +19,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 )
@@ -82,12 +83,7 @@ var Schema = lsm.Schema{
 	},
 }
 
-func getGroupPrefixLength(key []byte) int {
-	if index := bytes.IndexByte(key, 1); index >= 0 {
-		key = key[:index+1]
-	}
-	return getRowPrefixLength(key)
-}
+func getGroupPrefixLength(key []byte) int { return min(findEscapedByte(key)+1, len(key)) }
 
 func isSameGroup(first, second []byte) bool {
 	return bytes.HasPrefix(second, first[:getGroupPrefixLength(first)])
@@ -122,18 +118,29 @@ func (k Keyspace) appendRow(key, row []byte) []byte {
 // appendEscaped appends text and a terminator.
 func appendEscaped(key, text []byte) []byte {
 	for {
-		index := bytes.IndexByte(text, 0)
-		if index < 0 {
-			index = len(text)
-		}
-		if one := bytes.IndexByte(text[:index], 1); one >= 0 {
-			index = one
-		}
+		index := findEscapedByte(text)
 		if key = append(key, text[:index]...); index == len(text) {
 			return append(key, 0)
 		}
 		key, text = append(key, 1, text[index]+1), text[index+1:]
 	}
+}
+
+// findEscapedByte returns the index of the first byte 0 or 1, or the length of text.
+// It examines eight bytes at a time. The subtraction borrows only from the bytes
+// after such a byte, so the lowest bit of the result is exact.
+func findEscapedByte(text []byte) (index int) {
+	const twos, highBits = 0x0202020202020202, 0x8080808080808080
+	for ; index+8 <= len(text); index += 8 {
+		word := binary.LittleEndian.Uint64(text[index:])
+		if found := (word - twos) &^ word & highBits; found != 0 {
+			return index + bits.TrailingZeros64(found)/8
+		}
+	}
+	for index < len(text) && text[index] > 1 {
+		index++
+	}
+	return index
 }
 
 // cutEscaped returns a copy of the text that appendEscaped wrote at the start
