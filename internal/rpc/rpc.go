@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/mem"
 )
 
 const (
@@ -39,6 +39,7 @@ func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 		grpc.WithDisableRetry(),
+		experimental.WithBufferPool(&sharedBufferPool),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithReadBufferSize(bufferBytes),
@@ -67,41 +68,10 @@ func NewServer(options []grpc.ServerOption) *grpc.Server {
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.ReadBufferSize(bufferBytes),
 		grpc.WriteBufferSize(bufferBytes),
+		experimental.BufferPool(&sharedBufferPool),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 	}
 	return grpc.NewServer(append(defaults, options...)...)
-}
-
-// message is implemented by every type of package pb.
-type message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
-	UnmarshalVTUnsafe(data []byte) error
-}
-
-// bufferPool has more sizes than gRPC's own, which clears 1 MiB for any message over
-// 32 KiB. Its constructor fails only for an exponent that overflows an int.
-var bufferPool, _ = mem.NewBinaryTieredBufferPool(8, 10, 12, 14, 15, 16, 17, 18, 19, 20, 21, 22)
-
-// codec uses the generated encoders. The byte and string fields of a decoded
-// message share one buffer, so clone a small field before keeping it for long.
-type codec struct{}
-
-func (codec) Name() string { return "proto" }
-
-func (codec) Marshal(value any) (mem.BufferSlice, error) {
-	source := value.(message)
-	size := source.SizeVT()
-	recordSentMessage(size)
-	buffer := bufferPool.Get(size)
-	if _, err := source.MarshalToSizedBufferVT((*buffer)[:size]); err != nil {
-		return nil, err
-	}
-	return mem.BufferSlice{mem.NewBuffer(buffer, bufferPool)}, nil
-}
-
-func (codec) Unmarshal(data mem.BufferSlice, value any) error {
-	return value.(message).UnmarshalVTUnsafe(data.Materialize())
 }
