@@ -7,9 +7,11 @@ import (
 )
 
 const (
-	// maxRunCount is how many runs on disk a tree collects before it merges some. A
-	// point read probes one Bloom filter in each.
-	maxRunCount = 16
+	// These are how many runs on disk a tree collects before it merges some. A point read
+	// probes one Bloom filter in each. A tree that is not read mostly reaches its next
+	// collection without a merge.
+	maxReadRunCount   = 16
+	maxUnreadRunCount = 48
 	// minMergeGrowth is how many times larger than each of its inputs a merged run is.
 	minMergeGrowth = 4
 	// A run is rewritten once splits have left it this fraction of its file.
@@ -42,9 +44,12 @@ type Compaction struct {
 	collectedTimestamp uint64
 }
 
-// selectMergeInputs returns no runs unless a merge is due.
-func (r Runs) selectMergeInputs() Runs {
-	runs := slices.Clone(r)
+// selectMergeInputs returns no runs unless a merge is due. The caller holds the mutex.
+func (t *Tree) selectMergeInputs() Runs {
+	runs, maxRunCount := slices.Clone(t.runs), maxUnreadRunCount
+	if t.expectsReads {
+		maxRunCount = maxReadRunCount
+	}
 	if len(runs) > maxRunCount {
 		slices.SortFunc(runs, func(first, second *Run) int {
 			return cmp.Compare(second.Summary.Total.ByteCount, first.Summary.Total.ByteCount)
@@ -63,7 +68,7 @@ func (r Runs) selectMergeInputs() Runs {
 func (t *Tree) PlanMerge() *Compaction {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return &Compaction{tree: t, inputs: View{schema: &t.directory.options.Schema, Runs: t.runs.selectMergeInputs().Retain()}}
+	return &Compaction{tree: t, inputs: View{schema: &t.directory.options.Schema, Runs: t.selectMergeInputs().Retain()}}
 }
 
 // PlanCollection returns a compaction of all runs through filter, which examines

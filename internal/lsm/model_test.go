@@ -142,6 +142,7 @@ func TestMergesBoundRunsAndRewrites(t *testing.T) {
 	const flushCount = 400
 	f := openFixture(t, vfs.NewMem())
 	tree := f.directory.NewTree(nil)
+	tree.ExpectReads(true)
 	var expected []string
 	var rewrittenCount int64
 	for index := range flushCount {
@@ -153,7 +154,7 @@ func TestMergesBoundRunsAndRewrites(t *testing.T) {
 			rewrittenCount += merge.inputs.Runs.summarize().Total.KeyCount
 			f.compact(merge)
 		}
-		require.LessOrEqual(t, tree.GetStatus().RunCount, maxRunCount+4)
+		require.LessOrEqual(t, tree.GetStatus().RunCount, maxReadRunCount+4)
 	}
 	require.Less(t, rewrittenCount, int64(2*2*flushCount))
 	require.EqualValues(t, 3*flushCount, tree.GetStatus().Uncollected.KeyCount)
@@ -163,6 +164,20 @@ func TestMergesBoundRunsAndRewrites(t *testing.T) {
 	keys, err := readAllKeys(t, view, IteratorOptions{})
 	require.NoError(t, err)
 	require.Equal(t, slices.Compact(slices.Sorted(slices.Values(expected))), keys)
+}
+
+func TestUnreadTreeDefersMerges(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, vfs.NewMem())
+	tree := f.directory.NewTree(nil)
+	for runCount := 1; runCount <= maxUnreadRunCount+1; runCount++ {
+		addKeys(tree, encodeKey(fmt.Sprint(runCount), "", 1))
+		f.flush(tree)
+		require.Equal(t, runCount > maxUnreadRunCount, tree.GetStatus().NeedsMerge, "%d unread runs", runCount)
+		tree.ExpectReads(true)
+		require.Equal(t, runCount > maxReadRunCount, tree.GetStatus().NeedsMerge, "%d read runs", runCount)
+		tree.ExpectReads(false)
+	}
 }
 
 func TestSmallBatchesMakeFewMemoryRuns(t *testing.T) {

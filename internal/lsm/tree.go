@@ -21,6 +21,8 @@ type Tree struct {
 	flushedCount int
 	runs         Runs
 	needsMerge   bool
+	// Only ExpectReads writes expectsReads, and so may read it without the mutex.
+	expectsReads bool
 }
 
 // NewTree returns a tree that starts with runs, which it retains.
@@ -69,9 +71,16 @@ func (t *Tree) Publish() {
 
 // ExpectReads tells whether views will be searched often.
 func (t *Tree) ExpectReads(isExpected bool) {
+	if isExpected == t.expectsReads {
+		return
+	}
 	if t.builder.fanIn = unreadFanIn; isExpected {
 		t.builder.fanIn = readFanIn
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.expectsReads = isExpected
+	t.needsMerge = len(t.selectMergeInputs()) > 0
 }
 
 // Mark is a point in the sequence of a tree's entries. A later one is greater.
@@ -148,7 +157,8 @@ func (t *Tree) setRuns(runs Runs, flushedCount int) {
 	t.setMemtables(slices.Clone(t.memtables[flushedCount:]))
 	t.flushedCount += flushedCount
 	defer t.runs.Release()
-	t.runs, t.needsMerge = runs.Retain(), len(runs.selectMergeInputs()) > 0
+	t.runs = runs.Retain()
+	t.needsMerge = len(t.selectMergeInputs()) > 0
 }
 
 // Replace makes runs, which it retains, the part of the tree that is on disk.

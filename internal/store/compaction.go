@@ -21,7 +21,7 @@ const (
 	// A memtable of smallMemtableBytes takes a few milliseconds to flush or to replay.
 	smallMemtableBytes = 1 << 20
 	// A store refuses ingest while a shard has overloadRunCount runs that wait for a merge.
-	overloadRunCount = 64
+	overloadRunCount = 96
 	// A shard is collected once this fraction of its keys or bytes has not been
 	// examined. That bounds its garbage, and makes rewriting cost a constant per write.
 	uncollectedDivisor = 2

@@ -109,13 +109,13 @@ func TestApplyWaitsUntilMemtablesAreFlushed(t *testing.T) {
 func TestStorageJobsMergeRunsAndCollectOnTheirOwn(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
-	for range 20 {
+	for range 50 {
 		f.setCells("x", "a")
 		require.NoError(t, r.writeCheckpoint())
 	}
 	f.tasks.Go(f.runStorageJobs)
 	f.waitForFileCount(1)
-	require.Len(t, f.listVersions("a"), 20)
+	require.Len(t, f.listVersions("a"), 50)
 	f.advanceSafePoint("a")
 	f.waitUntil("one version remains", func() bool { return r.tree.GetStatus().Total.KeyCount == 1 })
 	f.applyCommand("a", f.newCommit("a", mvcc.OperationDelete, ""))
