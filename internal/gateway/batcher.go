@@ -44,7 +44,7 @@ type batcher struct {
 	// batchByRow holds the rows of the running transactions.
 	batchByRow                map[string]*batch
 	queuedBytes, blockedBytes int64
-	// meanLatency is a moving average over the committed transactions.
+	// meanLatency is a moving average over the transactions of the shared lane.
 	meanLatency, lastLatency time.Duration
 	// counters has Committed, Unchanged and Transactions.
 	counters api.IngestStatus
@@ -246,7 +246,7 @@ func (b *batcher) startBatch(lane *lane) {
 }
 
 func (b *batcher) runBatch(current *batch) {
-	unwritten, err := b.writePages(current.pages, current.timeout)
+	unwritten, err := b.writePages(current, current.pages)
 	var ranges []client.Range
 	if err != nil {
 		ranges = b.listRanges()
@@ -272,13 +272,13 @@ func (b *batcher) runBatch(current *batch) {
 // writePages gives pages their outcome, except those that it returns with the
 // transient error that stopped it. It bisects a transaction that fails for any
 // other cause, so that only the page at fault fails.
-func (b *batcher) writePages(pages []*pendingPage, timeout time.Duration) (unwritten []*pendingPage, err error) {
+func (b *batcher) writePages(current *batch, pages []*pendingPage) (unwritten []*pendingPage, err error) {
 	versions := make([]linkindex.Version, len(pages))
 	for index, page := range pages {
 		versions[index] = page.version
 	}
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(b.ctx, timeout)
+	ctx, cancel := context.WithTimeout(b.ctx, current.timeout)
 	result, err := b.store.WritePages(ctx, versions)
 	isInterrupted := ctx.Err() != nil
 	cancel()
@@ -287,13 +287,16 @@ func (b *batcher) writePages(pages []*pendingPage, timeout time.Duration) (unwri
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.counters.Transactions++
-		b.recordLatency(time.Since(startTime))
+		b.recordLatency(current, time.Since(startTime))
 		for index, page := range pages {
 			b.commitPage(page, result.Timestamp, result.IsWritten[index])
 		}
 		return nil, nil
 	case isInterrupted:
-		return pages, fmt.Errorf("%w: transaction did not finish within %s: %w", client.ErrUnavailable, timeout, err)
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.recordTimeout(current)
+		return pages, fmt.Errorf("%w: transaction did not finish within %s: %w", client.ErrUnavailable, current.timeout, err)
 	case isTransientError(err):
 		return pages, err
 	case len(pages) == 1:
@@ -303,10 +306,10 @@ func (b *batcher) writePages(pages []*pendingPage, timeout time.Duration) (unwri
 		return nil, nil
 	}
 	middle := len(pages) / 2
-	if unwritten, err = b.writePages(pages[:middle:middle], timeout); err != nil {
+	if unwritten, err = b.writePages(current, pages[:middle:middle]); err != nil {
 		return append(unwritten, pages[middle:]...), err
 	}
-	return b.writePages(pages[middle:], timeout)
+	return b.writePages(current, pages[middle:])
 }
 
 func (b *batcher) commitPage(page *pendingPage, timestamp client.Timestamp, isWritten bool) {

@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -280,6 +281,28 @@ func TestSlowClusterRaisesTheTimeoutInsteadOfFailingPages(t *testing.T) {
 		require.Positive(t, timeoutCount.Swap(0))
 		require.NoError(t, (<-f.startRequest("http://a.com/")).err)
 		require.Zero(t, timeoutCount.Load())
+	})
+}
+
+// Only a transaction on both shards is slow, so the isolated lanes never time out.
+func TestFastIsolatedLanesDoNotKeepTheTimeoutLow(t *testing.T) {
+	runBatcherTest(t, defaultIngestLimits, func(t *testing.T, f *batcherFixture) {
+		var timeoutCount atomic.Int64
+		f.store.setFault(".org/", func(ctx context.Context) error {
+			f.mutex.Lock()
+			isOnBothShards := len(f.isolated) == 0
+			f.mutex.Unlock()
+			if isOnBothShards && rpc.Sleep(ctx, 3*f.limits.minTransactionTimeout) != nil {
+				timeoutCount.Add(1)
+			}
+			return ctx.Err()
+		})
+		for range 20 {
+			// The first request keeps the lane busy, so the next two pages share a transaction.
+			f.startRequest("http://first.com/")
+			require.NoError(t, (<-f.startRequest("http://a.com/", "http://a.org/")).err)
+		}
+		require.EqualValues(t, 2, timeoutCount.Load())
 	})
 }
 

@@ -35,9 +35,20 @@ func (b *batcher) getTimeout(lane *lane) time.Duration {
 	return min(max(timeoutLatencyRatio*b.meanLatency, b.limits.minTransactionTimeout), b.limits.maxTransactionTimeout)
 }
 
-func (b *batcher) recordLatency(latency time.Duration) {
-	b.meanLatency += (latency - b.meanLatency) / latencyWindow
-	b.lastLatency = latency
+// recordLatency ignores isolated lanes. Their transactions touch one shard, and would
+// pull the timeout below the latency of one that touches all.
+func (b *batcher) recordLatency(committed *batch, latency time.Duration) {
+	if committed.lane == &b.shared {
+		b.meanLatency += (latency - b.meanLatency) / latencyWindow
+		b.lastLatency = latency
+	}
+}
+
+// recordTimeout doubles the timeout, since the cause may be a slow cluster.
+func (b *batcher) recordTimeout(expired *batch) {
+	if expired.lane == &b.shared {
+		b.meanLatency = max(b.meanLatency, 2*expired.timeout/timeoutLatencyRatio)
+	}
 }
 
 // listRanges returns the shard ranges of the page table, in order. If they cannot
