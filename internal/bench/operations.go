@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,9 +38,30 @@ type operationResult struct {
 	totalCount int64
 	perSecond  float64
 	elapsed    time.Duration
-	latencies  latencies
+	// longestPause is the longest time between the ends of two operations of one process.
+	longestPause time.Duration
+	latencies    latencies
 	// firstUsage and lastUsage are zero if usage is not measured.
 	firstUsage, lastUsage usageSnapshot
+}
+
+// pauseMeter finds the longest time in which no operation ends, to a millisecond.
+type pauseMeter struct {
+	mutex   sync.Mutex
+	lastEnd atomic.Int64
+	longest time.Duration
+}
+
+func (m *pauseMeter) recordEnd(elapsed time.Duration) {
+	if elapsed-time.Duration(m.lastEnd.Load()) < time.Millisecond {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if pause := elapsed - time.Duration(m.lastEnd.Load()); pause > 0 {
+		m.longest = max(m.longest, pause)
+		m.lastEnd.Store(int64(elapsed))
+	}
 }
 
 // measureOperations returns once the duration has passed and every operation has
@@ -53,6 +75,7 @@ func measureOperations(ctx context.Context, load operationLoad, meter *usageMete
 	defer cancel()
 	startTime := time.Now().Add(time.Duration(load.clientCount) * clientStartTime)
 	var claimedCount, totalCount, timelyCount atomic.Int64
+	var pauses pauseMeter
 	group, ctx := errgroup.WithContext(ctx)
 	for clientIndex := range load.clientCount {
 		group.Go(func() error {
@@ -79,6 +102,7 @@ func measureOperations(ctx context.Context, load operationLoad, meter *usageMete
 				if elapsed = time.Since(startTime); elapsed > load.duration {
 					lateCount++
 				}
+				pauses.recordEnd(elapsed)
 				if (count+int64(clientIndex))%int64(max(load.sampleInterval, 1)) == 0 {
 					result.latencies.addSample(elapsed - scheduled)
 				}
@@ -90,6 +114,7 @@ func measureOperations(ctx context.Context, load operationLoad, meter *usageMete
 	}
 	err := group.Wait()
 	result.elapsed, result.totalCount = time.Since(startTime), totalCount.Load()
+	result.longestPause = pauses.longest
 	result.perSecond = float64(timelyCount.Load()) / load.duration.Seconds()
 	if meter != nil {
 		result.lastUsage = meter.takeSnapshot()
@@ -101,6 +126,7 @@ func measureOperations(ctx context.Context, load operationLoad, meter *usageMete
 func (r *operationResult) addMetrics(report *Report, prefix, label string) {
 	report.addMetric(prefix+"_per_s", label+" per second", r.perSecond, "")
 	r.latencies.addMetrics(report, prefix, label+", latency")
+	report.addMetric(prefix+"_longest_pause_ms", label+", longest pause", convertToMilliseconds(r.longestPause), "ms")
 	if r.lastUsage.processes == nil {
 		return
 	}

@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
+	"runtime/debug"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,6 +32,8 @@ const (
 	maxOracleWarmUp  = 2500 * time.Millisecond
 	// maxRecordedAllocations bounds, per phase, the memory of the check for duplicates.
 	maxRecordedAllocations = 1_000_000
+	// maxOracleMemoryBytes is the memory at which the load process collects its garbage.
+	maxOracleMemoryBytes = 8 << 30
 )
 
 // oraclePhase is one way of allocating timestamps.
@@ -63,9 +66,14 @@ func runOracle(ctx context.Context, s *session) error {
 				return clients[callerIndex%len(clients)].AllocateTimestamp(ctx)
 			}},
 	}
+	// The clients stand for separate processes with small heaps. A collection of their
+	// one heap would stall them all for hundreds of milliseconds, so it is deferred.
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(maxOracleMemoryBytes))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	meter := s.newUsageMeter()
 	for _, phase := range phases {
 		phase.load.duration = s.Duration / 3
+		runtime.GC()
 		if err := phase.warmUp(ctx, s); err != nil {
 			return err
 		}
@@ -106,19 +114,13 @@ func (p oraclePhase) warmUp(ctx context.Context, s *session) error {
 }
 
 func (p oraclePhase) measureAndCheck(ctx context.Context, s *session, meter *usageMeter) error {
-	var greatestReturned atomic.Uint64
-	var staleCount atomic.Int64
+	var order orderCheck
 	recorded := make([][]uint64, p.load.clientCount)
 	p.load.runOperation = func(ctx context.Context, clientIndex int) error {
-		floor := greatestReturned.Load()
+		floor := order.getFloor()
 		timestamp, err := p.allocate(ctx, clientIndex)
-		first, last := uint64(timestamp), uint64(timestamp)+p.batchSize-1
-		if first <= floor {
-			staleCount.Add(1)
-		}
-		for current := greatestReturned.Load(); current < last; current = greatestReturned.Load() {
-			greatestReturned.CompareAndSwap(current, last)
-		}
+		first := uint64(timestamp)
+		order.recordOperation(floor, first, first+p.batchSize-1)
 		if len(recorded[clientIndex]) < maxRecordedAllocations/int(s.Partition.getCount())/len(recorded) {
 			recorded[clientIndex] = append(recorded[clientIndex], first)
 		}
@@ -128,8 +130,7 @@ func (p oraclePhase) measureAndCheck(ctx context.Context, s *session, meter *usa
 	if err != nil {
 		return err
 	}
-	staleCounts, err := exchange(ctx, s, p.name+" order", staleCount.Load())
-	if err != nil {
+	if err := order.addToReport(ctx, s, p.name+" order", result.totalCount); err != nil {
 		return err
 	}
 	partitionTimestamps, err := exchange(ctx, s, p.name+" timestamps", slices.Concat(recorded...))
@@ -144,7 +145,6 @@ func (p oraclePhase) measureAndCheck(ctx context.Context, s *session, meter *usa
 	}
 	firstTimestamps := slices.Concat(partitionTimestamps...)
 	overlapCount := countOverlaps(firstTimestamps, p.batchSize)
-	report.addCheck(p.name+" order", sum(staleCounts) == 0, fmt.Sprintf("%d of %d allocations not above one that returned before they began", sum(staleCounts), result.totalCount))
 	report.addCheck(p.name+" uniqueness", overlapCount == 0, fmt.Sprintf("%d of %d allocations overlap another", overlapCount, len(firstTimestamps)))
 	return nil
 }

@@ -137,14 +137,16 @@ func (s *session) measurePartitionedOperations(ctx context.Context, step string,
 		return nil, err
 	}
 	type partialResult struct {
-		TotalCount int64
-		PerSecond  float64
-		Latencies  []time.Duration
+		TotalCount   int64
+		PerSecond    float64
+		LongestPause time.Duration
+		Latencies    []time.Duration
 	}
-	parts, err := exchange(ctx, s, step, partialResult{result.totalCount, result.perSecond, result.latencies.samples})
+	parts, err := exchange(ctx, s, step, partialResult{result.totalCount, result.perSecond, result.longestPause, result.latencies.samples})
 	for index, part := range parts {
 		if index != s.Partition.Index {
 			result.totalCount, result.perSecond = result.totalCount+part.TotalCount, result.perSecond+part.PerSecond
+			result.longestPause = max(result.longestPause, part.LongestPause)
 			result.latencies.samples = append(result.latencies.samples, part.Latencies...)
 		}
 	}

@@ -28,6 +28,7 @@ type accountTable struct {
 	// generators has one element per client.
 	generators   []*rand.Rand
 	attemptCount atomic.Int64
+	order        orderCheck
 }
 
 func runSmallTransactions(ctx context.Context, s *session) error {
@@ -70,6 +71,9 @@ func runSmallTransactions(ctx context.Context, s *session) error {
 	s.Logf("Transferring between %s accounts from %d clients for %s", formatNumber(float64(s.PreloadPages)), s.ClientCount, s.Duration)
 	result, err := s.measurePartitionedOperations(ctx, "transfers", load, s.newUsageMeter())
 	if err != nil {
+		return err
+	}
+	if err := accounts.order.addToReport(ctx, s, "order", result.totalCount); err != nil {
 		return err
 	}
 	if err := accounts.mergePartitions(ctx, s); err != nil {
@@ -163,8 +167,11 @@ func (a *accountTable) transferAmount(ctx context.Context, clientIndex int) erro
 	generator := a.generators[clientIndex]
 	source, amount := generator.IntN(len(a.keys)), 1+generator.Int64N(1000)
 	destination := (source + 1 + generator.IntN(len(a.keys)-1)) % len(a.keys)
-	_, err := a.storage.Update(ctx, func(transaction client.ReadWriter) error {
+	floor := a.order.getFloor()
+	var startTimestamp client.Timestamp
+	commitTimestamp, err := a.storage.Update(ctx, func(transaction client.ReadWriter) error {
 		a.attemptCount.Add(1)
+		startTimestamp = transaction.StartTimestamp()
 		cells, err := transaction.BatchGet(ctx, []client.Key{a.keys[source], a.keys[destination]})
 		if err == nil {
 			transaction.Set(a.keys[source], encodeInteger(decodeInteger(cells[0].Value)-amount))
@@ -172,6 +179,7 @@ func (a *accountTable) transferAmount(ctx context.Context, clientIndex int) erro
 		}
 		return err
 	})
+	a.order.recordOperation(floor, uint64(startTimestamp), uint64(commitTimestamp))
 	a.expectedBalances[source].Add(-amount)
 	a.expectedBalances[destination].Add(amount)
 	return err
