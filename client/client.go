@@ -21,10 +21,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -33,15 +33,15 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
 	// closeTimeout is how long Close waits for finished transactions to unlock.
 	closeTimeout = time.Second
-	// These set the delay of Update after each conflict.
-	minRetryDelay    = 2 * time.Millisecond
-	maxRetryDelay    = 2 * time.Second
-	retryDelayFactor = 4
+	// These bound the delay of Update after a conflict that names no cell.
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
 )
 
 // Config configures a Client.
@@ -96,10 +96,12 @@ func (c *Client) AllocateTimestamp(ctx context.Context) (Timestamp, error) {
 
 // Update runs update in a transaction, commits it, and returns the commit
 // timestamp. After a conflict it runs update again on a new snapshot, so update
-// must have no other effects. It never repeats a transaction that may have
-// committed: that is an *UndeterminedError.
+// must have no other effects; the losers on one cell run again one at a time, the
+// oldest first. It never repeats a transaction that may have committed: that is
+// an *UndeterminedError.
 func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Timestamp, error) {
-	for delay := time.Duration(0); ; {
+	backoff := rpc.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
+	for firstStart := Timestamp(0); ; {
 		startTime := time.Now()
 		transaction, err := c.Begin(ctx)
 		if err != nil {
@@ -109,17 +111,23 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 			return 0, err
 		}
 		timestamp, err := transaction.Commit(ctx)
-		if !errors.Is(err, ErrConflict) {
+		conflict, isConflict := errors.AsType[*ConflictError](err)
+		if !isConflict {
 			return timestamp, err
 		}
-		// Attempts slow down as contenders load the cluster, so a repeated loser waits
-		// in proportion to its last one.
-		if delay > 0 {
-			delay = max(delay, time.Since(startTime))
+		firstStart = cmp.Or(firstStart, transaction.StartTimestamp())
+		if len(conflict.Keys) > 0 && c.awaitRetry(ctx, conflict.Keys[0], firstStart, time.Since(startTime)) == nil {
+			continue
 		}
-		delay = min(max(retryDelayFactor*delay, minRetryDelay), maxRetryDelay)
-		if cause := rpc.Sleep(ctx, delay/2+rand.N(delay/2)); cause != nil {
+		if cause := backoff.Wait(ctx); cause != nil {
 			return 0, errors.Join(cause, err)
 		}
 	}
+}
+
+// awaitRetry waits in the queue of the transactions that lost a conflict on key.
+func (c *Client) awaitRetry(ctx context.Context, key Key, firstStart Timestamp, attemptDuration time.Duration) error {
+	request := &pb.AwaitRetryRequest{Column: []byte(key.Column), FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(attemptDuration.Microseconds())}
+	_, err := c.router.CallRow(ctx, encodeRowKey(key.Table, key.Row), &pb.Request{Body: &pb.Request_AwaitRetry{AwaitRetry: request}})
+	return err
 }

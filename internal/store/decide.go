@@ -113,6 +113,7 @@ func (l *leader) markDecided(command *pb.ReleaseCommand) (hasLocks bool) {
 	defer l.mutex.Unlock()
 	for _, held := range l.locks.byTransaction[command.StartTimestamp] {
 		if held.IsPrimary() == command.IsDecision && held.Overlaps(command.Start, command.End) {
+			l.admitRetries(held)
 			held.isDecided, hasLocks = true, true
 		}
 	}

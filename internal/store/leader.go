@@ -58,6 +58,7 @@ type leader struct {
 	mutex         sync.Mutex
 	locks         lockIndex
 	history       commitHistory
+	retryQueues   map[cellHash]*retryQueue
 	notifications map[string]*notificationQueue
 	// observedColumns follows the state together with notifications.
 	observedColumns []*pb.ObservedColumn
@@ -72,6 +73,7 @@ func newLeader(r *replica, term uint64) *leader {
 		stableSums:      map[counterAddress]*pb.Cell{},
 		locks:           newLockIndex(),
 		history:         newCommitHistory(state.MaxTimestamp),
+		retryQueues:     map[cellHash]*retryQueue{},
 		notifications:   map[string]*notificationQueue{},
 		observedColumns: state.ObservedColumns,
 		rollups:         map[counterAddress]struct{}{},

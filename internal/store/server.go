@@ -113,6 +113,8 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 		response.Read, err = l.readWithinBudget(c, body.Read)
 	case *pb.Request_Prewrite:
 		err = l.prewrite(c, body.Prewrite)
+	case *pb.Request_AwaitRetry:
+		err = l.awaitRetry(c, body.AwaitRetry)
 	case *pb.Request_FinishClaim:
 		err = l.finishClaim(body.FinishClaim)
 	case *pb.Request_Progress:

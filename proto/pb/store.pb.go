@@ -245,7 +245,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type RequestBatch struct {
@@ -358,6 +358,7 @@ type Request struct {
 	//	*Request_Move
 	//	*Request_TransferLeader
 	//	*Request_StartChecksum
+	//	*Request_AwaitRetry
 	//	*Request_RemoveObserver
 	//	*Request_Inspect
 	//	*Request_Backup
@@ -561,6 +562,15 @@ func (x *Request) GetStartChecksum() *ChecksumCommand {
 	return nil
 }
 
+func (x *Request) GetAwaitRetry() *AwaitRetryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AwaitRetry); ok {
+			return x.AwaitRetry
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetRemoveObserver() *RemoveObserverCommand {
 	if x != nil {
 		if x, ok := x.Body.(*Request_RemoveObserver); ok {
@@ -748,6 +758,10 @@ type Request_StartChecksum struct {
 	StartChecksum *ChecksumCommand `protobuf:"bytes,17,opt,name=start_checksum,json=startChecksum,proto3,oneof"`
 }
 
+type Request_AwaitRetry struct {
+	AwaitRetry *AwaitRetryRequest `protobuf:"bytes,31,opt,name=await_retry,json=awaitRetry,proto3,oneof"`
+}
+
 type Request_RemoveObserver struct {
 	RemoveObserver *RemoveObserverCommand `protobuf:"bytes,60,opt,name=remove_observer,json=removeObserver,proto3,oneof"`
 }
@@ -833,6 +847,8 @@ func (*Request_Move) isRequest_Body() {}
 func (*Request_TransferLeader) isRequest_Body() {}
 
 func (*Request_StartChecksum) isRequest_Body() {}
+
+func (*Request_AwaitRetry) isRequest_Body() {}
 
 func (*Request_RemoveObserver) isRequest_Body() {}
 
@@ -2263,6 +2279,70 @@ func (x *HandOverClaimsRequest) GetClaims() []*FinishClaimRequest {
 	return nil
 }
 
+// AwaitRetryRequest is answered when a transaction that lost a conflict on a cell of
+// the row start should run again.
+type AwaitRetryRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Column []byte                 `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
+	// The start timestamp of the first attempt. The lowest is answered first.
+	FirstStartTimestamp uint64 `protobuf:"varint,2,opt,name=first_start_timestamp,json=firstStartTimestamp,proto3" json:"first_start_timestamp,omitempty"`
+	// How long the last attempt took.
+	AttemptMicroseconds uint64 `protobuf:"varint,3,opt,name=attempt_microseconds,json=attemptMicroseconds,proto3" json:"attempt_microseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AwaitRetryRequest) Reset() {
+	*x = AwaitRetryRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitRetryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitRetryRequest) ProtoMessage() {}
+
+func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
+func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AwaitRetryRequest) GetColumn() []byte {
+	if x != nil {
+		return x.Column
+	}
+	return nil
+}
+
+func (x *AwaitRetryRequest) GetFirstStartTimestamp() uint64 {
+	if x != nil {
+		return x.FirstStartTimestamp
+	}
+	return 0
+}
+
+func (x *AwaitRetryRequest) GetAttemptMicroseconds() uint64 {
+	if x != nil {
+		return x.AttemptMicroseconds
+	}
+	return 0
+}
+
 type ProgressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be empty.
@@ -2273,7 +2353,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2365,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2378,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -2330,7 +2410,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2422,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2435,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -2435,7 +2515,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2527,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2540,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -2497,7 +2577,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2589,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2602,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -2566,7 +2646,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2658,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2671,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -2663,7 +2743,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2755,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2768,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -2729,7 +2809,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2821,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2834,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -2774,7 +2854,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2866,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2879,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -2824,7 +2904,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2916,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2929,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -2889,7 +2969,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2981,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +2994,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -2937,7 +3017,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3029,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3042,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -3002,7 +3082,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3094,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3107,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -3062,7 +3142,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3154,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3167,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -3115,7 +3195,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3207,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3220,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -3161,7 +3241,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3253,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3266,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -3211,7 +3291,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\"A\n" +
 	"\rResponseBatch\x120\n" +
-	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\x96\r\n" +
+	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\xd6\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3231,7 +3311,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06freeze\x18\x0e \x01(\v2\x16.cutwater.MergeCommandH\x00R\x06freeze\x12+\n" +
 	"\x04move\x18\x0f \x01(\v2\x15.cutwater.MoveRequestH\x00R\x04move\x12J\n" +
 	"\x0ftransfer_leader\x18\x10 \x01(\v2\x1f.cutwater.TransferLeaderRequestH\x00R\x0etransferLeader\x12B\n" +
-	"\x0estart_checksum\x18\x11 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rstartChecksum\x12J\n" +
+	"\x0estart_checksum\x18\x11 \x01(\v2\x19.cutwater.ChecksumCommandH\x00R\rstartChecksum\x12>\n" +
+	"\vawait_retry\x18\x1f \x01(\v2\x1b.cutwater.AwaitRetryRequestH\x00R\n" +
+	"awaitRetry\x12J\n" +
 	"\x0fremove_observer\x18< \x01(\v2\x1f.cutwater.RemoveObserverCommandH\x00R\x0eremoveObserver\x124\n" +
 	"\ainspect\x18= \x01(\v2\x18.cutwater.InspectRequestH\x00R\ainspect\x121\n" +
 	"\x06backup\x18F \x01(\v2\x17.cutwater.BackupRequestH\x00R\x06backup\x12:\n" +
@@ -3383,7 +3465,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x15HandOverClaimsRequest\x12\x1f\n" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +
-	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"-\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"\x92\x01\n" +
+	"\x11AwaitRetryRequest\x12\x16\n" +
+	"\x06column\x18\x01 \x01(\fR\x06column\x122\n" +
+	"\x15first_start_timestamp\x18\x02 \x01(\x04R\x13firstStartTimestamp\x121\n" +
+	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\"-\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xa6\x03\n" +
 	"\x10ProgressResponse\x12)\n" +
@@ -3474,7 +3560,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),             // 0: cutwater.Failure.Code
 	(DecideRequest_Action)(0),     // 1: cutwater.DecideRequest.Action
@@ -3503,34 +3589,35 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*ReplicaDescription)(nil),    // 24: cutwater.ReplicaDescription
 	(*SalvageRequest)(nil),        // 25: cutwater.SalvageRequest
 	(*HandOverClaimsRequest)(nil), // 26: cutwater.HandOverClaimsRequest
-	(*ProgressRequest)(nil),       // 27: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),      // 28: cutwater.ProgressResponse
-	(*InspectRequest)(nil),        // 29: cutwater.InspectRequest
-	(*InspectResponse)(nil),       // 30: cutwater.InspectResponse
-	(*InspectedEntry)(nil),        // 31: cutwater.InspectedEntry
-	(*BlockedRow)(nil),            // 32: cutwater.BlockedRow
-	(*SplitRequest)(nil),          // 33: cutwater.SplitRequest
-	(*MergeRequest)(nil),          // 34: cutwater.MergeRequest
-	(*MoveRequest)(nil),           // 35: cutwater.MoveRequest
-	(*TransferLeaderRequest)(nil), // 36: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),          // 37: cutwater.BackupCursor
-	(*BackupRequest)(nil),         // 38: cutwater.BackupRequest
-	(*BackupResponse)(nil),        // 39: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),      // 40: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),     // 41: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),        // 42: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),      // 43: cutwater.SafePointCommand
-	(*MergeCommand)(nil),          // 44: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 45: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil), // 46: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),          // 47: cutwater.RestoreState
-	(*ImportCommand)(nil),         // 48: cutwater.ImportCommand
-	(*MergeIntent)(nil),           // 49: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),       // 50: cutwater.ShardDescriptor
-	(*ShardState)(nil),            // 51: cutwater.ShardState
-	(*BackupChunk)(nil),           // 52: cutwater.BackupChunk
-	(*TimestampRequest)(nil),      // 53: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),     // 54: cutwater.TimestampResponse
+	(*AwaitRetryRequest)(nil),     // 27: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),       // 28: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),      // 29: cutwater.ProgressResponse
+	(*InspectRequest)(nil),        // 30: cutwater.InspectRequest
+	(*InspectResponse)(nil),       // 31: cutwater.InspectResponse
+	(*InspectedEntry)(nil),        // 32: cutwater.InspectedEntry
+	(*BlockedRow)(nil),            // 33: cutwater.BlockedRow
+	(*SplitRequest)(nil),          // 34: cutwater.SplitRequest
+	(*MergeRequest)(nil),          // 35: cutwater.MergeRequest
+	(*MoveRequest)(nil),           // 36: cutwater.MoveRequest
+	(*TransferLeaderRequest)(nil), // 37: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),          // 38: cutwater.BackupCursor
+	(*BackupRequest)(nil),         // 39: cutwater.BackupRequest
+	(*BackupResponse)(nil),        // 40: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),      // 41: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),     // 42: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),        // 43: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),      // 44: cutwater.SafePointCommand
+	(*MergeCommand)(nil),          // 45: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 46: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil), // 47: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),          // 48: cutwater.RestoreState
+	(*ImportCommand)(nil),         // 49: cutwater.ImportCommand
+	(*MergeIntent)(nil),           // 50: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),       // 51: cutwater.ShardDescriptor
+	(*ShardState)(nil),            // 52: cutwater.ShardState
+	(*BackupChunk)(nil),           // 53: cutwater.BackupChunk
+	(*TimestampRequest)(nil),      // 54: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),     // 55: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	6,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -3540,73 +3627,74 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	14, // 4: cutwater.Request.decide:type_name -> cutwater.DecideRequest
 	16, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
 	21, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	27, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	42, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	43, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	33, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	34, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	44, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	35, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	36, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	45, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	46, // 16: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	29, // 17: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	38, // 18: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	40, // 19: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	47, // 20: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	48, // 21: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	17, // 22: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	20, // 23: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	49, // 24: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	45, // 25: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	26, // 26: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	22, // 27: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	50, // 28: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	25, // 29: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
-	8,  // 30: cutwater.Response.failure:type_name -> cutwater.Failure
-	12, // 31: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	15, // 32: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	28, // 33: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	18, // 34: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	50, // 35: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	30, // 36: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	39, // 37: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	41, // 38: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	23, // 39: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	0,  // 40: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	9,  // 41: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	10, // 42: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	50, // 43: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	10, // 44: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	10, // 45: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	10, // 46: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 47: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	2,  // 48: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	19, // 49: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	19, // 50: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	24, // 51: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	51, // 52: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	50, // 53: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	50, // 54: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	42, // 55: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	21, // 56: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	32, // 57: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	3,  // 58: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	42, // 59: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	31, // 60: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	50, // 61: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	52, // 62: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	37, // 63: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	47, // 64: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	4,  // 65: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	53, // 66: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 67: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	54, // 68: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	67, // [67:69] is the sub-list for method output_type
-	65, // [65:67] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	28, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	43, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	44, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	34, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	35, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	45, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	36, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	37, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	46, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	27, // 16: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	47, // 17: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	30, // 18: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	39, // 19: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	41, // 20: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	48, // 21: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	49, // 22: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	17, // 23: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	20, // 24: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	50, // 25: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	46, // 26: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	26, // 27: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	22, // 28: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	51, // 29: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	25, // 30: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	8,  // 31: cutwater.Response.failure:type_name -> cutwater.Failure
+	12, // 32: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	15, // 33: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	29, // 34: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	18, // 35: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	51, // 36: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	31, // 37: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	40, // 38: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	42, // 39: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	23, // 40: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	0,  // 41: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	9,  // 42: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	10, // 43: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	51, // 44: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	10, // 45: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	10, // 46: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	10, // 47: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 48: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	2,  // 49: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	19, // 50: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	19, // 51: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	24, // 52: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	52, // 53: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	51, // 54: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	51, // 55: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	43, // 56: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	21, // 57: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	33, // 58: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	3,  // 59: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	43, // 60: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	32, // 61: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	51, // 62: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	53, // 63: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	38, // 64: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	48, // 65: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	4,  // 66: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	54, // 67: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 68: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	55, // 69: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	68, // [68:70] is the sub-list for method output_type
+	66, // [66:68] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -3631,6 +3719,7 @@ func file_cutwater_store_proto_init() {
 		(*Request_Move)(nil),
 		(*Request_TransferLeader)(nil),
 		(*Request_StartChecksum)(nil),
+		(*Request_AwaitRetry)(nil),
 		(*Request_RemoveObserver)(nil),
 		(*Request_Inspect)(nil),
 		(*Request_Backup)(nil),
@@ -3652,7 +3741,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
