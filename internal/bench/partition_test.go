@@ -55,7 +55,7 @@ func TestPartitionsSendEachChangeOnce(t *testing.T) {
 
 func TestPartitionsShareTransactionScenarios(t *testing.T) {
 	t.Parallel()
-	for scenario, expectedCheckCount := range map[string]int{"hot-counter": 2, "small-transactions": 1, "oracle": 6} {
+	for scenario, expectedCheckCount := range map[string]int{"hot-counter": 2, "small-transactions": 2, "oracle": 6} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			options := startIndex(t, nil)
