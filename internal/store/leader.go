@@ -43,6 +43,8 @@ type leader struct {
 	// Each of these is set while its background job is running.
 	isAdvancingStable, isRollingUp, isScanning, isBackfilling atomic.Bool
 	latches                                                   latchTable
+	// writeBatchMutex guards no data; see runWrites.
+	writeBatchMutex sync.Mutex
 
 	// readMutex is all that a read at the stable timestamp needs, so it does not wait
 	// while the locks of a large transaction are added or released. It is taken after mutex.

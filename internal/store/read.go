@@ -150,7 +150,7 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 func (l *leader) listCandidateLocks(c call, request *pb.ReadRequest, timestamp uint64) []*heldLock {
 	var candidates []*heldLock
 	consider := func(held *heldLock) {
-		if held != nil && held.isApplied && held.Bound < timestamp && held.Overlaps(c.Start, c.End) {
+		if held != nil && held.isApplied && held.Bound < timestamp {
 			candidates = append(candidates, held)
 		}
 	}
@@ -168,7 +168,7 @@ func (l *leader) listCandidateLocks(c call, request *pb.ReadRequest, timestamp u
 		}
 	}
 	l.mutex.Unlock()
-	return candidates
+	return slices.DeleteFunc(candidates, func(held *heldLock) bool { return !held.Overlaps(c.Start, c.End) })
 }
 
 // skipReleased returns the lock of the rows of held that are still locked, or nil. Most

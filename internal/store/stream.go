@@ -109,7 +109,7 @@ func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.R
 func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 	deadline := time.Now().Add(waitTimeout)
 	defer s.store.startProposals()
-	gets := map[*leader][]call{}
+	writes, gets := map[*leader][]call{}, map[*leader][]call{}
 	for _, request := range requests {
 		c := call{Request: request, clientStream: s, deadline: deadline}
 		if byteCount := int64(len(c.GetPrewrite().GetRows())); byteCount > 0 && s.store.prewriteBytes.Add(byteCount)-byteCount >= s.store.MemoryBudget.Scale(maxPrewriteBytes) {
@@ -118,13 +118,15 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 		}
 		switch l := s.store.findLeader(request); {
 		case l != nil && isSmallWrite(request):
-			c.isShared = true
-			c.run(l)
+			writes[l] = append(writes[l], c)
 		case l != nil && isSmallGet(request):
 			gets[l] = append(gets[l], c)
 		default:
 			c.start(l)
 		}
+	}
+	for l, calls := range writes {
+		l.runWrites(calls)
 	}
 	for l, calls := range gets {
 		for chunk := range slices.Chunk(calls, maxSharedGetCount) {
@@ -147,6 +149,17 @@ func isSmallWrite(request *pb.Request) bool {
 func isSmallGet(request *pb.Request) bool {
 	keyCount := len(request.GetRead().GetKeys())
 	return keyCount > 0 && keyCount <= maxSharedKeyCount
+}
+
+// runWrites evaluates small writes without those of another stream in between. Streams
+// that interleave on a hot shard pass its mutex and its indexes from core to core.
+func (l *leader) runWrites(calls []call) {
+	l.writeBatchMutex.Lock()
+	defer l.writeBatchMutex.Unlock()
+	for _, c := range calls {
+		c.isShared = true
+		c.run(l)
+	}
 }
 
 // runGets serves gets that have all arrived, with one confirmation of leadership.
