@@ -45,7 +45,7 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		return 0, err
 	}
 	for {
-		now := uint64(max(o.leader.config.Clock().UnixMilli(), 0)) << pb.TimestampCounterBits
+		now := o.leader.getClockMilliseconds() << pb.TimestampCounterBits
 		o.mutex.Lock()
 		first := max(o.last+1, now)
 		last, ceiling := first+count-1, o.ceiling

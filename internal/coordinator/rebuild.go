@@ -89,8 +89,19 @@ func (l *leader) adoptCluster(request *pb.HeartbeatRequest) error {
 	case request.ClusterId == 0:
 		return errRebuilding
 	}
-	generation := max(uint64(max(l.config.Clock().UnixMilli(), 0)), request.Generation+1)
+	generation := max(l.getClockMilliseconds(), request.Generation+1)
 	return l.propose(&pb.CoordinatorCommand{Rebuild: &pb.Rebuild{ClusterId: request.ClusterId, Generation: generation}}, nil)
+}
+
+func (c *coordinator) getClockMilliseconds() uint64 {
+	return uint64(max(c.config.Clock().UnixMilli(), 0))
+}
+
+// getTimestampFloor returns a timestamp above those of the former group, by the reports so far.
+func (l *leader) getTimestampFloor() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastStoreTimestamp + rebuildMargin
 }
 
 // findUnreportedRow returns the first row for which no leader has reported in this term.
@@ -119,9 +130,7 @@ func (l *leader) finishRebuild() error {
 			return errors.New("the term ended during the rebuild")
 		}
 	}
-	l.mutex.Lock()
-	floor := l.lastStoreTimestamp + rebuildMargin
-	l.mutex.Unlock()
+	floor := l.getTimestampFloor()
 	rebuild := l.replica.getRebuild().CloneVT()
 	rebuild.IsComplete = true
 	if err := l.propose(&pb.CoordinatorCommand{Rebuild: rebuild, TimestampCeiling: floor}, nil); err != nil {

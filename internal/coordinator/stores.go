@@ -235,7 +235,7 @@ func (l *leader) findStore(nodeID uint64) *pb.StoreRecord {
 }
 
 // FenceStores implements pb.CoordinatorServer.
-func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequest) (*pb.Empty, error) {
+func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequest) (*pb.FenceStoresResponse, error) {
 	l, err := c.getLeader()
 	if err != nil {
 		return nil, err
@@ -250,5 +250,13 @@ func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequ
 		}
 		store.IsFenced, command.Stores = true, append(command.Stores, store)
 	}
-	return &pb.Empty{}, l.propose(command, nil)
+	if err := l.propose(command, nil); err != nil {
+		return nil, err
+	}
+	if !l.hasState.Load() {
+		// The new shards report their fence, so the oracle will start above it.
+		return &pb.FenceStoresResponse{Timestamp: max(l.getTimestampFloor(), l.getClockMilliseconds()<<pb.TimestampCounterBits)}, nil
+	}
+	timestamp, err := l.oracle.allocate(1)
+	return &pb.FenceStoresResponse{Timestamp: timestamp}, err
 }

@@ -57,7 +57,8 @@ func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
 		return nil, err
 	}
 	// From here on the lost replicas cannot return and form a second quorum.
-	if _, err := routing.CallCoordinator(ctx, router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{NodeIds: s.listLostVoters()}); err != nil {
+	fenced, err := routing.CallCoordinator(ctx, router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{NodeIds: s.listLostVoters()})
+	if err != nil {
 		return nil, fmt.Errorf("fence the lost stores: %w", err)
 	}
 	// A log can hold splits and merges, so the plan is made again once it is applied.
@@ -71,7 +72,7 @@ func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
 			return nil, err
 		}
 	}
-	if err := s.createShards(ctx); err != nil {
+	if err := s.createShards(ctx, fenced.Timestamp); err != nil {
 		return nil, err
 	}
 	return s.listRanges(), s.waitForLeaders(ctx)
@@ -119,12 +120,13 @@ func (s *survey) newTemplate() (template *pb.SalvageRequest, epoch uint64) {
 	return template, epoch + epochMargin
 }
 
-func (s *survey) createShards(ctx context.Context) error {
+func (s *survey) createShards(ctx context.Context, fence uint64) error {
 	type storeRequest struct {
 		*pb.SalvageRequest
 		nodeID uint64
 	}
 	template, epoch := s.newTemplate()
+	template.Fence = fence
 	var requests []*storeRequest
 	requestsBySource := map[*replica]*storeRequest{}
 	for _, p := range s.pieces {

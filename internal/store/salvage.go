@@ -131,7 +131,7 @@ func newSalvagedState(source *pb.ShardState, shard *pb.ShardDescriptor, request 
 	state := source.CloneVT()
 	state.Shard, state.Merge, state.Freeze = shard.CloneVT(), nil, nil
 	state.AppliedTerm, state.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
-	state.Fence, state.SafePoint = max(state.Fence, request.SafePoint), max(state.SafePoint, request.SafePoint)
+	state.Fence, state.SafePoint = max(state.Fence, request.Fence), max(state.SafePoint, request.SafePoint)
 	for _, column := range request.ObservedColumns {
 		if findObservedColumn(state.ObservedColumns, column.Observer) == nil {
 			// The cursor of a backfill is that of another shard.

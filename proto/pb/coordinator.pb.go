@@ -1278,6 +1278,51 @@ func (x *FenceStoresRequest) GetNodeIds() []uint64 {
 	return nil
 }
 
+type FenceStoresResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Above the start of every transaction that can have read from those stores.
+	Timestamp     uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceStoresResponse) Reset() {
+	*x = FenceStoresResponse{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceStoresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceStoresResponse) ProtoMessage() {}
+
+func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceStoresResponse.ProtoReflect.Descriptor instead.
+func (*FenceStoresResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FenceStoresResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type ShardTerms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By shard ID. Zero only reads in a request, and is unknown in a response.
@@ -1288,7 +1333,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1345,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1358,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardTerms) GetTerms() map[uint64]uint64 {
@@ -1336,7 +1381,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1393,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1406,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -1413,7 +1458,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1470,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1483,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -1495,7 +1540,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1552,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1565,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -1564,7 +1609,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1621,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1634,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -1637,7 +1682,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1694,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1707,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -1702,7 +1747,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1759,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1772,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -1822,7 +1867,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1879,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1892,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -1887,7 +1932,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1944,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1957,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -2079,7 +2124,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"/\n" +
 	"\x12FenceStoresRequest\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"}\n" +
+	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"3\n" +
+	"\x13FenceStoresResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"}\n" +
 	"\n" +
 	"ShardTerms\x125\n" +
 	"\x05terms\x18\x01 \x03(\v2\x1f.cutwater.ShardTerms.TermsEntryR\x05terms\x1a8\n" +
@@ -2161,7 +2208,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa8\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xb6\x06\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -2171,8 +2218,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
 	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12@\n" +
 	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12<\n" +
-	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12<\n" +
-	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x0f.cutwater.Empty\x12;\n" +
+	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
+	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x12;\n" +
 	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x125\n" +
 	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
@@ -2188,7 +2235,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
@@ -2208,66 +2255,67 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*AdvanceOracleRequest)(nil),    // 15: cutwater.AdvanceOracleRequest
 	(*RetireStoreRequest)(nil),      // 16: cutwater.RetireStoreRequest
 	(*FenceStoresRequest)(nil),      // 17: cutwater.FenceStoresRequest
-	(*ShardTerms)(nil),              // 18: cutwater.ShardTerms
-	(*ClusterStatus)(nil),           // 19: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 20: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 21: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 22: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 23: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 24: cutwater.CoordinatorState
-	(*Rebuild)(nil),                 // 25: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 26: cutwater.CoordinatorCommand
-	nil,                             // 27: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 28: cutwater.ShardTerms.TermsEntry
-	nil,                             // 29: cutwater.StoreStatus.EventsEntry
-	nil,                             // 30: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 31: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 32: cutwater.ShardLocation
-	(*ShardDescriptor)(nil),         // 33: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 34: cutwater.Membership
-	(*TimestampRequest)(nil),        // 35: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),       // 36: cutwater.TimestampResponse
+	(*FenceStoresResponse)(nil),     // 18: cutwater.FenceStoresResponse
+	(*ShardTerms)(nil),              // 19: cutwater.ShardTerms
+	(*ClusterStatus)(nil),           // 20: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 21: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 22: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 23: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 24: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 25: cutwater.CoordinatorState
+	(*Rebuild)(nil),                 // 26: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 27: cutwater.CoordinatorCommand
+	nil,                             // 28: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 29: cutwater.ShardTerms.TermsEntry
+	nil,                             // 30: cutwater.StoreStatus.EventsEntry
+	nil,                             // 31: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 32: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 33: cutwater.ShardLocation
+	(*ShardDescriptor)(nil),         // 34: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 35: cutwater.Membership
+	(*TimestampRequest)(nil),        // 36: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),       // 37: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	3,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	32, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	33, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	4,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	33, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	34, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	3,  // 5: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	8,  // 6: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	27, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	28, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
 	2,  // 8: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
 	4,  // 9: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	33, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	33, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	34, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	34, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
 	12, // 12: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
 	2,  // 13: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
 	4,  // 14: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	28, // 15: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	21, // 16: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	22, // 17: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	23, // 18: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	20, // 19: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	29, // 15: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	22, // 16: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	23, // 17: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	24, // 18: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	21, // 19: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
 	2,  // 20: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
 	2,  // 21: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
 	3,  // 22: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	29, // 23: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	30, // 23: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
 	2,  // 24: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
 	8,  // 25: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	34, // 26: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	35, // 26: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
 	4,  // 27: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	33, // 28: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	33, // 29: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	30, // 30: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	25, // 31: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	34, // 28: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	34, // 29: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	31, // 30: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	26, // 31: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
 	3,  // 32: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	33, // 33: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	33, // 34: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	31, // 35: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	25, // 36: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	34, // 33: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	34, // 34: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	32, // 35: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	26, // 36: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
 	0,  // 37: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	35, // 38: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	36, // 38: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
 	5,  // 39: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
 	0,  // 40: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
 	9,  // 41: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
@@ -2276,10 +2324,10 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	15, // 44: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
 	16, // 45: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
 	17, // 46: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	18, // 47: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	19, // 47: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
 	0,  // 48: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
 	1,  // 49: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	36, // 50: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	37, // 50: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
 	6,  // 51: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
 	7,  // 52: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
 	10, // 53: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
@@ -2287,9 +2335,9 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	0,  // 55: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
 	0,  // 56: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
 	0,  // 57: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	0,  // 58: cutwater.Coordinator.FenceStores:output_type -> cutwater.Empty
-	18, // 59: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	19, // 60: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	18, // 58: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	19, // 59: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	20, // 60: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
 	49, // [49:61] is the sub-list for method output_type
 	37, // [37:49] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -2312,7 +2360,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,7 +51,7 @@ type CoordinatorClient interface {
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(ctx context.Context, in *AdvanceOracleRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
-	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Empty, error)
+	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*FenceStoresResponse, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error)
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
@@ -158,9 +158,9 @@ func (c *coordinatorClient) RetireStore(ctx context.Context, in *RetireStoreRequ
 	return out, nil
 }
 
-func (c *coordinatorClient) FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *coordinatorClient) FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*FenceStoresResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(FenceStoresResponse)
 	err := c.cc.Invoke(ctx, Coordinator_FenceStores_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -206,7 +206,7 @@ type CoordinatorServer interface {
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
-	FenceStores(context.Context, *FenceStoresRequest) (*Empty, error)
+	FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error)
 	GetStatus(context.Context, *Empty) (*ClusterStatus, error)
@@ -247,7 +247,7 @@ func (UnimplementedCoordinatorServer) AdvanceOracle(context.Context, *AdvanceOra
 func (UnimplementedCoordinatorServer) RetireStore(context.Context, *RetireStoreRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireStore not implemented")
 }
-func (UnimplementedCoordinatorServer) FenceStores(context.Context, *FenceStoresRequest) (*Empty, error) {
+func (UnimplementedCoordinatorServer) FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FenceStores not implemented")
 }
 func (UnimplementedCoordinatorServer) RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error) {

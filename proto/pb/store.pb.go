@@ -2161,8 +2161,10 @@ type SalvageRequest struct {
 	// The observed columns and the greatest safe point of all surviving replicas.
 	ObservedColumns []*ObservedColumn `protobuf:"bytes,3,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
 	SafePoint       uint64            `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shards' fence. An earlier transaction may have read versions that are lost.
+	Fence         uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SalvageRequest) Reset() {
@@ -2219,6 +2221,13 @@ func (x *SalvageRequest) GetObservedColumns() []*ObservedColumn {
 func (x *SalvageRequest) GetSafePoint() uint64 {
 	if x != nil {
 		return x.SafePoint
+	}
+	return 0
+}
+
+func (x *SalvageRequest) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
 	}
 	return 0
 }
@@ -3455,13 +3464,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xda\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xf0\x01\n" +
 	"\x0eSalvageRequest\x121\n" +
 	"\x06source\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x06source\x121\n" +
 	"\x06shards\x18\x02 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12C\n" +
 	"\x10observed_columns\x18\x03 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x04 \x01(\x04R\tsafePoint\"n\n" +
+	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12\x14\n" +
+	"\x05fence\x18\x05 \x01(\x04R\x05fence\"n\n" +
 	"\x15HandOverClaimsRequest\x12\x1f\n" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +

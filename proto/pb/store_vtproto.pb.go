@@ -820,6 +820,7 @@ func (m *SalvageRequest) CloneVT() *SalvageRequest {
 	r := new(SalvageRequest)
 	r.Source = m.Source.CloneVT()
 	r.SafePoint = m.SafePoint
+	r.Fence = m.Fence
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -2729,6 +2730,9 @@ func (this *SalvageRequest) EqualVT(that *SalvageRequest) bool {
 		}
 	}
 	if this.SafePoint != that.SafePoint {
+		return false
+	}
+	if this.Fence != that.Fence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5144,6 +5148,11 @@ func (m *SalvageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SafePoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafePoint))
 		i--
@@ -6987,6 +6996,9 @@ func (m *SalvageRequest) SizeVT() (n int) {
 	}
 	if m.SafePoint != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SafePoint))
+	}
+	if m.Fence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11817,6 +11829,25 @@ func (m *SalvageRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			m.Fence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Fence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18501,6 +18532,25 @@ func (m *SalvageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			m.Fence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Fence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // loseStores gives the stores empty disks at once, and salvages their shards.
@@ -80,6 +81,17 @@ func TestSalvageCutsSurvivorThatMissedSplit(t *testing.T) {
 	f.enableBalancer()
 	f.waitForVoters(f.StoreNodes...)
 	f.workload.verifyReplicas()
+}
+
+// Failure: a transaction copies a version that it read from a lost store, and commits a
+// reference to nothing, which fails every later scan of the row.
+func TestSalvagedShardRefusesTransactionThatBeganBeforeTheLoss(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	f.workload.verifyReplicas()
+	startTimestamp := f.allocateTimestamp()
+	f.loseStores(f.StoreNodes[:2]...)
+	requireFailure(t, pb.Failure_TOO_OLD, f.callRow(leftRow, newPrewrite(leftRow, leftRow, startTimestamp)))
+	f.setCell(leftRow, "later")
 }
 
 func TestSalvageCreatesObservedEmptyShardWhenNoReplicaIsLeft(t *testing.T) {
