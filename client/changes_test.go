@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
 )
 
 func TestScanChangesYieldsFirstAndLastWriteAndNetDelta(t *testing.T) {
@@ -123,4 +124,22 @@ func TestScanChangePagesCoversEachRowOnceInOrder(t *testing.T) {
 	}
 	require.Equal(t, rowCount, nextIndex)
 	require.Greater(t, pageCount, 20)
+}
+
+func TestScanChangesFollowsSplitThatClientHasNotSeen(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	c := cluster.NewClient()
+	since, err := c.AllocateTimestamp(t.Context())
+	require.NoError(t, err)
+	_, err = commitWrites(t, c, func(w client.ReadWriter) {
+		w.Add(newKey("a"), 1)
+		w.Add(newKey("z"), 1)
+	})
+	require.NoError(t, err)
+	snapshot, err := c.NewSnapshot(t.Context())
+	require.NoError(t, err)
+	require.Len(t, collectResults(t, snapshot.ScanChanges(t.Context(), client.Range{Table: "t"}, since)), 2)
+	require.NoError(t, cluster.NewClient().Split(t.Context(), "t", "m"))
+	require.Len(t, collectResults(t, snapshot.ScanChanges(t.Context(), client.Range{Table: "t"}, since)), 2)
 }

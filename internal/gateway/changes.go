@@ -92,7 +92,8 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) error {
 	for {
 		nextBatchTime := time.Now().Add(c.options.Interval)
-		if err := c.sendBatch(ctx, until); err != nil {
+		err := c.sendBatch(ctx, until)
+		if err != nil {
 			return err
 		}
 		if c.options.HasEnd() {
@@ -102,8 +103,7 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 		if err := c.pinCheckpoint(ctx, until.Timestamp()); err != nil {
 			return err
 		}
-		err := rpc.Sleep(ctx, time.Until(nextBatchTime))
-		if err != nil {
+		if err := rpc.Sleep(ctx, time.Until(nextBatchTime)); err != nil {
 			return err
 		}
 		if until, err = c.cluster.NewSnapshot(ctx); err != nil {

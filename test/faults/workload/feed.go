@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +26,6 @@ const (
 	feedInterval = 200 * time.Millisecond
 	// feedSessionDuration is how long the consumer reads between two comparisons with an export.
 	feedSessionDuration = time.Second
-	// interruptedLineIndex is the line of each session before which the consumer reconnects.
-	interruptedLineIndex = 10
 )
 
 var (
@@ -106,10 +105,12 @@ func (f *FeedConsumer) readBatches(ctx context.Context) error {
 	watcher := f.Crawl.Gateway.NewWatcher(api.ChangeOptions{
 		Since: f.views.Checkpoint, Views: api.ListFeedViews(), HasTotals: f.sessionCount%2 == 0, Interval: feedInterval,
 	})
-	startTime, lineIndex := time.Now(), 0
+	startTime, hasInterrupted := time.Now(), false
 	var lineError error
 	applyLine := func(line []byte, isCheckpoint bool) error {
-		if lineIndex++; lineIndex == interruptedLineIndex {
+		// The watcher then requests the batch again, and compares all its events.
+		if isCheckpoint && !hasInterrupted && !bytes.Contains(line, []byte(`"events":0`)) {
+			hasInterrupted = true
 			return errInterrupted
 		}
 		if lineError = f.views.ApplyLine(line); lineError != nil {
