@@ -12,15 +12,18 @@ import (
 )
 
 const (
-	// changeScanWindow is the number of pages that a scan of changes requests ahead.
-	changeScanWindow = 8
+	// A scan of changes requests up to changeScanWindow pages ahead, in up to
+	// changeShardWindow shards.
+	changeScanWindow, changeShardWindow = 16, 8
 	// maxChangePages also counts the pages that later splits have moved out of the window.
-	maxChangePages = 12
+	maxChangePages = changeScanWindow + changeShardWindow
 )
 
 // changePiece is a range of rows, of which one request reads the first page.
 type changePiece struct {
-	start, end          []byte
+	start, end []byte
+	// isUnbounded is set unless a store has estimated that the piece is about one page.
+	isUnbounded         bool
 	isRequested, isDone bool
 
 	// The request's goroutine sets these.
@@ -55,9 +58,25 @@ func (p *changePiece) readPage(ctx context.Context, router *routing.Router, requ
 func (p *changePiece) listRemainingPieces() []*changePiece {
 	pieces := make([]*changePiece, len(p.remainingStarts))
 	for index, end := len(pieces)-1, p.end; index >= 0; index-- {
-		pieces[index], end = &changePiece{start: p.remainingStarts[index], end: end}, p.remainingStarts[index]
+		pieces[index], end = &changePiece{start: p.remainingStarts[index], end: end, isUnbounded: p.isUnbounded && index == len(pieces)-1}, p.remainingStarts[index]
 	}
 	return pieces
+}
+
+// selectPiecesToRequest selects the first piece even if pageCount, the number of pieces
+// that have been requested, is at its limit.
+func selectPiecesToRequest(pieces []*changePiece, pageCount int) (selected []*changePiece) {
+	// An unbounded piece may split into many. Pages read beyond it would then stay in
+	// memory, and leave those pieces to be read one at a time.
+	isBeyondUnbounded := false
+	for index, piece := range pieces[:min(len(pieces), changeScanWindow)] {
+		isAllowed := pageCount+len(selected) < maxChangePages && (piece.isUnbounded || !isBeyondUnbounded)
+		if !piece.isRequested && (index == 0 || isAllowed) {
+			selected = append(selected, piece)
+		}
+		isBeyondUnbounded = isBeyondUnbounded || (piece.isUnbounded && !piece.isDone)
+	}
+	return selected
 }
 
 // visitChangePages passes the pages of [start, end) that are not empty to visit, in
@@ -69,28 +88,25 @@ func visitChangePages(ctx context.Context, router *routing.Router, start, end []
 	defer cancel()
 	// pieces cover the rows from the next page up to start.
 	var pieces []*changePiece
-	// The first piece is requested even if pageCount is at its limit.
 	answered, pageCount := make(chan *changePiece, maxChangePages+1), 0
 	for ctx.Err() == nil {
-		for len(pieces) < changeScanWindow && bytes.Compare(start, end) < 0 {
+		for len(pieces) < changeShardWindow && bytes.Compare(start, end) < 0 {
 			shardEnd, err := router.FindShardEnd(ctx, start)
 			if err != nil {
 				return err
 			}
-			piece := &changePiece{start: start, end: routing.MinRow(shardEnd, end)}
+			piece := &changePiece{start: start, end: routing.MinRow(shardEnd, end), isUnbounded: true}
 			pieces, start = append(pieces, piece), piece.end
 		}
 		if len(pieces) == 0 {
 			return nil
 		}
-		for index, piece := range pieces[:min(len(pieces), changeScanWindow)] {
-			if !piece.isRequested && (index == 0 || pageCount < maxChangePages) {
-				piece.isRequested, pageCount = true, pageCount+1
-				requests.Go(func() {
-					piece.readPage(ctx, router, request)
-					answered <- piece
-				})
-			}
+		for _, piece := range selectPiecesToRequest(pieces, pageCount) {
+			piece.isRequested, pageCount = true, pageCount+1
+			requests.Go(func() {
+				piece.readPage(ctx, router, request)
+				answered <- piece
+			})
 		}
 		if first := pieces[0]; first.isDone && len(answered) == 0 {
 			pieces, pageCount = slices.Delete(pieces, 0, 1), pageCount-1

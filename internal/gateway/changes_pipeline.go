@@ -11,10 +11,10 @@ import (
 
 const (
 	// maxQueuedParts is how many parts of a batch are encoded ahead of the one being sent.
-	maxQueuedParts = 4
+	maxQueuedParts = 8
 	// A part is sent in chunks, and its encoder waits once maxQueuedChunks are unsent.
-	// Nearly every part has fewer.
-	eventChunkBytes, maxQueuedChunks = 256 << 10, 5
+	// Most parts have fewer.
+	eventChunkBytes, maxQueuedChunks = 256 << 10, 4
 	// eventChunkCapacity leaves room for the line that fills a chunk.
 	eventChunkCapacity = eventChunkBytes + 8<<10
 )

@@ -19,7 +19,7 @@ func TestChangeScanContinuesAfterLeaderChange(t *testing.T) {
 // The rows exceed the scan's read-ahead, so the new leader serves the last pages.
 func TestChangeScanRequestsPagesFromNewLeader(t *testing.T) {
 	t.Parallel()
-	checkChangeScanAcrossLeaderChange(t, 10)
+	checkChangeScanAcrossLeaderChange(t, 20)
 }
 
 func checkChangeScanAcrossLeaderChange(t *testing.T, rowsPerPrefix int) {
@@ -29,7 +29,7 @@ func checkChangeScanAcrossLeaderChange(t *testing.T, rowsPerPrefix int) {
 		var expected []string
 		for _, prefix := range []string{"t:a", "t:m", "t:p"} {
 			for index := range rowsPerPrefix {
-				expected = append(expected, fmt.Sprint(prefix, index))
+				expected = append(expected, fmt.Sprintf("%s%c", prefix, '0'+index))
 			}
 		}
 		f.setCells(strings.Repeat("x", 300<<10), expected...)
