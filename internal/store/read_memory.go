@@ -27,8 +27,11 @@ func getCountedBytes(response *pb.ReadResponse) int64 {
 }
 
 // readWithinBudget is readWithSum for a response that is then sent.
-func (l *leader) readWithinBudget(c call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+func (l *leader) readWithinBudget(c call, request *pb.ReadRequest, admittedRestore *pb.RestoreState) (*pb.ReadResponse, error) {
 	switch response, err := l.readWithSum(c, request); {
+	case l.replica.state.Load().Restore != admittedRestore:
+		// A restore that began during the read may have shown it part of the backup.
+		return nil, errPending
 	case err != nil || c.admitResponse(response):
 		return response, err
 	case c.isShared:

@@ -30,8 +30,7 @@ func checkNotRestoring(state *pb.ShardState) error {
 
 // admitDuringRestore refuses a request whose answer would depend on partly restored
 // rows. It returns the timestamp of a finished restore.
-func (l *leader) admitDuringRestore(c call) (restoreTimestamp uint64, err error) {
-	state := l.replica.state.Load()
+func admitDuringRestore(c call, state *pb.ShardState) (restoreTimestamp uint64, err error) {
 	if !isRestoring(state) {
 		return state.Restore.GetTimestamp(), nil
 	}

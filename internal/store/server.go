@@ -105,12 +105,13 @@ func (l *leader) serve(c call, response *pb.Response) (err error) {
 	if err := l.await(c, l.hasStable); err != nil {
 		return err
 	}
-	if response.RestoreTimestamp, err = l.admitDuringRestore(c); err != nil {
+	admitted := l.replica.state.Load()
+	if response.RestoreTimestamp, err = admitDuringRestore(c, admitted); err != nil {
 		return err
 	}
 	switch body := c.Body.(type) {
 	case *pb.Request_Read:
-		response.Read, err = l.readWithinBudget(c, body.Read)
+		response.Read, err = l.readWithinBudget(c, body.Read, admitted.Restore)
 	case *pb.Request_Prewrite:
 		err = l.prewrite(c, body.Prewrite)
 	case *pb.Request_AwaitRetry:

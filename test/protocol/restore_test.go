@@ -49,36 +49,35 @@ func TestCommitJustBeforeTheShardsCloseRefusesTheRestore(t *testing.T) {
 func TestRestoreWaitsForATransactionThatHoldsLocks(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, clustertest.Options{})
-	isLocked, mayCommit, commitResult := make(chan struct{}), make(chan struct{}), make(chan error)
-	reportLocked := sync.OnceFunc(func() { close(isLocked) })
-	writer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		if request.GetDecide().GetAction() == pb.DecideRequest_COMMIT {
-			reportLocked()
-			<-mayCommit
-		}
-		return nil
-	}))
-	go func() {
-		_, err := f.trySetCells(writer, "live", "t:a")
-		commitResult <- err
-	}()
-	<-isLocked
-	allowCommit := sync.OnceFunc(func() { close(mayCommit) })
+	x := f.beginRaw("metadata:primary")
+	x.prewriteEach(newSet("metadata:primary", "x"), newSet("t:a", "live"))
+	x.commitPrimary()
 	restorer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
 		return func(response *pb.Response) {
 			if request.GetOccupancy() != nil && response.Failure.GetCode() == pb.Failure_PENDING {
-				allowCommit()
+				f.enableResolvers()
 			}
 		}
 	}))
-	restoreError := restorer.BeginRestore(f.ctx, restoreOptions)
-	allowCommit()
-	// On a slow machine the lock expires first, and then the cluster is empty.
-	if err := <-commitResult; err == nil {
-		require.ErrorIs(t, restoreError, client.ErrRestoreRefused)
-	} else {
-		require.NoError(t, restoreError)
-	}
+	require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
+	require.Equal(t, "live", f.getValue("t:a"))
+}
+
+func TestReadDuringWhichTheShardClosesFails(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	x := f.beginRaw("t:a")
+	x.prewriteEach(newSet("t:a", "x"), newSet("t:b", "x"))
+	x.commitPrimary()
+	snapshot, result := f.openSnapshot(f.allocateTimestamp()), make(chan error, 1)
+	go func() {
+		_, err := snapshot.Get(f.ctx, parseKey("t:b"))
+		result <- err
+	}()
+	f.waitUntil("the reader waits", func() bool { return f.getEventCount("read_lock_waits") > 0 })
+	f.callRow("t:b", &pb.Request{Body: &pb.Request_Restore{Restore: &pb.RestoreState{BackupId: "backup", MetadataPrefix: []byte("metadata:")}}})
+	x.resolveRows("t:b")
+	require.ErrorContains(t, <-result, "is incomplete")
 }
 
 func TestRestoreThatFinishedOnSomeShardsCanRunAgain(t *testing.T) {
@@ -106,14 +105,10 @@ func TestRestoreThatFinishedOnSomeShardsCanRunAgain(t *testing.T) {
 func TestBackupWaitsForATransactionThatCommittedBeforeItsSnapshot(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, clustertest.Options{})
-	writer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		if request.GetResolve() != nil {
-			return refuseRequest(request)
-		}
-		return nil
-	}))
-	timestamp, err := f.trySetCells(writer, "committed", "t:a", "t:secondary")
-	require.NoError(t, err)
+	x := f.beginRaw("t:a")
+	x.prewriteEach(newSet("t:a", "x"), newSet("t:secondary", "x"))
+	x.commitPrimary()
+	timestamp := client.Timestamp(f.allocateTimestamp())
 	reader := f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
 		return func(response *pb.Response) {
 			if response.Failure.GetCode() == pb.Failure_PENDING {
@@ -121,8 +116,6 @@ func TestBackupWaitsForATransactionThatCommittedBeforeItsSnapshot(t *testing.T) 
 			}
 		}
 	}))
-	// The resolvers of one shard need no request, so the secondary has a shard of its own.
-	f.splitAt("t:s")
 	chunk, _, err := reader.ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: mvcc.MaxRow}), timestamp, timestamp)
 	require.NoError(t, err)
 	require.Contains(t, string(chunk), "t:secondary")
