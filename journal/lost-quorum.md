@@ -14,7 +14,7 @@
 - The plan cuts the rows at every boundary that the shard map or any replica has. Taking whole descriptors, newest first, would drop a parent for one child, see a gap where the other is, and cover a healthy range with an empty shard.
 - Heartbeats cannot tell a paused store from a dead one, but its kernel still accepts connections. A partition cannot be told apart at all, so the lost stores are fenced at their next heartbeat.
 - Locks below the cluster's safe point are dropped. Their outcome may have been collected, and they would hold the stable timestamp for ever.
-- Missed at first: transactions outlive the recovery. In a run on two cores, `verify --repair` failed on a cell that referred to a version that did not exist. A worker can read a page from a lost store, and commit its copy on the new shard. The new shards are now fenced at a fresh timestamp.
+- Missed at first: transactions outlive the recovery. In a run on two cores, `verify --repair` failed on a cell that referred to a version that did not exist. A worker can read a page from a lost store, and commit its copy on the new shard. The new shards are now fenced at a fresh timestamp. Without the fence, 2 of 20 runs of `TestRepairAndReplayAfterRecoveryFromStaleStore` failed that way. A third left one page at an old version, which a worker's delayed report explains: it clears a notification for a run that committed only on the lost stores. A report from below the fence now counts only under a claim that the leader holds. With both guards, 60 of 60 runs passed.
 - Wrong guess: that a survivor has no leader by the time its peers can be declared lost (2 s). A quiescent leader takes longer to step down, and the first run on real processes failed on that. The command now waits for it.
 
 ## Coordinators

@@ -34,7 +34,7 @@ The stores' override, `declare-lost`, had a hole: a gateway answered 503 until i
 
 ## Tests
 
-`TestDeclareLostReleasesRestartedReplicaAndRebuilds` asserted the old limit whichever replica led, and timed out once the shard went on. It now gives the leadership to the store that it stops.
+`TestDeclareLostReleasesRestartedReplicaAndRebuilds` asserted the old limit whichever replica led, and timed out once the shard went on. It now gives the leadership to the store that it stops. `TestRecoveringReplicaLearnsThatSilentPeerWasRemoved` timed out once because its replica recovered from the leader before a second peer replied, which also bypassed the guard that it tests. It now hides the win from the replies.
 
 Each of these changes makes its test fail: trusting any winner, sending votes before the registration, and never trusting a winner.
 

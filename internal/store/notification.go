@@ -217,14 +217,20 @@ func (q *notificationQueue) fillProgress(start, end string, response *pb.Progres
 // finishClaim deletes the notifications that a worker has processed, and no newer ones.
 func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
 	command := &pb.MaintenanceCommand{}
-	cleared := make([][]uint64, len(request.Rows))
+	cleared, fence := make([][]uint64, len(request.Rows)), l.replica.state.Load().Fence
 	l.mutex.Lock()
 	q := l.notifications[request.Observer]
 	for index, result := range request.Rows {
 		if q == nil || q.rows[string(result.Row)] == nil {
 			continue
 		}
-		for _, timestamp := range q.rows[string(result.Row)].timestamps {
+		row := q.rows[string(result.Row)]
+		// A run from before the shard was salvaged may have committed only on the lost stores.
+		// Under a claim of this leader, such a timestamp is that of an old ack.
+		if result.Timestamp < fence && (row.claim == nil || row.claim.id != request.ClaimId) {
+			continue
+		}
+		for _, timestamp := range row.timestamps {
 			if timestamp <= result.Timestamp {
 				cleared[index] = append(cleared[index], timestamp)
 				command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, mvcc.EncodeNotificationKey(mvcc.Notification{Observer: request.Observer, Row: result.Row, Timestamp: timestamp}))

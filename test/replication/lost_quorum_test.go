@@ -94,6 +94,32 @@ func TestSalvagedShardRefusesTransactionThatBeganBeforeTheLoss(t *testing.T) {
 	f.setCell(leftRow, "later")
 }
 
+// Failure: a run commits only on the lost stores, and its delayed report clears the
+// notification on the new shard, so the change is never processed.
+func TestSalvagedShardKeepsNotificationThatAnEarlierRunReports(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	f.workload.verifyReplicas()
+	f.workload.commitTransactions(1)
+	f.retryUntilSuccess("replicate the commit", func() error {
+		_, err := f.client.CompareReplicas(f.ctx)
+		return err
+	})
+	startTimestamp := f.allocateTimestamp()
+	f.loseStores(f.StoreNodes[:2]...)
+	getBacklog := func() int {
+		progress, err := observer.GetProgress(f.ctx, f.client, runCounter)
+		require.NoError(t, err)
+		return progress.Backlog
+	}
+	// The secondary row may still be locked.
+	f.waitUntil("both rows are notified", func() bool { return getBacklog() == 2 })
+	for row := range f.workload.getAcknowledgedRows() {
+		report := &pb.FinishClaimRequest{Observer: runCounter.Name, ClaimId: 1, Rows: []*pb.NotifiedRow{{Row: encodeRow(row), Timestamp: startTimestamp}}}
+		require.NoError(t, f.callRow(row, &pb.Request{Body: &pb.Request_FinishClaim{FinishClaim: report}}))
+	}
+	require.Equal(t, 2, getBacklog())
+}
+
 func TestSalvageCreatesObservedEmptyShardWhenNoReplicaIsLeft(t *testing.T) {
 	f := startFixture(t, clustertest.Options{})
 	original := f.StoreNodes[:3]

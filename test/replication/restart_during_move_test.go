@@ -33,6 +33,13 @@ func TestRecoveringReplicaLearnsThatSilentPeerWasRemoved(t *testing.T) {
 	f.setCell(leftRow, "value")
 	restarted.Stop()
 	f.addFilter(func(m message) bool { return m.involvesNode(removed.Name) && m.involvesNode(restarted.Name) })
+	// The replica must not recover from the winner of the last election alone.
+	f.addFilter(func(m message) bool {
+		if reply := m.raft.GetRecoveryReply(); reply != nil {
+			reply.WonTerm = 0
+		}
+		return false
+	})
 	leaderReplies := f.countMessages(func(m message) bool { return m.from == leader.Name && m.raft.GetRecoveryReply().GetIsRecovered() })
 	addedReplies := f.countMessages(func(m message) bool {
 		return m.from == f.StoreNodes[3].Name && m.raft.GetRecoveryReply().GetIsRecovered()
