@@ -104,7 +104,7 @@ func startGateway(t *testing.T) testGateway {
 
 func startGatewayFor(t *testing.T, coordinators string) testGateway {
 	address := findFreeAddress(t)
-	startNode(t, "gateway", "--listen", address, "--coordinators", coordinators)
+	startNode(t, "gateway", "--listen", address, "--coordinators", coordinators, "--shutdown-delay", "0")
 	gateway := testGateway{endpoint: "http://" + address, coordinators: coordinators}
 	client, err := api.NewClient(gateway.endpoint)
 	require.NoError(t, err)
