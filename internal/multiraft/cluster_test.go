@@ -73,21 +73,12 @@ func runInCluster(t *testing.T, test func(*testing.T, *testCluster)) {
 func (c *testCluster) startNode(nodeID uint64, listeners map[string]*bufconn.Listener) {
 	log, err := raftlog.Open(vfs.NewMem(), "log")
 	require.NoError(c.t, err)
-	owner := connectedOwner{isolatedOwner{t: c.t}}
-	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		connection, err := listeners[address].DialContext(ctx)
-		return congestedConnection{connection, c}, err
-	})
 	host := NewHost(Config{
-		ClusterID: 1, NodeID: nodeID, Log: log, LogRetentionBytes: 1 << 30, Owner: owner, DialOptions: []grpc.DialOption{dialer}, Logger: slog.New(slog.DiscardHandler),
+		ClusterID: 1, NodeID: nodeID, Log: log, LogRetentionBytes: 1 << 30, Owner: connectedOwner{isolatedOwner{t: c.t}},
+		DialOptions: c.getDialOptions(listeners), Logger: slog.New(slog.DiscardHandler),
 	})
-	server := rpc.NewServer([]grpc.ServerOption{grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		return handle(service, filteredStream{stream, c})
-	})})
-	service := &Service{}
+	server, service := c.startServer(listeners[connectedOwner{}.ResolveAddress(nodeID)])
 	service.Attach(host)
-	pb.RegisterRaftServer(server, service)
-	go func() { _ = server.Serve(listeners[owner.ResolveAddress(nodeID)]) }()
 	c.hosts[nodeID] = host
 	c.t.Cleanup(func() {
 		c.groups[nodeID].Stop()
@@ -95,6 +86,23 @@ func (c *testCluster) startNode(nodeID uint64, listeners map[string]*bufconn.Lis
 		host.Close()
 		require.NoError(c.t, log.Close())
 	})
+}
+
+func (c *testCluster) getDialOptions(listeners map[string]*bufconn.Listener) []grpc.DialOption {
+	return []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := listeners[address].DialContext(ctx)
+		return congestedConnection{connection, c}, err
+	})}
+}
+
+func (c *testCluster) startServer(listener net.Listener) (*grpc.Server, *Service) {
+	server := rpc.NewServer([]grpc.ServerOption{grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		return handle(service, filteredStream{stream, c})
+	})})
+	service := &Service{}
+	pb.RegisterRaftServer(server, service)
+	go func() { _ = server.Serve(listener) }()
+	return server, service
 }
 
 func (c *testCluster) startReplica(nodeID uint64, standing Standing) {

@@ -20,11 +20,10 @@ const recoveryRefreshTicks = 3 * electionTicks
 // that its disk may have forgotten.
 //
 // An old copy of a disk looks valid, but lacks votes and acknowledgements that
-// its replica once gave. So a starting replica ignores Raft until enough peers
-// have told it their term and log position that every quorum it was ever in has
-// a member among them, or until the winner of the last election has: see
-// TermRegistry. From then on it rejects leaders of earlier terms, votes only in
-// later terms, and votes only for a log as new as the newest of theirs.
+// its replica once gave. So a starting replica ignores Raft until the other
+// voters have told it their term and log position, or until the winner of the last
+// election has: see TermRegistry. From then on it rejects leaders of earlier terms,
+// votes only in later terms, and votes only for a log as new as the newest of theirs.
 type Standing struct {
 	isRecovered bool
 	term        uint64
@@ -158,10 +157,13 @@ func (g *Group) receiveRecoveryReply(from uint64, reply *pb.RecoveryReply) {
 	g.finishRecoveryIfComplete()
 }
 
-// isComplete reports whether the replies cover every quorum that self was in.
-// That holds if a majority of the voters are recovered peers. It also holds if
-// every other voter has answered or is lost, given that only a minority of disks
-// are rolled back or lost. The winner of the last election covers them alone.
+// isComplete reports whether the replies cover every quorum that self was in. That holds
+// if every other voter has answered or is lost, given that only a minority of disks are
+// rolled back or lost. The winner of the last election covers them alone.
+//
+// A majority of recovered peers does not: a silent leader or candidate may hold an
+// acknowledgement or a vote of self, and complete its quorum later. It is enough for a
+// learner whose promotion makes the voters even, since any two quorums then share a peer.
 func (r *recoveryRound) isComplete(self uint64, isLost func(nodeID uint64) bool) bool {
 	recoveredCount, presentCount, silentCount := 0, 0, 0
 	for _, member := range r.membership.Members {
@@ -178,9 +180,11 @@ func (r *recoveryRound) isComplete(self uint64, isLost func(nodeID uint64) bool)
 			}
 		}
 	}
-	majority := r.membership.CountVoters()/2 + 1
+	own, voterCount := r.membership.FindReplica(self), r.membership.CountVoters()
+	majority := voterCount/2 + 1
+	isCoveredLearner := own.GetIsLearner() && voterCount%2 == 1 && recoveredCount >= majority
 	hasLastWinner := r.registeredTerm != 0 && r.wonTerm >= r.registeredTerm
-	return r.membership.FindReplica(self) != nil && (hasLastWinner || recoveredCount >= majority || (silentCount == 0 && presentCount >= majority))
+	return own != nil && (hasLastWinner || isCoveredLearner || (silentCount == 0 && presentCount >= majority))
 }
 
 func (g *Group) finishRecoveryIfComplete() {

@@ -43,9 +43,21 @@ func TestRecoveryCompletesWhenEnoughPeersHaveAnswered(t *testing.T) {
 	require.True(t, isCompleteFor(peerRecovering, peerRecovering), "all restart together")
 	require.True(t, isCompleteFor(peerRecovered, peerLost))
 	require.True(t, isCompleteFor(peerRecovered, peerAbsent))
-	require.True(t, isCompleteFor(peerRecovered, peerRecovered, peerRecovered, peerSilent))
+	require.False(t, isCompleteFor(peerRecovered, peerRecovered, peerRecovered, peerSilent), "the silent one may lead")
 	require.False(t, isCompleteFor(peerRecovered, peerSilent))
 	require.False(t, isCompleteFor(peerAbsent, peerLost))
+}
+
+func TestLearnerRecoversFromMajorityOfOddNumberOfVoters(t *testing.T) {
+	t.Parallel()
+	for voterCount, expected := range map[int]bool{3: true, 4: false, 5: true} {
+		round := &recoveryRound{replies: map[uint64]*pb.RecoveryReply{}, membership: pb.NewMembership([]uint64{1, 2, 3, 4, 5, 6}[:voterCount+1])}
+		round.membership.Members[0].IsLearner = true
+		for _, voter := range round.membership.Members[2:] {
+			round.replies[voter.ReplicaId] = &pb.RecoveryReply{IsRecovered: true}
+		}
+		require.Equal(t, expected, round.isComplete(1, func(uint64) bool { return false }), "%d voters, of which one is silent", voterCount)
+	}
 }
 
 // For every state of up to four peers, every minority of rolled-back disks and every
