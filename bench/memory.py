@@ -89,10 +89,19 @@ def format_large_page(index: int) -> bytes:
     return json.dumps({"url": f"https://large.example/{index}", "fetched_at": "2020-01-01T00:00:00Z", "links": links}).encode() + b"\n"
 
 
+def format_large_record() -> bytes:
+    """Return a WARC record with nearly 32 MiB of windows-1252 text, which triples in UTF-8."""
+    response = b"HTTP/1.1 200 OK\r\nContent-Type: text/html; charset=windows-1252\r\n\r\n<p>" + b"\x80" * (31 << 20)
+    fields = ["WARC/1.0", "WARC-Type: response", f"WARC-Target-URI: {LARGE_PAGE_URL}", "WARC-Date: 2020-01-01T00:00:00Z"]
+    fields += ["Content-Type: application/http; msgtype=response", f"Content-Length: {len(response)}"]
+    return "\r\n".join(fields).encode() + b"\r\n\r\n" + response + b"\r\n\r\n"
+
+
 def build_scenarios(seed: int) -> dict[str, Scenario]:
     lines = subprocess.check_output([BINARY_PATH, "generate", "--seed", str(seed), "--changes", "60000"]).splitlines(keepends=True)
     batches = itertools.cycle([b"".join(lines[start : start + 100]) for start in range(0, len(lines), 100)])
     large_pages = itertools.cycle([format_large_page(index) for index in range(12)])
+    large_records = format_large_record() * 6
     large_lookup = json.dumps({"urls": [f"https://example.com/{index}/" + "x" * 4000 for index in range(1000)]}).encode()
 
     def ingest_batch() -> Request:
@@ -106,6 +115,7 @@ def build_scenarios(seed: int) -> dict[str, Scenario]:
         "ingest": Scenario([ingest_batch] * 256),
         "paused-store": Scenario([ingest_batch] * 256, pauses_store=True),
         "large-pages": Scenario([ingest_large_page] * 16),
+        "large-records": Scenario([lambda: ("/v1/ingest", large_records)] * 6),
         "lookups-and-exports": Scenario([ingest_batch] * 32 + reads),
         "large-page-reads": Scenario([lambda: (f"/v1/page?url={LARGE_PAGE_URL}", None)] * 256),
     }

@@ -32,7 +32,8 @@ type Options struct {
 	// of cores and at least 4, within MemoryBytes.
 	Concurrency int
 	// MemoryBytes, if not zero, limits the default Concurrency to one transaction for
-	// each 256 MiB, which is about what one can read and write.
+	// each 256 MiB, which is about what one can read and write. The first 256 MiB are for
+	// the buffers of committed transactions.
 	MemoryBytes int64
 	// ShutdownTimeout is how long the worker may finish its claimed rows after the context
 	// of Run has ended. With zero it abandons them, and they wait 2 s for another worker.
@@ -47,7 +48,7 @@ func (o Options) getConcurrency() int {
 	const bytesPerTransaction = client.MaxBatchReadBytes + client.MaxTransactionBytes
 	concurrency := max(runtime.GOMAXPROCS(0), 4)
 	if o.MemoryBytes > 0 {
-		concurrency = min(concurrency, max(int(o.MemoryBytes/bytesPerTransaction), 1))
+		concurrency = min(concurrency, max(int(o.MemoryBytes/bytesPerTransaction)-1, 1))
 	}
 	return cmp.Or(o.Concurrency, concurrency)
 }

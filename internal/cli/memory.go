@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -42,11 +43,32 @@ func getDefaultBudget(role string, available memory.Budget, logger *slog.Logger)
 	return budget
 }
 
+// tuneCollector sets the pace of Go's collector for a role, unless GOGC does. The
+// result must stay reachable. It is a strings.Builder because Grow does not clear its
+// memory. make does whenever a part has been used before, and it is then all resident.
+func tuneCollector(role string) (ballast *strings.Builder) {
+	ballast = new(strings.Builder)
+	switch {
+	case os.Getenv("GOGC") != "" || role == "coordinator":
+	case role == "store":
+		// Most of a store's heap is cache without pointers, which is cheap to mark.
+		// Until the cache has filled, 30% of it would be a collection every few
+		// megabytes, so untouched memory adds 77 MiB to that distance.
+		debug.SetGCPercent(30)
+		ballast.Grow(256 << 20)
+	default:
+		// Gateways, workers and clients allocate far more than they keep. Untouched memory
+		// that counts as live spaces their collections out by at least its size.
+		ballast.Grow(128 << 20)
+	}
+	return ballast
+}
+
 // limitRuntimeMemory makes Go's collector keep the process within budget, unless
-// GOMEMLIMIT is set. The runtime counts ballast, which is never resident. Its limit is
-// soft, so a tenth of the budget is left for what is allocated during a collection.
-func limitRuntimeMemory(budget memory.Budget, ballast []byte) {
+// GOMEMLIMIT is set. The runtime counts the ballast, which is never resident. Its limit is
+// soft, so 15% of the budget is left for what is allocated during a collection.
+func limitRuntimeMemory(budget memory.Budget, ballastBytes int) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(budget.GetBytes()/10*9 - executableBytes + int64(len(ballast)))
+		debug.SetMemoryLimit(budget.GetBytes()/100*85 - executableBytes + int64(ballastBytes))
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -94,7 +93,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if ctx.Value(wholeProcessKey{}) != nil {
 			// The default logger receives the records of gRPC and of package log.
 			slog.SetDefault(options.logger)
-			limitRuntimeMemory(options.budget, ballast)
+			limitRuntimeMemory(options.budget, ballast.Cap())
 		}
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {
@@ -104,25 +103,6 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		return nil
 	}
 	return command
-}
-
-// tuneCollector sets the pace of Go's collector for a role, unless GOGC does. The
-// result must stay reachable.
-func tuneCollector(role string) (ballast []byte) {
-	switch {
-	case os.Getenv("GOGC") != "" || role == "coordinator":
-		return nil
-	case role == "store":
-		// Most of a store's heap is cache without pointers, which is cheap to mark.
-		// Until the cache has filled, 30% of it would be a collection every few
-		// megabytes, so untouched memory adds 77 MiB to that distance.
-		debug.SetGCPercent(30)
-		return make([]byte, 256<<20)
-	default:
-		// Gateways, workers and clients allocate far more than they keep. Untouched memory
-		// that counts as live spaces their collections out by at least its size.
-		return make([]byte, 128<<20)
-	}
 }
 
 func addCoordinatorsFlag(command *cobra.Command, target *[]string) {

@@ -16,7 +16,7 @@ type Budget int64
 const (
 	// DefaultBudget is the budget for which the limits of all roles are tuned.
 	DefaultBudget Budget = 4 << 30
-	// MinStoreBudget is the least with which a store can serve pages of the largest size.
+	// MinStoreBudget is the least --memory of a store.
 	MinStoreBudget Budget = 512 << 20
 )
 

@@ -23,8 +23,9 @@ var InitialPosition = raftlog.Position{Term: 1, Index: 1}
 
 const (
 	maxAppendBytes   = 1 << 20
-	maxInflightBytes = 16 << 20
 	maxInflightCount = 512
+	// These two bound what a replica that is catching up holds, under the default memory budget.
+	maxInflightBytes = 16 << 20
 	maxApplyingBytes = 8 << 20
 	maxContactCount  = 16
 	// activeTicks is how recently a follower must have spoken to count as live.
@@ -137,9 +138,9 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		Applied:                   config.Applied.Index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
-		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxCommittedSizePerReady:  uint64(g.host.config.MemoryBudget.Scale(maxApplyingBytes)),
 		MaxInflightMsgs:           maxInflightCount,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightBytes:          uint64(max(g.host.config.MemoryBudget.Scale(maxInflightBytes), maxAppendBytes)),
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
