@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -37,7 +36,7 @@ const (
 
 // LoadCAFile returns the certificates in a PEM file.
 func LoadCAFile(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
+	content, err := readTextFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +126,7 @@ func LoadGatewayCredentials(directory string) (*GatewayCredentials, error) {
 
 // loadKeyPair reads a certificate that has not expired, and its private key.
 func loadKeyPair(path string) (tls.Certificate, error) {
-	content, err := os.ReadFile(path)
+	content, err := readTextFile(path)
 	if err != nil {
 		return tls.Certificate{}, err
 	}

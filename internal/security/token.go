@@ -47,7 +47,7 @@ func ParseToken(text, source string) (string, error) {
 
 // ReadTokenFile returns the token in a file.
 func ReadTokenFile(path string) (string, error) {
-	content, err := os.ReadFile(path)
+	content, err := readTextFile(path)
 	if err != nil {
 		return "", err
 	}
@@ -85,7 +85,7 @@ func loadTokens(directory string) (*Tokens, error) {
 		if !slices.Contains(tokenScopes, scope) {
 			return nil, fmt.Errorf("the name of %s does not start with read-, write- or admin-", path)
 		}
-		content, err := os.ReadFile(path)
+		content, err := readTextFile(path)
 		if err != nil {
 			return nil, err
 		}
