@@ -23,6 +23,8 @@ import (
 const (
 	endpointVariable = "CUTWATER_ENDPOINT"
 	defaultEndpoint  = "http://" + defaultGatewayAddress
+	// httpsOnlyResponse is in the body with which net/http answers clear text on a TLS port.
+	httpsOnlyResponse = "HTTP request to an HTTPS server"
 
 	// defaultConnectTimeout outlasts the restart of a gateway by "up".
 	defaultConnectTimeout = 3 * time.Second
@@ -118,7 +120,9 @@ func (c *connection) probeGateway(ctx context.Context) error {
 	defer cancel()
 	for {
 		err := c.gateway.CheckReady(probeContext)
-		if _, hasResponded := errors.AsType[*api.Error](err); hasResponded && !api.IsRetryable(err) {
+		if refusal, hasResponded := errors.AsType[*api.Error](err); hasResponded && strings.Contains(refusal.Message, httpsOnlyResponse) {
+			return fmt.Errorf("%s serves only TLS; use an https:// endpoint with --ca-file and --token-file, or %s and %s", c.endpoint, caFileVariable, tokenVariable)
+		} else if hasResponded && !api.IsRetryable(err) {
 			return fmt.Errorf("%s is not a usable Cutwater gateway: %w", c.endpoint, err)
 		} else if hasResponded || err == nil {
 			return nil
