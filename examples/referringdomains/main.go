@@ -14,7 +14,7 @@ import (
 	"syscall"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl/urlnorm"
+	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -32,24 +32,33 @@ const usage = `Usage: referringdomains -coordinators ADDRESSES COMMAND
 `
 
 func main() {
-	var config client.Config
-	coordinators := flag.String("coordinators", os.Getenv("CUTWATER_COORDINATORS"), "comma-separated addresses (default $CUTWATER_COORDINATORS)")
-	flag.StringVar(&config.TLSDirectory, "tls-dir", "", "the directory of the nodes' certificates, if they use TLS")
-	flag.Usage = func() {
-		fmt.Fprint(os.Stderr, usage)
-		flag.PrintDefaults()
-	}
-	if flag.Parse(); *coordinators == "" || flag.NArg() == 0 {
-		flag.Usage()
-		os.Exit(2)
-	}
-	config.Coordinators = strings.Split(*coordinators, ",")
+	config, arguments := parseCommandLine(os.Args[1:])
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := runCommand(ctx, config, flag.Args(), os.Stdout); err != nil {
+	if err := runCommand(ctx, config, arguments, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "referringdomains:", err)
 		os.Exit(1)
 	}
+}
+
+// parseCommandLine accepts flags before and after the arguments. It exits on a usage error.
+func parseCommandLine(words []string) (config client.Config, arguments []string) {
+	flags := flag.NewFlagSet("referringdomains", flag.ExitOnError)
+	coordinators := flags.String("coordinators", os.Getenv("CUTWATER_COORDINATORS"), "comma-separated addresses of all coordinators (default $CUTWATER_COORDINATORS)")
+	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "the directory of the nodes' certificates, if they use TLS")
+	flags.Usage = func() {
+		fmt.Fprint(os.Stderr, usage)
+		flags.PrintDefaults()
+	}
+	for flags.Parse(words) == nil && flags.NArg() > 0 {
+		arguments, words = append(arguments, flags.Arg(0)), flags.Args()[1:]
+	}
+	if *coordinators == "" || len(arguments) == 0 {
+		flags.Usage()
+		os.Exit(2)
+	}
+	config.Coordinators = strings.Split(*coordinators, ",")
+	return config, arguments
 }
 
 func runCommand(ctx context.Context, config client.Config, arguments []string, output io.Writer) error {
@@ -97,10 +106,10 @@ func (v *view) waitForPages(ctx context.Context, cluster *client.Client) (*clien
 	return cluster.NewSnapshotAt(ctx, watermark.Visible)
 }
 
-func (v *view) queryDomain(ctx context.Context, cluster *client.Client, host string, output io.Writer, query func(context.Context, client.Reader, string, io.Writer) error) error {
-	url, err := urlnorm.Normalize("http://" + host)
+func (v *view) queryDomain(ctx context.Context, cluster *client.Client, name string, output io.Writer, query func(context.Context, client.Reader, string, io.Writer) error) error {
+	host, err := domain.NormalizeName(name)
 	if err != nil {
-		return fmt.Errorf("DOMAIN is %q: %w", host, err)
+		return err
 	}
 	if progress, err := observer.GetProgress(ctx, cluster, v.pageObserver); err != nil {
 		return err
@@ -111,7 +120,7 @@ func (v *view) queryDomain(ctx context.Context, cluster *client.Client, host str
 	if err != nil {
 		return err
 	}
-	return query(ctx, snapshot, v.index.GetURLDomain(url), output)
+	return query(ctx, snapshot, v.index.GetDomain(host), output)
 }
 
 func printCount(ctx context.Context, reader client.Reader, domain string, output io.Writer) error {

@@ -108,6 +108,7 @@ func TestCommandsFollowChangesAndDeletions(t *testing.T) {
 		t.Helper()
 		f.runCommand("wait")
 		require.Equal(t, expected, f.runCommand("list", "WWW.Target.org"))
+		require.Equal(t, expected, f.runCommand("list", "https://target.org/x"))
 		require.Equal(t, fmt.Sprintln(strings.Count(expected, "\n")), f.runCommand("count", "target.org"))
 	}
 	requireReferrers("a.com\t2\nb.com\t1\n")
@@ -126,6 +127,13 @@ func TestCommandsFollowChangesAndDeletions(t *testing.T) {
 	f.cluster.WaitForObserver(f.index.Observer())
 	f.startViewWorker()
 	requireReferrers("c.com\t1\n")
+}
+
+func TestFlagsMayFollowTheCommand(t *testing.T) {
+	t.Parallel()
+	config, arguments := parseCommandLine(strings.Fields("-coordinators a:1,b:1 count a.com -tls-dir tls/node"))
+	require.Equal(t, []string{"count", "a.com"}, arguments)
+	require.Equal(t, client.Config{Coordinators: []string{"a:1", "b:1"}, TLSDirectory: "tls/node"}, config)
 }
 
 func TestBackfillUnderLoadIsExact(t *testing.T) {
