@@ -54,15 +54,48 @@ With seeds 61 to 64 the run with the feed had the higher rate each time, by 12 t
 
 On an idle machine, saturated for 15 s, the rates were 38,053; 34,663 and 32,772 without a feed, and 28,778; 29,135 and 35,127 with one.
 
-I guessed that a saturated feed waits for its requests, and raised the read-ahead from two pages a shard to eight. In three pairs the slowest batch took 9.3 to 10.4 s against 6.4 to 9.7 s, and CPU per change rose by 14 to 23%. It was not committed. The next thing to try is encoding shards in parallel into ordered buffers.
+I guessed that a saturated feed waits for its requests, and raised the read-ahead from two pages a shard to eight. In three pairs the slowest batch took 9.3 to 10.4 s against 6.4 to 9.7 s, and CPU per change rose by 14 to 23%. It was not committed.
+
+## Keeping up with a saturated cluster
+
+On an idle machine at 41,000 changes a second, the feed fell behind a retention of 15 s in five of five runs.
+
+**Roofline.** 50,000 changes a second are 2.2 million keys, 1.5 million events and 290 MB of JSON a second. One core's socket writes carry 1.5 to 2 GB/s, or 7 million events, and that is the only serial step in the gateway. A consumer that writes a file reaches about 3.5 million. A merge of sorted runs and a copy of 200 bytes should cost about 0.3 µs an event, or 9 µs a change. The scan and the encoding cost more than that, but CPU was not why the feed fell behind.
+
+| Cause | Fix | Gain |
+|---|---|---|
+| Each page's seek stepped over every key above `until`, to the end of each newer run. The later the feed, the slower each page. It was 78% of the scan's CPU in a saturated profile. | A cursor stops after 64 omitted keys. Memory runs know their least timestamp, and a cursor skips memtable chunks by their location alone. | The seeks left the profile. |
+| One request in flight for the shard being sent, at 10 to 20 ms each under load. Other shards' read-ahead cannot help, since their output waits. | A full page comes with split rows, sampled from the runs, and the client reads those pieces in parallel. | Not measured alone. |
+| One goroutine encoded, and waited for the lookups of clusters and totals. | Each page is a part with its own encoder and a bounded queue of chunks. | With the two above (45909c2): four of four runs passed, at 34,590 to 38,314 changes a second, against 26,512 to 40,490 without a feed. The slowest batches took 3.4 to 4.3 s. |
+| Copies of each row and URL in fresh memory | Reused buffers, and one encoding for each target (7059a9b) | The gateway's CPU for 6.2 million events in `BenchmarkChangeBatch`: 3.5 to 3.8 s before, 2.2 to 2.9 s after, on a busy machine |
+| A page's buffer grew in four steps | A pooled buffer and one copy | A quarter fewer bytes allocated; no visible change in CPU |
+| `watch` allocated each type, copied each line twice and used CRC-32C | None of those | 0.47 million events in 0.28 s instead of 0.57 s as text, and 0.13 s instead of 0.17 s as JSON; one noisy run each |
+| A shard that answered early filled the read-ahead, and the shards before it were then read a page at a time | Beyond a piece of unknown size, only such pieces are requested. The window went from 8 to 16, and the encoders from 5 to 9 (44127b1). | The slowest batch of a run: 3.0 to 4.0 s before, 1.4 to 2.1 s after, and 3.6 s in a machine's first pair |
+
+I guessed that the last one was latency, and tripled the window: the slowest batches were 1.8 to 4.6 s, with two or three requests in flight on average. Timing each wait showed that up to 85% of a batch passed with the page limit reached.
+
+Interleaving the shards' output would need no split rows, but its order depends on where shards are cut, and `watch` could not resume inside a batch.
+
+Seeds 401 to 407 on an idle machine, alternately:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| Changes a second, no feed | 26,306 | 39,557 | 38,192 | 40,487 | 41,110 | 40,467 | 39,800 |
+| With a feed | 36,631 | 38,026 | 39,967 | 37,808 | 40,924 | 39,439 | 37,342 |
+| Per CPU-second, no feed | 1,578 | 2,111 | 2,191 | 2,274 | 2,146 | 2,298 | 2,428 |
+| With a feed | 1,818 | 1,899 | 1,963 | 1,949 | 2,025 | 2,148 | 1,915 |
+
+The first run on a fresh machine was the slowest in all four series, with or without a feed. The feed still costs about 57 µs a change: 38 in the stores, of which profiles put 17 in the scan, and 21 in the gateway. Half of the scan is the merge of runs. Files do not know their least timestamp, so a batch with an old `until` still steps once through the newer files.
 
 ## Retention
 
 A feed that pins nothing cannot continue an export that outlasts the retention. A feed that always pins its checkpoint lets one slow consumer stop garbage collection for the cluster. The rule between them needs no setting: a batch pins its start for as long as the time that it covers. A consumer that needs longer is falling behind, and a longer pin would not save it. Likewise a complete export keeps its snapshot for as long again as it took, so a short export holds nothing back.
 
+That rule first counted wall time, so a slow store cost the consumer its position. Now only the time in writes to the consumer counts. The rest is bounded by a minute, or a feed that can never catch up would hold garbage collection back without end. A batch with `until` leaves its checkpoint pinned for the unused time. An interrupted batch leaves no pin: a consumer that crashes on one event and restarts would renew it for ever.
+
 Cutting a long catch-up into short batches would give earlier checkpoints. But compacted runs span long intervals, so each batch would read them again, and fewer changes would share an event. A consumer can choose that with `until`.
 
-To resume inside a batch, `watch` requests the same interval again and skips the lines that it has printed, comparing a checksum of them. That needs a deterministic order, which is why shards are read ahead in parallel but encoded in key order, on one core.
+To resume inside a batch, `watch` requests the same interval again and skips the lines that it has printed, comparing a checksum of them. That needs a deterministic order, which is why pages are read and encoded in parallel but sent in key order.
 
 ## Checks
 

@@ -48,6 +48,19 @@ No run of the unmodified system returned a wrong answer or lost an acknowledged 
 
 The first schedule drew its faults independently, and missed the last three. The wrong guess was that partitions and pauses would produce a deposed leader with clients by themselves. They hardly do: a partitioned leader steps down about as fast as its successor is elected, and clients leave a paused one after 1.5 s. The second schedule adds the two combinations that the documentation lists, and gave the figures after "then".
 
+## The change feed
+
+The consumer pins nothing, since a pin would hold back the garbage collection that the other checks need. With a retention of 3 s it still had to export again only twice in seeds 1 to 4, and never in seeds 21 to 28, which checked 1,550 batches and 282 exports. Those seeds and 11 to 18 all passed.
+
+| Feed broken on purpose | Failing runs of 60 s | Caught by |
+|---|---|---|
+| The scan waits for no lock | 2 of 2 | `feed_batch`, `feed_export`, `unexpected_error` |
+| The scan skips all but a memtable's last chunk | 2 of 2 | The same |
+| One checkpoint in twenty is refused | 2 of 2 | `feed_retention` |
+| Clusters come in random order | 1 of 2, then 4 of 4 | `unexpected_error`. The consumer first reconnected at a fixed line, and now before a checkpoint. |
+| The scan drops the rows beyond a shard that has split | 1 of 6 | `feed_export`; always by `TestScanChangesFollowsSplitThatClientHasNotSeen`, which this miss prompted |
+| Neither the gateway nor the store refuses an old checkpoint | 0 of 6 | Only by `TestChangeScanFromBelowSafePointFails`: the consumer is rarely that far behind. |
+
 ## Campaigns
 
 | Schedule | Seeds of 60 s | Failed |
