@@ -18,3 +18,9 @@ These were compared by reasoning; only the last was built.
 A run drains its whole segment. Stopping at a limit and notifying itself would bound the transaction, but the watermark would pass the updates that remain.
 
 The observer is weak: deleting the update is what makes it count once. The page observer of the example must be strong although it writes a cell of its own, since a page can return to its recorded targets. A newer run would then write nothing, and an older one could still commit.
+
+## Cost of the example
+
+[The tutorial](../docs/tutorial.md#what-it-costs) has the figures, of seeds 61 to 63. The same comparison with seeds 51 to 53, at a load average of 73 to 224, gave 593, 821 and 758 changes per CPU-second without the view, and 609, 632 and 565 with it. Its p99 freshness was 0.6 to 1.6 s without, and 1.5 to 3.0 s with. The one steady figure of both series is 20% more network bytes; the CPU cost needs a quiet machine.
+
+The view reads each changed page a second time, and writes an ack, its own record and the pairs. It was not tuned. In one profile of a store, the largest addition was the seeks of its gets.
