@@ -163,7 +163,7 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 	for sentCount, doneCount := 0, 0; doneCount < len(pieces); doneCount++ {
 		for ; sentCount < len(pieces) && sentCount-doneCount < cap(done); sentCount++ {
 			piece := pieces[sentCount]
-			r.startExchange(call.buildRequest(piece.low, piece.high), &exchange{done: done, route: piece.route, nodeID: piece.route.leaderNodeID.Load(), pieceIndex: sentCount})
+			r.startExchange(call.buildRequest(piece.low, piece.high), &exchange{ctx: ctx, done: done, route: piece.route, nodeID: piece.route.leaderNodeID.Load(), pieceIndex: sentCount})
 		}
 		var attempt *exchange
 		select {

@@ -104,7 +104,7 @@ func (r *Router) recordRestoreTimestamp(timestamp uint64) {
 // CallStore sends a request once, to one store.
 func (r *Router) CallStore(ctx context.Context, nodeID uint64, request *pb.Request) (*pb.Response, error) {
 	done := make(chan *exchange, 1)
-	r.startExchange(request, &exchange{done: done, nodeID: nodeID})
+	r.startExchange(request, &exchange{ctx: ctx, done: done, nodeID: nodeID})
 	select {
 	case e := <-done:
 		return e.response, e.err

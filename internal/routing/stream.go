@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,8 @@ type storeStream struct {
 
 // exchange is one request to one store, and its result.
 type exchange struct {
+	// Once ctx has ended, nothing waits for done, and the request need not be sent.
+	ctx context.Context
 	// done receives the exchange once it has a result, and must have room for it.
 	done chan<- *exchange
 	// err is a *pb.Failure, or else the store's answer is unknown.
@@ -163,18 +166,36 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 		}
 		for requests := s.requests.Take(); len(requests) > 0; {
 			count := queue.CountPrefix(requests, rpc.MaxBatchBytes, (*pb.Request).SizeVT)
-			s.uploadedBytes.Store(int64(max(requests[0].SizeVT(), rpc.MaxBatchBytes)))
+			batch := c.dropAbandonedRequests(s, requests[:count])
+			if requests = requests[count:]; len(batch) == 0 {
+				continue
+			}
+			s.uploadedBytes.Store(int64(max(batch[0].SizeVT(), rpc.MaxBatchBytes)))
 			// Recv reports why a Send failed.
-			if transport.Send(&pb.RequestBatch{Requests: requests[:count]}) != nil {
+			if transport.Send(&pb.RequestBatch{Requests: batch}) != nil {
 				return
 			}
-			requests = requests[count:]
 		}
 		c.mutex.Lock()
 		unansweredCount := c.countUnanswered(s)
 		c.mutex.Unlock()
 		time.Sleep(computeSendInterval(unansweredCount, len(c.router.GetDirectory().Stores)))
 	}
+}
+
+// dropAbandonedRequests keeps retries from waiting behind the attempts that they replace,
+// when the store or the network is slow.
+func (c *storeClient) dropAbandonedRequests(stream *storeStream, requests []*pb.Request) []*pb.Request {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(requests, func(request *pb.Request) bool {
+		e := stream.pending[request.Id]
+		isAbandoned := e == nil || e.ctx.Err() != nil
+		if isAbandoned {
+			delete(stream.pending, request.Id)
+		}
+		return isAbandoned
+	})
 }
 
 // countUnanswered updates and returns the number of unanswered requests of all the
