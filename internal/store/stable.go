@@ -31,7 +31,8 @@ func (s *store) runStableRounds() {
 		}
 		timestamp, err := s.router.AllocateTimestamp(s.ctx)
 		if err != nil {
-			return
+			// If the coordinators go on refusing the store, its heartbeat stops it.
+			continue
 		}
 		confirmations := make([]multiraft.Confirmation, 0, len(leaders))
 		for _, l := range leaders {

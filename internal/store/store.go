@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/shardmap"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -202,10 +203,15 @@ func (s *store) GetRemoval(shardID uint64) *pb.Membership {
 	return s.tombstones[shardID].GetRemoval()
 }
 
-// registerTerms is a multiraft.TermRegistry.
+// registerTerms is a multiraft.TermRegistry, and so repeats even a call that the
+// coordinators refuse. If they go on refusing the store, its heartbeat stops it.
 func (s *store) registerTerms(terms map[uint64]uint64) (map[uint64]uint64, error) {
-	response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterTerms, &pb.ShardTerms{Terms: terms})
-	return response.GetTerms(), err
+	for {
+		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterTerms, &pb.ShardTerms{Terms: terms})
+		if err == nil || rpc.Sleep(s.ctx, heartbeatInterval) != nil {
+			return response.GetTerms(), err
+		}
+	}
 }
 
 // findReplica returns the local replica that holds row, or nil.
