@@ -147,6 +147,12 @@ func TestMergeSurvivesLeaderChangeAtEachStep(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/replicated=%t", step, isReplicated), func(t *testing.T) {
 				f := startFixture(t, clustertest.Options{})
 				f.splitShard(boundaryRow)
+				// A replica that has not recovered cannot do so once its leader is isolated. One
+				// that has led has recovered.
+				for _, store := range f.StoreNodes {
+					f.transferLeader(leftRow, store)
+					f.transferLeader(rightRow, store)
+				}
 				f.transferLeader(leftRow, f.StoreNodes[0])
 				f.transferLeader(rightRow, f.StoreNodes[1])
 				verifyPendingState := f.createPendingState()
