@@ -104,7 +104,8 @@ func (w *FileWriter) endBlock() {
 	start := len(w.data)
 	var compressed []byte
 	if w.isCompressed && len(w.block) <= minlz.MaxBlockSize {
-		compressed = minlz.TryEncode(slices.Grow(w.data, minlz.MaxEncodedLen(len(w.block)))[start:], w.block, minlz.LevelFastest)
+		w.data = slices.Grow(w.data, minlz.MaxEncodedLen(len(w.block)))
+		compressed = minlz.TryEncode(w.data[start:], w.block, minlz.LevelFastest)
 	}
 	if compressed != nil && len(compressed) < len(w.block)-len(w.block)/8 {
 		w.data = sealBlock(append(w.data, compressed...), start, encodingMinLZ)
