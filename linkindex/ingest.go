@@ -123,12 +123,31 @@ type WriteResult struct {
 // stored version of its page and over the other given ones. A replay writes
 // nothing, so the call is safe to repeat after any error.
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
+	return writePages(ctx, versions, x.cluster.Update)
+}
+
+// TryWritePages is WritePages with one attempt. After a *client.ConflictError, whose
+// keys have the rows of some versions, nothing is written.
+func (x *Index) TryWritePages(ctx context.Context, versions []Version) (WriteResult, error) {
+	return writePages(ctx, versions, func(ctx context.Context, update func(client.ReadWriter) error) (client.Timestamp, error) {
+		transaction, err := x.cluster.Begin(ctx)
+		if err == nil {
+			err = update(transaction)
+		}
+		if err != nil {
+			return 0, err
+		}
+		return transaction.Commit(ctx)
+	})
+}
+
+func writePages(ctx context.Context, versions []Version, runTransaction func(context.Context, func(client.ReadWriter) error) (client.Timestamp, error)) (WriteResult, error) {
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		return WriteResult{}, err
 	}
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
-	commitTimestamp, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+	commitTimestamp, err := runTransaction(ctx, func(transaction client.ReadWriter) error {
 		cells, err := readComparableCells(ctx, transaction, keys, func(keyIndex int) []byte { return versions[winners[keyIndex]].value })
 		if err != nil {
 			return err

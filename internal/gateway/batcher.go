@@ -22,6 +22,7 @@ const batchDelayPerPage = time.Millisecond
 // pageStore is the part of *linkindex.Index that the batcher uses.
 type pageStore interface {
 	WritePages(context.Context, []linkindex.Version) (linkindex.WriteResult, error)
+	TryWritePages(context.Context, []linkindex.Version) (linkindex.WriteResult, error)
 	ListPageRanges(context.Context) ([]client.Range, error)
 }
 
@@ -69,11 +70,13 @@ type lane struct {
 	retryTime time.Time
 }
 
-// batch is the pages of one running transaction.
+// batch is the pages of one running transaction, or of the parts into which it is split.
 type batch struct {
 	lane    *lane
 	pages   []*pendingPage
 	timeout time.Duration
+	// hasConflicted is set once a transaction has lost to another gateway's.
+	hasConflicted bool
 	// deferred holds pages that wait because this batch has their row.
 	deferred []*pendingPage
 }
@@ -131,7 +134,7 @@ func (b *batcher) addPage(page *pendingPage) {
 	b.dispatchLane(b.enqueuePage(page))
 }
 
-// The methods below, except runBatch and writePages, require b.mutex.
+// The methods below, except runBatch and those that write pages, require b.mutex.
 
 // enqueuePage queues page in the lane of its row, or fails it if that lane's
 // failure does not let it wait. It returns the lane.
@@ -246,7 +249,7 @@ func (b *batcher) startBatch(lane *lane) {
 }
 
 func (b *batcher) runBatch(current *batch) {
-	unwritten, err := b.writePages(current, current.pages)
+	unwritten, err := b.writePages(current, current.pages, false)
 	var ranges []client.Range
 	if err != nil {
 		ranges = b.listRanges()
@@ -271,17 +274,23 @@ func (b *batcher) runBatch(current *batch) {
 
 // writePages gives pages their outcome, except those that it returns with the
 // transient error that stopped it. It bisects a transaction that fails for any
-// other cause, so that only the page at fault fails.
-func (b *batcher) writePages(current *batch, pages []*pendingPage) (unwritten []*pendingPage, err error) {
+// other cause, so that only the page at fault fails. Only contended pages, or a
+// single one, repeat their transaction whole after a conflict.
+func (b *batcher) writePages(current *batch, pages []*pendingPage, isContended bool) (unwritten []*pendingPage, err error) {
 	versions := make([]linkindex.Version, len(pages))
 	for index, page := range pages {
 		versions[index] = page.version
 	}
+	write := b.store.TryWritePages
+	if isContended || len(pages) == 1 {
+		write = b.store.WritePages
+	}
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(b.ctx, current.timeout)
-	result, err := b.store.WritePages(ctx, versions)
+	result, err := write(ctx, versions)
 	isInterrupted := ctx.Err() != nil
 	cancel()
+	conflict, isConflict := errors.AsType[*client.ConflictError](err)
 	switch {
 	case err == nil:
 		b.mutex.Lock()
@@ -297,6 +306,8 @@ func (b *batcher) writePages(current *batch, pages []*pendingPage) (unwritten []
 		defer b.mutex.Unlock()
 		b.recordTimeout(current)
 		return pages, fmt.Errorf("%w: transaction did not finish within %s: %w", client.ErrUnavailable, current.timeout, err)
+	case isConflict:
+		return b.writeAfterConflict(current, pages, conflict)
 	case isTransientError(err):
 		return pages, err
 	case len(pages) == 1:
@@ -305,11 +316,44 @@ func (b *batcher) writePages(current *batch, pages []*pendingPage) (unwritten []
 		b.failPage(pages[0], err)
 		return nil, nil
 	}
+	return b.writeHalves(current, pages)
+}
+
+func (b *batcher) writeHalves(current *batch, pages []*pendingPage) (unwritten []*pendingPage, err error) {
 	middle := len(pages) / 2
-	if unwritten, err = b.writePages(current, pages[:middle:middle]); err != nil {
+	if unwritten, err = b.writePages(current, pages[:middle:middle], false); err != nil {
 		return append(unwritten, pages[middle:]...), err
 	}
-	return b.writePages(current, pages[middle:])
+	return b.writePages(current, pages[middle:], false)
+}
+
+// writeAfterConflict writes the pages that conflict names apart from the others, and
+// halves those if the batch has conflicted before. While the batches of many gateways
+// overlap, a large transaction would meet another conflict on every attempt.
+func (b *batcher) writeAfterConflict(current *batch, pages []*pendingPage, conflict *client.ConflictError) (unwritten []*pendingPage, err error) {
+	isContended := make(map[string]bool, len(conflict.Keys))
+	for _, key := range conflict.Keys {
+		isContended[key.Row] = true
+	}
+	var contended, others []*pendingPage
+	for _, page := range pages {
+		if isContended[page.version.GetRow()] {
+			contended = append(contended, page)
+		} else {
+			others = append(others, page)
+		}
+	}
+	isRepeated := current.hasConflicted
+	current.hasConflicted = true
+	if isRepeated && len(others) > 1 {
+		unwritten, err = b.writeHalves(current, others)
+	} else if len(others) > 0 {
+		unwritten, err = b.writePages(current, others, false)
+	}
+	if err != nil || len(contended) == 0 {
+		return append(unwritten, contended...), err
+	}
+	return b.writePages(current, contended, true)
 }
 
 func (b *batcher) commitPage(page *pendingPage, timestamp client.Timestamp, isWritten bool) {

@@ -34,6 +34,9 @@ type scriptedStore struct {
 	faultyText string
 	fault      func(context.Context) error
 
+	// findConflicts, unless nil, returns the keys on which TryWritePages conflicts.
+	findConflicts func([]linkindex.Version) []client.Key
+
 	runningURLs map[string]bool
 	// commits holds the URLs of each committed transaction; its timestamp is index+1.
 	commits [][]string
@@ -86,6 +89,15 @@ func (s *scriptedStore) WritePages(ctx context.Context, versions []linkindex.Ver
 	s.commits = append(s.commits, urls)
 	result.Timestamp = client.Timestamp(len(s.commits))
 	return result, nil
+}
+
+func (s *scriptedStore) TryWritePages(ctx context.Context, versions []linkindex.Version) (linkindex.WriteResult, error) {
+	if s.findConflicts != nil {
+		if keys := s.findConflicts(versions); len(keys) > 0 {
+			return linkindex.WriteResult{}, &client.ConflictError{Keys: keys}
+		}
+	}
+	return s.WritePages(ctx, versions)
 }
 
 func (s *scriptedStore) ListPageRanges(context.Context) ([]client.Range, error) {
@@ -303,6 +315,38 @@ func TestFastIsolatedLanesDoNotKeepTheTimeoutLow(t *testing.T) {
 			require.NoError(t, (<-f.startRequest("http://a.com/", "http://a.org/")).err)
 		}
 		require.EqualValues(t, 2, timeoutCount.Load())
+	})
+}
+
+func TestContendedPageRunsApartFromItsBatch(t *testing.T) {
+	runBatcherTest(t, defaultIngestLimits, func(t *testing.T, f *batcherFixture) {
+		urls := buildURLs("a.com", 8)
+		f.store.findConflicts = func(versions []linkindex.Version) (keys []client.Key) {
+			for _, version := range versions {
+				if version.GetURL() == urls[0] {
+					keys = append(keys, client.Key{Row: version.GetRow()})
+				}
+			}
+			return keys
+		}
+		f.startRequest("http://first.com/")
+		require.EqualValues(t, len(urls), (<-f.startRequest(urls...)).committed)
+		require.Equal(t, [][]string{urls[1:], urls[:1]}, f.store.listCommits()[1:])
+	})
+}
+
+func TestBatchThatKeepsConflictingIsHalved(t *testing.T) {
+	runBatcherTest(t, defaultIngestLimits, func(t *testing.T, f *batcherFixture) {
+		f.store.findConflicts = func(versions []linkindex.Version) []client.Key {
+			if len(versions) > 4 {
+				return []client.Key{{Row: versions[0].GetRow()}}
+			}
+			return nil
+		}
+		urls := buildURLs("a.com", 10)
+		f.startRequest("http://first.com/")
+		require.EqualValues(t, len(urls), (<-f.startRequest(urls...)).committed)
+		require.Equal(t, [][]string{urls[2:6], urls[6:], urls[1:2], urls[:1]}, f.store.listCommits()[1:])
 	})
 }
 

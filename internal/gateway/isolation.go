@@ -35,10 +35,10 @@ func (b *batcher) getTimeout(lane *lane) time.Duration {
 	return min(max(timeoutLatencyRatio*b.meanLatency, b.limits.minTransactionTimeout), b.limits.maxTransactionTimeout)
 }
 
-// recordLatency ignores isolated lanes. Their transactions touch one shard, and would
-// pull the timeout below the latency of one that touches all.
+// recordLatency ignores isolated lanes and the parts of a batch. Their transactions
+// touch few shards, and would pull the timeout below the latency of one that touches all.
 func (b *batcher) recordLatency(committed *batch, latency time.Duration) {
-	if committed.lane == &b.shared {
+	if committed.lane == &b.shared && !committed.hasConflicted {
 		b.meanLatency += (latency - b.meanLatency) / latencyWindow
 		b.lastLatency = latency
 	}
