@@ -114,15 +114,21 @@ func (b *balancer) plan() {
 	}
 	b.loads, b.totalLoad = loads, max(totalLoad, loadDecay*b.totalLoad)
 	b.splitLoad.Store(int64(placement.ComputeSplitLoad(stores, shards, b.totalLoad, b.config.ReplicaCount)))
-	b.mutex.Lock()
-	maps.DeleteFunc(b.reports, func(shardID uint64, status *pb.ShardStatus) bool {
-		_, exists := indexes[shardID]
-		return !exists && !b.replica.isNewShard(status.Report.Shard)
-	})
-	b.mutex.Unlock()
+	b.forgetMergedReports(indexes)
 	for _, operation := range placement.Plan(stores, shards, slices.Collect(maps.Keys(b.running)), b.config.ReplicaCount) {
 		b.start(operation, statuses[indexes[operation.Shard]:])
 	}
+}
+
+// forgetMergedReports takes the index of each shard in an earlier listing. A shard that
+// entered the map since then keeps its report, which an idle leader never repeats.
+func (l *leader) forgetMergedReports(indexes map[uint64]int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.reports, func(shardID uint64, status *pb.ShardStatus) bool {
+		_, isListed := indexes[shardID]
+		return !isListed && l.replica.isReplaced(status.Report.Shard)
+	})
 }
 
 func newPlacementShard(status *pb.ShardStatus, previous *pb.ShardReport) placement.Shard {

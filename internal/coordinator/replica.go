@@ -213,3 +213,11 @@ func (r *replica) isNewShard(shard *pb.ShardDescriptor) bool {
 	defer r.mutex.RUnlock()
 	return r.shards.IsNewer(shard)
 }
+
+// isReplaced reports whether a newer shard with another ID has the first row of shard.
+func (r *replica) isReplaced(shard *pb.ShardDescriptor) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	current, _ := r.shards.Find(shard.Start)
+	return current != nil && current.Id != shard.Id && current.Supersedes(shard)
+}

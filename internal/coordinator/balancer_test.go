@@ -1,0 +1,28 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestOnlyReportsOfMergedShardsAreForgotten(t *testing.T) {
+	l := &leader{replica: &replica{}, reports: map[uint64]*pb.ShardStatus{}}
+	reportShard := func(id, epoch uint64, start, end string) *pb.ShardDescriptor {
+		shard := &pb.ShardDescriptor{Id: id, Epoch: epoch, Start: []byte(start), End: []byte(end), Membership: pb.NewMembership([]uint64{1})}
+		l.reports[id] = &pb.ShardStatus{Report: &pb.ShardReport{Shard: shard}, LeaderNodeId: 1}
+		return shard
+	}
+	// Shard 1 has absorbed shard 2. Shard 3 entered the map after the listing, and
+	// shard 4, which was split off it, has not entered it yet.
+	reportShard(2, 1, "b", "c")
+	l.replica.shards.Put(reportShard(1, 2, "a", "c"), struct{}{})
+	l.replica.shards.Put(reportShard(3, 1, "c", "e"), struct{}{})
+	reportShard(4, 2, "d", "e")
+	l.forgetMergedReports(map[uint64]int{1: 0})
+	require.ElementsMatch(t, []uint64{1, 3, 4}, slices.Collect(maps.Keys(l.reports)))
+}
