@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"io"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -67,14 +65,6 @@ func TestTokensAreNotPrinted(t *testing.T) {
 		require.Contains(t, result.stderr, expected)
 		require.NotRegexp(t, token+"|BEGIN", result.stderr)
 	}
-}
-
-func TestClearTextRequestToTLSGatewayNamesTheFlags(t *testing.T) {
-	t.Parallel()
-	server := httptest.NewTLSServer(http.NotFoundHandler())
-	defer server.Close()
-	result := runCommand(t, "status", "--endpoint", server.Listener.Addr().String()).requireExitCode(t, exitFailure)
-	require.Contains(t, result.stderr, "serves only TLS; use an https:// endpoint with --ca-file and --token-file")
 }
 
 func TestCertRefusesHostWithPort(t *testing.T) {

@@ -34,7 +34,7 @@ func TestClusterWithTLS(t *testing.T) {
 
 	connectionFlags := []string{"--endpoint", c.endpoint, "--ca-file", getPath("client/ca.crt")}
 	requireFailure("unknown authority", "status", "--endpoint", c.endpoint)
-	requireFailure("HTTP request to an HTTPS server", "status", "--endpoint", strings.TrimPrefix(c.endpoint, "https://"))
+	requireFailure("serves only TLS; use an https:// endpoint with --ca-file and --token-file", "status", "--endpoint", strings.TrimPrefix(c.endpoint, "https://"))
 	requireFailure("HTTP 401", append(connectionFlags, "status")...)
 	requireFailure("needs scope write", append(connectionFlags, "--token-file", getPath("client/read.token"), "ingest", "-")...)
 	requireFailure("needs scope admin", append(connectionFlags, "--token-file", getPath("client/write.token"), "drain", "store-1")...)
