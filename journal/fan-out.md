@@ -76,5 +76,32 @@ What remains:
 - The aim of two loaded shards per store was missed: there were 3.4 shards a store on 400 and 5.3 on 32. Nearly all split during the preload, and only idle shards merge.
 - 400 stores send 14 messages per change, against 2.6 on 32. Tighter copysets were not tried.
 - Replicas move when the load pauses, and a load that then resumes starts with 4 to 8 s of freshness.
-- In the burst on 32 stores, one gateway's ingest nearly stopped for 30 s. The cause was not found.
+- In the burst on 32 stores, one gateway's ingest nearly stopped for 30 s. The next section has the likely cause.
 - `verify` of 9 million pages took 390 s on 32 stores and 646 s on 400.
+
+## Gateways that starve each other
+
+The first guess was the timeout. It followed committed transactions only, so after one expiry the fast transactions of the isolated lanes held it below the latency of a shared one. That loop is real, and `8acd233` ends it, but it was not the cause: with that fix, a burst of 100,000 a second on 24 stores stalled **all ten** gateways for about 15 s. The backlog fell meanwhile, so the workers were not the limit. There were 23,400 conflicts, and transactions expired after 10 s of retries.
+
+A batch of 1,024 pages was repeated whole after a conflict on one. The stream re-crawls a page some seconds after its last version, so gateways that fall behind by different amounts have the same pages in flight, and each conflict delays them further. A real crawl with repeated URLs can do the same.
+
+`596ea3e` writes the named pages apart, and halves the rest from the second conflict on. One run each, on the same 16 four-core stores with ten gateways, `burst --preload 100000 --rate 60000 --duration 10s`; only the second was verified:
+
+| | Repeated whole | Split |
+|---|---|---|
+| Drained after | 32.5 s | 15.6 s |
+| Freshness p50, p99 | 30, 40 s | 12, 21 s |
+| Conflicts | 23,800 | 13,100 |
+| Network per change | 75 KB | 43 KB |
+| Changes per CPU-second | 521 | 699 |
+
+A change without conflicts costs 23 KB, so nearly half of the traffic is still wasted. Removing that needs a prewrite that skips its conflicting rows, or routing of pages to gateways by URL. Neither was built.
+
+## Still missed
+
+Neither was run again, for lack of machine time.
+
+| Target | What is known | Limit |
+|---|---|---|
+| 75% efficiency from 3 to 12 to 48 stores | 55% and 74%, at rates that were not searched for. A store's CPU per change was 625, 1,156 and 1,497 µs, and messages 1.8, 3.6 and 4.7. | By those costs the steps are 54% and 77% even with searched rates. On three stores every store has every shard, so all Raft traffic coalesces. |
+| Freshness under 2 s within 15 s of a fault, on 400 stores | 16 and 17 s to get under 3 s. On 24 stores with 1,000 workers, the loss of 30 took 4 s. | 400 stores are above 2 s without any fault, so that comes first. An outage of 2 to 3 s then drains at whatever capacity is spare. |

@@ -138,8 +138,38 @@ In quieter moments, at `f5cd59d`, the counter took 39,906 a second with reads at
 
 ### What remains
 
-- **200,000 transactions a second is not shown.** One run on 48 two-core machines made 11,633, and one with 16,000 clients failed, because the new table's shards were all still on three stores. The scenario now lets them spread (`6bb0103`), but has not been run there again.
 - **Efficiency needs load.** Twelve stores with 1,200 transactions a second each and idle cores made 1,142 per CPU-second, since their rounds were nearly empty.
-- **The hot counter made 23,709 a second on a two-core machine** behind a tunnel, before the last two changes above. It was not profiled there.
 - The first default reads after each stable round add up 100 to 200 ms of deltas, which is probably their p99 at 100,000 a second. Computing the sum before the stable timestamp is published was not tried.
 - After a split the leader's commit history is empty, so the transactions in flight are checked against the engine.
+
+## 200,000 transactions a second
+
+32 stores made 125,310 a second from six load machines while a `verify` ran beside them. 24 stores made 211,703 from ten, with no change to that path. The load machines were 60 to 70% busy and the stores 60 to 80%, a quarter of it in tunnels, so the earlier run probably lacked client CPU.
+
+## A queue for the losers on one cell
+
+With a backoff, the cell was idle while the losers slept and contended when they woke, and the winner kept winning. A longer backoff would have raised the rate only by starving the others for longer, and was not tried. Since `4c3b59e` a loser waits at the cell's leader, which admits one when a lock on the cell is *decided*. That retry gets its start timestamp while the decision replicates, so a contended cell commits faster than one client alone can (106 to 168 a second).
+
+`contended-cell` with 1,000 clients, alternating on quiet 8-core VMs, for 20 s in the first three pairs and 32 s in the others:
+
+| | Backoff | Queue |
+|---|---|---|
+| Commits a second | 118, 105, 119, 116, 151, 113 | 223, 199, 213, 187, 267, 223 |
+| Share of the peak, % | 67, 56, 61, 62, 58, 78 | 99, 78, 100, 83, 95, 81 |
+| Attempts per commit | 6.8 to 7.5 | 2.0 |
+| Latency p99, s | 12.9 to 16.4 | 4.1 to 6.0 |
+
+The limit is four serial round trips and two fsyncs a commit. The second attempt is that of the last winner, which races once before it joins the queue. Each waiter still costs a repeated request and 2.5 keep-alives a second; the cluster took 2.8 cores against 2.4.
+
+## One counter on separate machines
+
+The target is 100,000 a second. On a six-core leader with ten client streams it made 76,000, with a third of the machine idle. The leader took 2.9 cores: evaluation 30%, apply 15%, reads 13%, and locking and unlocking mutexes 12% across those.
+
+| Change | Leader | Before | After |
+|---|---|---|---|
+| One stream at a time evaluates its batch of writes (`b2bfae4`). Kept. | 6 cores; not alternated | 61,600; 61,600; 78,700; 62,600 at 3.0 cores | 83,100 at 2.8 cores; 79,200 at 2.1 with 600 clients a process instead of 1,500 |
+| The latch table in 32 stripes. Dropped. | 8 cores; alternated | 101,400; 94,000; 100,100 | 86,200; 99,300; 104,300 |
+
+The first was not measured alone on eight cores, and the machines differ by more than it gained. The second followed an execution trace on four cores, at 70,000 a second: five streams were always queued for evaluation, whose holder lost a fifth of its time to the apply goroutine's hold on the leader's mutex, and a sixth to yielding the latch table's. That yield probably needs a machine without an idle core.
+
+Evaluation costs 4.8 µs of CPU a transaction, and the applier holds the same mutex for 1.7 µs. So one leader's limit is about 150,000 a second, of which it reaches two thirds. More would need a lock index in stripes, or parsing outside the serial part.

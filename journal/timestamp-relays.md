@@ -25,7 +25,17 @@ On 48 two-core stores on separate machines, with four load machines and a `verif
 
 **Relays won.** The direct leader's CPU is its message rate times a constant, so it stays under 2 cores only at a latency of 70 ms or more. Relays cost more CPU in total, but it is spread over the stores, and the leader's share does not grow with the clients. Below 64 active clients or 2,000 requests a second no relay is named, so a small cluster pays no hop.
 
-**The latency target is not met** by either design. The local p99 is about the same in both, which points to the busy machine and the load generator, but that was not isolated. A run on idle machines is still needed.
+**The latency target is not met** by either design.
+
+## Where the latency comes from
+
+**On one machine it was the load generator.** Its 1,000 clients and 32,000 callers share a heap, and `gctrace` showed mark phases of 127 to 343 ms that took most of the CPU. Since `39e81c2` it defers collections. On three quiet 8-core VMs, with 1,000 clients at 30,000 a second, p99 was 210, 33 and 140 ms before, and 18, 33 and 54 ms after.
+
+At 400,000 a second such a VM is saturated: the generator takes 4.1 to 4.5 cores, and three relays 2.1. It made 233,000 to 367,000 a second. The generator's profile is channel operations and the scheduler (a third), system calls (12%), allocation (8%), and dialing (6%), because clients that are themselves overloaded take their relay for slow. One batch in flight, or 8 or 12 ms between a client's requests, made 286,000, 334,000 and 325,000, within that noise.
+
+**On separate machines it is the network and the two batchers.** With ten load machines and 24 relays, p50 was 12 ms and p99 31 ms. Three round trips (client, relay, quorum) of 2.5 ms, half of the client's 6 ms and half of the relay's 4 ms add up to 12.5 ms. With both waits in full that is 17.5 ms, before any jitter, and some relays had 6 to 15% steal time. A direct request had p50 4.7 and p99 8 ms. With round trips of 0.2 ms the same sum is about 11 ms; that was not measured.
+
+Waits of 3 and 2 ms, with three confirmations in flight at the leader, gave p50 20.5 and p99 54 ms against 19.6 and 73 ms, in one pair on smaller machines where a direct request had p99 25 ms. That showed nothing, and was not kept.
 
 ## Failures
 
