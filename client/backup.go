@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -48,15 +47,12 @@ func (c *Client) ReadBackupChunk(ctx context.Context, cursor []byte, since, snap
 	if err := c.checkAllocated(ctx, max(since, snapshot)); err != nil {
 		return nil, nil, err
 	}
-	next := &pb.BackupCursor{End: remaining.End}
 	body := &pb.Request_Backup{Backup: &pb.BackupRequest{SinceTimestamp: uint64(since), Timestamp: uint64(snapshot), ColumnKey: remaining.ColumnKey}}
-	response, err := c.router.Call(ctx, remaining.Start, func(shardEnd []byte) *pb.Request {
-		next.Start = routing.MinRow(shardEnd, remaining.End)
-		return &pb.Request{Start: remaining.Start, End: next.Start, Body: body}
-	})
+	response, coveredEnd, err := c.router.CallFirstShard(ctx, remaining.Start, remaining.End, &pb.Request{Body: body})
 	if err != nil {
 		return nil, nil, convertError(err)
 	}
+	next := &pb.BackupCursor{Start: coveredEnd, End: remaining.End}
 	if resume := response.Backup.Resume; resume != nil {
 		next.Start, next.ColumnKey = resume.Start, resume.ColumnKey
 	}

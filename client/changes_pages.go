@@ -35,11 +35,7 @@ type changePiece struct {
 
 // readPage reads from whichever shard holds the start of the piece by now.
 func (p *changePiece) readPage(ctx context.Context, router *routing.Router, request *pb.ReadRequest) {
-	var coveredEnd []byte
-	response, err := router.Call(ctx, p.start, func(shardEnd []byte) *pb.Request {
-		coveredEnd = routing.MinRow(shardEnd, p.end)
-		return &pb.Request{Start: p.start, End: coveredEnd, Body: &pb.Request_Read{Read: request}}
-	})
+	response, coveredEnd, err := router.CallFirstShard(ctx, p.start, p.end, &pb.Request{Body: &pb.Request_Read{Read: request}})
 	page := response.GetRead()
 	p.changes, p.err = page.GetChanges(), err
 	if previous := page.GetResumeRow(); len(previous) > 0 {

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -60,10 +59,7 @@ func inspectRows[T any](ctx context.Context, router *routing.Router, subject pb.
 		for resultCount := 0; err == nil && bytes.Compare(start, end) < 0; {
 			var next []byte
 			var response *pb.Response
-			response, err = router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
-				next = routing.MinRow(shardEnd, end)
-				return &pb.Request{Start: start, End: next, Body: body}
-			})
+			response, next, err = router.CallFirstShard(ctx, start, end, &pb.Request{Body: body})
 			for _, entry := range response.GetInspect().GetEntries() {
 				if resultCount++; !yield(convert(decodeKey(entry.Row, entry.Column), entry), nil) || resultCount == rows.Limit {
 					return
@@ -82,12 +78,9 @@ func inspectRows[T any](ctx context.Context, router *routing.Router, subject pb.
 // ListSubscriptions returns the subscriptions that any shard has, by observer. Passing
 // them to Subscribe recreates them, and starts each unfinished backfill again.
 func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) {
-	var mutex sync.Mutex
 	subscriptions := map[Subscription]Subscription{}
 	request := &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}}
-	err := c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(_, _ []byte, response *pb.Response) {
-		mutex.Lock()
-		defer mutex.Unlock()
+	err := c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(response *pb.Response) {
 		for _, column := range response.Inspect.GetObservedColumns() {
 			identity := Subscription{Observer: column.Observer, Table: decodeKey(column.TablePrefix, nil).Table, Column: string(column.Column)}
 			combined := cmp.Or(subscriptions[identity], identity)

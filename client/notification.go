@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -287,11 +286,6 @@ func (c *Client) GetStableTimestamp(ctx context.Context) (Timestamp, error) {
 }
 
 func (c *Client) visitProgress(ctx context.Context, start, end []byte, observer string, visit func(*pb.ProgressResponse)) error {
-	var mutex sync.Mutex
 	request := &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{Observer: observer}}}
-	return convertError(c.router.CallSpan(ctx, start, end, request, func(_, _ []byte, response *pb.Response) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		visit(response.Progress)
-	}))
+	return convertError(c.router.CallSpan(ctx, start, end, request, func(response *pb.Response) { visit(response.Progress) }))
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -75,12 +74,9 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 // inspectShards returns the timestamp at which the backup of step is being imported.
 // If there is none, it returns zero for an empty cluster and otherwise ErrRestoreRefused.
 func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (importTimestamp uint64, err error) {
-	var mutex sync.Mutex
 	var refusal error
 	request := &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{MetadataPrefix: step.MetadataPrefix}}}
-	err = c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(_, _ []byte, response *pb.Response) {
-		mutex.Lock()
-		defer mutex.Unlock()
+	err = c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(response *pb.Response) {
 		switch restore, row := response.Occupancy.Restore, response.Occupancy.OccupiedRow; {
 		case restore != nil && restore.Phase != pb.RestoreState_FINISHED && restore.BackupId != step.BackupId:
 			refusal = fmt.Errorf("%w: the cluster has an incomplete restore of backup %q; finish that, or start from empty data directories", ErrRestoreRefused, restore.BackupId)

@@ -83,10 +83,21 @@ func (r *Router) CallRow(ctx context.Context, row []byte, request *pb.Request) (
 	return r.Call(ctx, row, func([]byte) *pb.Request { return request })
 }
 
-// CallSpan sends the body of a request to each shard that overlaps [start, end),
-// in parallel. The ranges passed to handle, which may be nil, cover the span
-// exactly once, whatever splits and merges happen meanwhile.
-func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Request, handle func(start, end []byte, response *pb.Response)) error {
+// CallFirstShard sends the body of a request to the shard that holds start, for the
+// rows [start, coveredEnd) that this shard has of [start, end).
+func (r *Router) CallFirstShard(ctx context.Context, start, end []byte, request *pb.Request) (response *pb.Response, coveredEnd []byte, err error) {
+	response, err = r.Call(ctx, start, func(shardEnd []byte) *pb.Request {
+		coveredEnd = MinRow(shardEnd, end)
+		return &pb.Request{Start: start, End: coveredEnd, Body: request.Body}
+	})
+	return response, coveredEnd, err
+}
+
+// CallSpan sends the body of a request to each shard that overlaps [start, end), in
+// parallel. handle, which may be nil, gets one response at a time. The responses cover
+// the span exactly once, whatever splits and merges happen meanwhile.
+func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Request, handle func(*pb.Response)) error {
+	var handleMutex sync.Mutex
 	var pieces []func() error
 	for bytes.Compare(start, end) < 0 {
 		route, err := r.findRoute(ctx, start)
@@ -97,16 +108,14 @@ func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Re
 		start = pieceEnd
 		pieces = append(pieces, func() error {
 			for bytes.Compare(pieceStart, pieceEnd) < 0 {
-				var coveredEnd []byte
-				response, err := r.Call(ctx, pieceStart, func(shardEnd []byte) *pb.Request {
-					coveredEnd = MinRow(shardEnd, pieceEnd)
-					return &pb.Request{Start: pieceStart, End: coveredEnd, Body: request.Body}
-				})
+				response, coveredEnd, err := r.CallFirstShard(ctx, pieceStart, pieceEnd, request)
 				if err != nil {
 					return err
 				}
 				if handle != nil {
-					handle(pieceStart, coveredEnd, response)
+					handleMutex.Lock()
+					handle(response)
+					handleMutex.Unlock()
 				}
 				pieceStart = coveredEnd
 			}
