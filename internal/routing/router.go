@@ -113,6 +113,16 @@ func (r *Router) CallStore(ctx context.Context, nodeID uint64, request *pb.Reque
 	}
 }
 
+// PollStore is CallStore, repeated after interval for as long as the store answers PENDING.
+func (r *Router) PollStore(ctx context.Context, nodeID uint64, request *pb.Request, interval time.Duration) (*pb.Response, error) {
+	for {
+		response, err := r.CallStore(ctx, nodeID, request)
+		if code, _ := GetFailureCode(err); code != pb.Failure_PENDING || rpc.Sleep(ctx, interval) != nil {
+			return response, err
+		}
+	}
+}
+
 func (r *Router) startExchange(request *pb.Request, e *exchange) {
 	if store, err := r.getStoreClient(e.nodeID); err != nil {
 		e.finish(nil, err)

@@ -76,15 +76,11 @@ func (s *survey) listReplicas(ctx context.Context) error {
 }
 
 func (s *survey) callStore(ctx context.Context, nodeID uint64, request *pb.Request) (*pb.Response, error) {
-	for {
-		response, err := s.router.CallStore(ctx, nodeID, request)
-		if err == nil {
-			return response, nil
-		}
-		if code, _ := routing.GetFailureCode(err); code != pb.Failure_PENDING || rpc.Sleep(ctx, pollInterval) != nil {
-			return nil, fmt.Errorf("store %q: %w", s.stores[nodeID].Name, err)
-		}
+	response, err := s.router.PollStore(ctx, nodeID, request, pollInterval)
+	if err != nil {
+		return nil, fmt.Errorf("store %q: %w", s.stores[nodeID].Name, err)
 	}
+	return response, nil
 }
 
 // listLostVoters returns the lost stores that could restore the quorum of a piece.

@@ -10,8 +10,6 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -25,8 +23,11 @@ import (
 //
 //	left: ABORT   right: UNFREEZE   left: FINISH_ABORT
 
-// freezeTimeout bounds how long a merge keeps the right shard from serving.
-const freezeTimeout = 3 * time.Second
+const (
+	// freezeTimeout bounds how long a merge keeps the right shard from serving.
+	freezeTimeout      = 3 * time.Second
+	freezePollInterval = 5 * time.Millisecond
+)
 
 func (l *leader) proposeMergeStep(step pb.MergeCommand_Step, intent *pb.MergeIntent) error {
 	return l.propose(&pb.Command{Effect: &pb.Command_Merge{Merge: &pb.MergeCommand{Step: step, Intent: intent}}}, nil)
@@ -68,12 +69,8 @@ func (l *leader) freezeRight(intent *pb.MergeIntent) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, member := range intent.Right.Membership.Members {
 		group.Go(func() error {
-			for {
-				_, err := l.store.router.CallStore(ctx, member.NodeId, &pb.Request{Body: &pb.Request_AwaitFreeze{AwaitFreeze: intent}})
-				if code, _ := routing.GetFailureCode(err); code != pb.Failure_PENDING || rpc.Sleep(ctx, 5*time.Millisecond) != nil {
-					return err
-				}
-			}
+			_, err := l.store.router.PollStore(ctx, member.NodeId, &pb.Request{Body: &pb.Request_AwaitFreeze{AwaitFreeze: intent}}, freezePollInterval)
+			return err
 		})
 	}
 	return group.Wait()
