@@ -207,13 +207,6 @@ func (b *writeBuffer) listWritesFrom(row, column []byte) []write {
 	return b.writes[index:]
 }
 
-func isInFamily(mutation mvcc.Mutation, family mvcc.Family) bool {
-	if family == mvcc.FamilyCounter {
-		return mutation.Operation == mvcc.OperationAdd
-	}
-	return mutation.WritesCell()
-}
-
 // applyWrite changes a stored cell into what the transaction should see.
 func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
 	mutation := b.getMutation(w)
@@ -239,7 +232,7 @@ func (b *writeBuffer) overlayCell(family mvcc.Family, address, stored *pb.Cell) 
 		if !bytes.Equal(b.getRow(w), address.Row) || !bytes.Equal(mutation.Column, address.Column) {
 			break
 		}
-		if isInFamily(mutation, family) {
+		if mutation.ChangesFamily(family) {
 			b.applyWrite(stored, w)
 		}
 	}
@@ -256,7 +249,7 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end []byte, rows Ra
 			break
 		}
 		isSelected := string(cell.Column) == rows.Column || (rows.Column == "" && (rows.IncludesReserved || cell.Column[0] != mvcc.ReservedColumnPrefix))
-		if !isSelected || !isInFamily(mutation, family) {
+		if !isSelected || !mutation.ChangesFamily(family) {
 			continue
 		}
 		index, isStored := slices.BinarySearchFunc(stored, cell, (*pb.Cell).CompareAddress)

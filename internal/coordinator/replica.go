@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/shardmap"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -63,7 +62,7 @@ func (c *coordinator) startReplica(state *pb.CoordinatorState, standing multiraf
 		r.shards.Put(shard, struct{}{})
 	}
 	state.Shards = nil
-	r.group, err = c.host.NewGroup(multiraft.GroupConfig{GroupID: groupID, Membership: state.Membership, Applied: getAppliedPosition(state), StateMachine: r, Standing: standing})
+	r.group, err = c.host.NewGroup(multiraft.GroupConfig{GroupID: groupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), StateMachine: r, Standing: standing})
 	if err != nil {
 		return err
 	}
@@ -78,10 +77,6 @@ func (c *coordinator) stopReplica() (standing multiraft.Standing) {
 		r.StepDown()
 	}
 	return standing
-}
-
-func getAppliedPosition(state *pb.CoordinatorState) raftlog.Position {
-	return raftlog.Position{Term: state.AppliedTerm, Index: state.AppliedIndex}
 }
 
 // Apply implements multiraft.StateMachine. The attachment of a command that
@@ -171,7 +166,7 @@ func (r *replica) MakeDurable(index uint64) (uint64, error) {
 func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {
 	state := r.copyState()
 	return &multiraft.Snapshot{
-		Applied: getAppliedPosition(state), State: pb.MustMarshal(state),
+		Applied: multiraft.GetAppliedPosition(state), State: pb.MustMarshal(state),
 		WriteChunks: func(func([]byte) error) error { return nil }, Close: func() {},
 	}, nil
 }

@@ -56,7 +56,7 @@ func (s *snapshotSink) replaceReplica() error {
 	standing := s.stopReplica()
 	if old == nil || old.group.GetID() != s.id {
 		standing = multiraft.Standing{}
-	} else if s.host.HasPosition(s.id, getAppliedPosition(s.state)) {
+	} else if s.host.HasPosition(s.id, multiraft.GetAppliedPosition(s.state)) {
 		return s.startReplica(old.copyState(), standing)
 	}
 	if err := s.saveState(s.state); err != nil {

@@ -28,6 +28,17 @@ type StateMachine interface {
 	MakeDurable(index uint64) (uint64, error)
 }
 
+// AppliedState is a message that records the position of the last applied entry.
+type AppliedState interface {
+	GetAppliedTerm() uint64
+	GetAppliedIndex() uint64
+}
+
+// GetAppliedPosition returns the position that state records.
+func GetAppliedPosition(state AppliedState) raftlog.Position {
+	return raftlog.Position{Term: state.GetAppliedTerm(), Index: state.GetAppliedIndex()}
+}
+
 // Entry is a committed log entry. At most one of Command and Membership is set.
 type Entry struct {
 	Position raftlog.Position

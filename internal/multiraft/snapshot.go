@@ -47,7 +47,7 @@ type SnapshotSink interface {
 
 // GetSnapshotTarget returns the replica and the position of a snapshot.
 func GetSnapshotTarget(header *pb.SnapshotHeader) (raftlog.ID, raftlog.Position) {
-	return raftlog.ID{Group: header.GroupId, Replica: header.ToReplicaId}, raftlog.Position{Term: header.AppliedTerm, Index: header.AppliedIndex}
+	return raftlog.ID{Group: header.GroupId, Replica: header.ToReplicaId}, GetAppliedPosition(header)
 }
 
 // seedAbsentVoter sends a snapshot although the group has no leader. If a majority

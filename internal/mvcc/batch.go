@@ -48,6 +48,14 @@ func (m Mutation) WritesCell() bool {
 	return m.Operation == OperationSet || m.Operation == OperationDelete || m.Operation == OperationCopy
 }
 
+// ChangesFamily reports whether a read of family, FamilyCell or FamilyCounter, sees the mutation.
+func (m Mutation) ChangesFamily(family Family) bool {
+	if family == FamilyCounter {
+		return m.Operation == OperationAdd
+	}
+	return m.WritesCell()
+}
+
 func (m Mutation) isValid() bool {
 	if m.Operation == OperationCopy {
 		return len(m.Value) > timestampLength && bytes.Compare(m.Column, Reference(m.Value).getColumn()) < 0

@@ -88,7 +88,7 @@ func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campai
 	r.state.Store(state)
 	r.storedState.Store(state)
 	r.group, err = s.host.NewGroup(multiraft.GroupConfig{
-		GroupID: shardID, Membership: state.Shard.Membership, Applied: getAppliedPosition(state),
+		GroupID: shardID, Membership: state.Shard.Membership, Applied: multiraft.GetAppliedPosition(state),
 		StateMachine: r, Standing: standing, CampaignsAtOnce: campaignsAtOnce,
 	})
 	if err != nil {

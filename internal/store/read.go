@@ -125,10 +125,7 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 		})
 		return
 	}
-	family := mvcc.FamilyCell
-	if request.IsCounter {
-		family = mvcc.FamilyCounter
-	}
+	family := getReadFamily(request)
 	if len(request.Keys) == 0 {
 		response.Cells, response.ResumeRow = reader.Scan(mvcc.ScanOptions{
 			Family: family, Column: request.Column, Timestamp: response.Timestamp, MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
@@ -195,18 +192,26 @@ func blocksRead(lock *mvcc.Lock, c call, request *pb.ReadRequest) bool {
 			break
 		}
 		for mutation := range mutations.All() {
-			isInFamily := mutation.WritesCell()
-			if request.SinceTimestamp != 0 {
-				isInFamily = isInFamily || mutation.Operation == mvcc.OperationAdd
-			} else if request.IsCounter {
-				isInFamily = mutation.Operation == mvcc.OperationAdd
-			}
-			if isInFamily && readsColumn(request, row, mutation.Column) {
+			if readsFamilyOf(request, mutation) && readsColumn(request, row, mutation.Column) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func getReadFamily(request *pb.ReadRequest) mvcc.Family {
+	if request.IsCounter {
+		return mvcc.FamilyCounter
+	}
+	return mvcc.FamilyCell
+}
+
+func readsFamilyOf(request *pb.ReadRequest, mutation mvcc.Mutation) bool {
+	if request.SinceTimestamp != 0 {
+		return mutation.ChangesFamily(mvcc.FamilyCell) || mutation.ChangesFamily(mvcc.FamilyCounter)
+	}
+	return mutation.ChangesFamily(getReadFamily(request))
 }
 
 func readsColumn(request *pb.ReadRequest, row, column []byte) bool {

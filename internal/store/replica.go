@@ -61,7 +61,3 @@ func (r *replica) StepDown() {
 		l.cancel()
 	}
 }
-
-func getAppliedPosition(state *pb.ShardState) raftlog.Position {
-	return raftlog.Position{Term: state.AppliedTerm, Index: state.AppliedIndex}
-}

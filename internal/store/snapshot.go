@@ -36,7 +36,7 @@ func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {
 		}
 		return send(chunk)
 	}
-	return &multiraft.Snapshot{Applied: getAppliedPosition(view.State), State: pb.MustMarshal(view.State), WriteChunks: writeChunks, Close: view.Close}, nil
+	return &multiraft.Snapshot{Applied: multiraft.GetAppliedPosition(view.State), State: pb.MustMarshal(view.State), WriteChunks: writeChunks, Close: view.Close}, nil
 }
 
 func appendEntry(chunk, key, value []byte) []byte {
@@ -157,7 +157,7 @@ func (sink *snapshotSink) replaceReplicas(replaced []*replica, runs lsm.Runs) er
 		standing = s.stopReplica(replaced[index])
 		// The log may have caught up during the transfer. Resetting it would then
 		// drop entries that the replica has acknowledged.
-		if s.host.HasPosition(sink.id, getAppliedPosition(sink.checkpoint.State)) {
+		if s.host.HasPosition(sink.id, multiraft.GetAppliedPosition(sink.checkpoint.State)) {
 			return s.startReplica(sink.id.Group, standing, false)
 		}
 	}
