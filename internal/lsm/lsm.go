@@ -3,8 +3,8 @@
 // It is a log-structured merge tree for keys that are written once. A key has the
 // same value wherever it occurs and is never deleted on its own, so a tree is the
 // union of its runs. There are no sequence numbers, tombstones or levels, and any
-// runs can be merged. Keys disappear only in [Tree.Collect], which rewrites a
-// whole tree through a filter.
+// runs can be merged. Keys disappear only in the compaction of [Tree.PlanCollection],
+// which rewrites a whole tree through a filter.
 //
 // The package makes files durable, but does not record which of them form a tree.
 // Its user stores the [Runs] of each tree, atomically with its own state.

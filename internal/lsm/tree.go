@@ -8,8 +8,8 @@ import (
 
 // Tree is the entries of one shard.
 //
-// Add, Publish, ExpectReads and Freeze need one caller at a time, and so do Flush, Replace and
-// Close. Everything else may run concurrently.
+// Add, Publish, ExpectReads and Freeze need one caller at a time, and so do Flush,
+// HasFlushed, Replace and Close. Everything else may run concurrently.
 type Tree struct {
 	directory *Directory
 	builder   memtableBuilder
@@ -125,8 +125,11 @@ func (t *Tree) GetStatus() Status {
 // Commit stores the next runs of a tree. The tree switches to them if it succeeds.
 type Commit func(runs Runs) error
 
-// Flush writes the entries up to mark, which must be above all that were flushed,
-// to a run with the bounds [lower, upper).
+// HasFlushed reports whether the entries up to mark are on disk.
+func (t *Tree) HasFlushed(mark Mark) bool { return int(mark) <= t.flushedCount }
+
+// Flush writes the entries up to mark, for which HasFlushed must be false, to a run
+// with the bounds [lower, upper).
 func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit Commit) error {
 	view := t.OpenView()
 	defer view.Close()

@@ -19,7 +19,6 @@ type durableReplica struct {
 	// wait for applyMutex.
 	catalogMutex sync.Mutex
 	storedState  atomic.Pointer[pb.ShardState]
-	storedMark   lsm.Mark
 	// rangeContext ends when the replica stops or its range changes.
 	rangeContext context.Context
 	endRange     context.CancelFunc
@@ -57,7 +56,7 @@ func (r *replica) writeCheckpoint() error {
 	if r.rangeContext.Err() != nil {
 		return multiraft.ErrStopped
 	}
-	if c.mark < r.storedMark {
+	if r.tree.HasFlushed(c.mark) {
 		return nil
 	}
 	return r.flushTree(c, func(runs lsm.Runs) error {
@@ -71,7 +70,6 @@ func (r *replica) flushTree(c checkpoint, commit lsm.Commit) error {
 	if err := r.tree.Flush(r.rangeContext, c.mark, lower, upper, commit); err != nil {
 		return err
 	}
-	r.storedMark = c.mark
 	r.storedState.Store(c.State)
 	queue.Signal(r.store.storageSignal)
 	return nil
