@@ -12,7 +12,6 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -22,12 +21,6 @@ const (
 	smallMemtableBytes = 1 << 20
 	// A store refuses ingest while a shard has overloadRunCount runs that wait for a merge.
 	overloadRunCount = 96
-	// A shard is collected once this fraction of its keys or bytes has not been
-	// examined. That bounds its garbage, and makes rewriting cost a constant per write.
-	uncollectedDivisor = 2
-	// maxCollectionDelay is how far the safe point passes a write before that alone causes
-	// a collection: a small write may hide a large version. It is a day, in timestamps.
-	maxCollectionDelay = uint64(24*time.Hour/time.Millisecond) << pb.TimestampCounterBits
 	// storageRoundInterval is the time between two looks at all replicas of a busy
 	// store. It grows by storageRoundReplicaInterval for each of them.
 	storageRoundInterval        = 20 * time.Millisecond
@@ -38,17 +31,8 @@ const (
 // decides on its own, so replicas hold the same answers but not the same keys.
 type storageJobs struct {
 	needsCheckpoint, isFlushing, isCompacting atomic.Bool
-	// The remaining fields belong to runStorageJobs.
-	planned *plannedCollection
-	// overdueSafePoint, if not zero, is the safe point from which any unexamined key
-	// causes a collection.
-	overdueSafePoint uint64
-}
-
-// plannedCollection waits for the safe point to pass the writes that caused it.
-type plannedCollection struct {
-	safePoint   uint64
-	uncollected lsm.Usage
+	// collection belongs to runStorageJobs.
+	collection collectionPlanner
 }
 
 // getMemtableLimits returns the memory of all memtables above which the largest
@@ -141,42 +125,16 @@ func (s *store) startCompactions(replicas []replicaStatus, slots chan struct{}) 
 		if r.isCompacting.Load() {
 			continue
 		}
-		switch isCollectionDue := r.planCollection(); {
+		switch isCollectionDue := r.collection.isDue(r.state.Load(), r.Summary); {
 		case len(slots) == cap(slots):
 		// A collection takes long, so one slot stays free for merges.
 		case isCollectionDue && len(slots) < cap(slots)-1:
-			r.planned, r.overdueSafePoint = nil, 0
+			r.collection = collectionPlanner{}
 			s.startStorageJob(slots, &r.isCompacting, r.collectGarbage)
 		case r.NeedsMerge:
 			s.startStorageJob(slots, &r.isCompacting, r.mergeRuns)
 		}
 	}
-}
-
-// planCollection reports whether enough of the shard is unexamined and below the
-// safe point. A small shard is not worth waiting for that share.
-func (r replicaStatus) planCollection() (isDue bool) {
-	state := r.state.Load()
-	if !isWorthCollecting(r.Uncollected, r.Total) {
-		if r.planned = nil; r.Uncollected.KeyCount == 0 {
-			return false
-		}
-		r.overdueSafePoint = cmp.Or(r.overdueSafePoint, state.MaxTimestamp+maxCollectionDelay)
-		return state.SafePoint >= r.overdueSafePoint
-	}
-	if r.planned != nil && state.SafePoint < r.planned.safePoint {
-		return false
-	}
-	if r.planned != nil && (isWorthCollecting(r.planned.uncollected, r.Total) || r.Total.ByteCount <= smallMemtableBytes) {
-		return true
-	}
-	r.planned = &plannedCollection{safePoint: state.MaxTimestamp, uncollected: r.Uncollected}
-	return state.SafePoint >= state.MaxTimestamp
-}
-
-func isWorthCollecting(uncollected, total lsm.Usage) bool {
-	return uncollected.KeyCount > 0 &&
-		(uncollected.KeyCount*uncollectedDivisor >= total.KeyCount || uncollected.ByteCount*uncollectedDivisor >= total.ByteCount)
 }
 
 func (r *replica) mergeRuns() error {
