@@ -157,8 +157,8 @@ func GetChunkSpan(chunk *pb.BackupChunk) (start, end []byte) {
 		}
 	}
 	for _, batch := range []Batch{chunk.GetCells(), chunk.GetCounters()} {
-		if lock := new(Lock).WithRows(batch); lock != nil {
-			includeRows(lock.FirstRow, lock.LastRow)
+		if span := batch.measureRows(); span.RowCount > 0 {
+			includeRows(span.FirstRow, span.LastRow)
 		}
 	}
 	for _, notification := range chunk.GetNotifications() {
@@ -183,7 +183,7 @@ func SelectChunkRows(chunk *pb.BackupChunk, start, end []byte) *pb.BackupChunk {
 func ValidateChunk(chunk *pb.BackupChunk, start, end []byte) error {
 	for _, batch := range []Batch{chunk.GetCells(), chunk.GetCounters()} {
 		if len(batch) > 0 {
-			if err := batch.Validate(start, end); err != nil {
+			if _, err := batch.Validate(start, end); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 )
@@ -131,6 +132,24 @@ func (b Batch) All() iter.Seq2[[]byte, Mutations] {
 	}
 }
 
+// RowSpan summarizes the rows of a batch.
+type RowSpan struct {
+	FirstRow, LastRow []byte
+	RowCount          int
+}
+
+// measureRows accepts a malformed batch.
+func (b Batch) measureRows() (span RowSpan) {
+	c := batchCursor{rest: b}
+	for ; c.advance(); span.RowCount++ {
+		if span.RowCount == 0 {
+			span.FirstRow = c.row
+		}
+	}
+	span.LastRow = slices.Clip(c.row)
+	return span
+}
+
 type batchCursor struct {
 	row       []byte
 	mutations Mutations
@@ -190,39 +209,46 @@ func (b Batch) Exclude(other Batch) (kept Batch, hasCommonRow bool) {
 
 // Validate checks a batch that came from a client: every other method assumes
 // a well-formed batch. Its rows must lie in [start, end).
-func (b Batch) Validate(start, end []byte) error {
+func (b Batch) Validate(start, end []byte) (RowSpan, error) {
 	if len(b) == 0 {
-		return errors.New("batch has no rows")
+		return RowSpan{}, errors.New("batch has no rows")
 	}
+	var span RowSpan
 	var previous []byte
 	byteCount := 0
 	for row, mutations := range b.All() {
 		if len(row) == 0 || len(mutations) == 0 {
-			return fmt.Errorf("row %q is malformed or has no mutations", row)
+			return RowSpan{}, fmt.Errorf("row %q is malformed or has no mutations", row)
 		}
 		if bytes.Compare(previous, row) >= 0 || (previous == nil && bytes.Compare(row, start) < 0) {
-			return fmt.Errorf("row %q is out of order or below the request's range", row)
+			return RowSpan{}, fmt.Errorf("row %q is out of order or below the request's range", row)
 		}
 		if byteCount += len(row); byteCount > MaxBatchRowBytes {
-			return fmt.Errorf("row keys exceed the limit of %d bytes", MaxBatchRowBytes)
+			return RowSpan{}, fmt.Errorf("row keys exceed the limit of %d bytes", MaxBatchRowBytes)
 		}
+		if span.RowCount == 0 {
+			// The first row aliases the batch.
+			span.FirstRow = row
+		}
+		span.RowCount++
 		previous = append(previous[:0], row...)
 		var last Mutation
 		for mutation := range mutations.All() {
 			if !mutation.isValid() {
-				return fmt.Errorf("row %q has a malformed mutation", row)
+				return RowSpan{}, fmt.Errorf("row %q has a malformed mutation", row)
 			}
 			// A repeated target would give one key two values, of which replicas may keep different ones.
 			if cmp.Or(bytes.Compare(last.Column, mutation.Column), cmp.Compare(last.Operation.GetTargetKind(), mutation.Operation.GetTargetKind())) >= 0 {
-				return fmt.Errorf("row %q has a repeated or out-of-order mutation of column %q", row, mutation.Column)
+				return RowSpan{}, fmt.Errorf("row %q has a repeated or out-of-order mutation of column %q", row, mutation.Column)
 			}
 			last = mutation
 		}
 	}
 	if bytes.Compare(previous, end) >= 0 {
-		return fmt.Errorf("row %q is above the request's range", previous)
+		return RowSpan{}, fmt.Errorf("row %q is above the request's range", previous)
 	}
-	return nil
+	span.LastRow = slices.Clip(previous)
+	return span, nil
 }
 
 func appendField(buffer, field []byte) []byte {

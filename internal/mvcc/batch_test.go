@@ -74,7 +74,7 @@ func TestPartitionSplitsLockByRange(t *testing.T) {
 			}
 			require.Equal(t, &Lock{
 				StartTimestamp: 1, Bound: 2, PrimaryRow: []byte("p"), Rows: newBatch(expected...),
-				FirstRow: []byte(expected[0]), LastRow: []byte(expected[len(expected)-1]), RowCount: len(expected),
+				RowSpan: RowSpan{FirstRow: []byte(expected[0]), LastRow: []byte(expected[len(expected)-1]), RowCount: len(expected)},
 			}, part)
 		}
 	})
@@ -82,7 +82,9 @@ func TestPartitionSplitsLockByRange(t *testing.T) {
 
 func TestValidateNamesTheDefect(t *testing.T) {
 	valid := newBatch("b", "c")
-	require.NoError(t, valid.Validate([]byte("b"), []byte("d")))
+	span, err := valid.Validate([]byte("b"), []byte("d"))
+	require.NoError(t, err)
+	require.Equal(t, RowSpan{FirstRow: []byte("b"), LastRow: []byte("c"), RowCount: 2}, span)
 	mutations := Mutations(nil).Append(Mutation{Operation: OperationDelete, Column: []byte("c")})
 	var expanding Batch
 	for row := bytes.Repeat([]byte("b"), 1<<20); len(row) < 1<<20+100; row = append(row, 'b') {
@@ -108,7 +110,8 @@ func TestValidateNamesTheDefect(t *testing.T) {
 		"below start":        {newBatch("a", "b"), "below"},
 		"at end":             {newBatch("b", "d"), "above"},
 	} {
-		require.ErrorContains(t, test.batch.Validate([]byte("b"), []byte("d")), test.message, name)
+		_, err := test.batch.Validate([]byte("b"), []byte("d"))
+		require.ErrorContains(t, err, test.message, name)
 	}
 }
 
@@ -119,13 +122,17 @@ func FuzzValidatedBatch(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01}, []byte("a"))
 	f.Fuzz(func(t *testing.T, data, boundary []byte) {
 		batch := Batch(data)
-		if batch.Validate(nil, MaxRow) != nil {
+		span, err := batch.Validate(nil, MaxRow)
+		if err != nil {
 			return
 		}
+		require.Equal(t, batch.measureRows(), span)
 		below := batch.Select(func(row []byte) bool { return bytes.Compare(row, boundary) < 0 })
 		rest := batch.Select(func(row []byte) bool { return bytes.Compare(row, boundary) >= 0 })
-		require.True(t, len(below) == 0 || below.Validate(nil, boundary) == nil)
-		require.True(t, len(rest) == 0 || rest.Validate(boundary, MaxRow) == nil)
+		_, err = below.Validate(nil, boundary)
+		require.True(t, len(below) == 0 || err == nil)
+		_, err = rest.Validate(boundary, MaxRow)
+		require.True(t, len(rest) == 0 || err == nil)
 		withoutBelow, _ := batch.Exclude(below)
 		withoutRest, _ := batch.Exclude(rest)
 		require.True(t, bytes.Equal(rest, withoutBelow))

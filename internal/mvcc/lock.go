@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -16,8 +15,7 @@ type Lock struct {
 	PrimaryRow []byte
 	Rows       Batch
 
-	FirstRow, LastRow []byte
-	RowCount          int
+	RowSpan
 }
 
 // NewLock returns the lock of a record, which must have at least one row.
@@ -31,15 +29,7 @@ func (l *Lock) WithRows(rows Batch) *Lock {
 	if len(rows) == 0 {
 		return nil
 	}
-	lock := &Lock{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, Rows: rows}
-	c := batchCursor{rest: rows}
-	for ; c.advance(); lock.RowCount++ {
-		if lock.RowCount == 0 {
-			lock.FirstRow = c.row
-		}
-	}
-	lock.LastRow = slices.Clip(c.row)
-	return lock
+	return &Lock{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, Rows: rows, RowSpan: rows.measureRows()}
 }
 
 // GetRecord returns the stored form of the lock.

@@ -23,10 +23,11 @@ func checkFence(state *pb.ShardState, startTimestamp uint64) error {
 // prewrite locks rows for a transaction. Rows that it holds already stay as they
 // are, so the request can be repeated, whole or in parts.
 func (l *leader) prewrite(c call, request *pb.PrewriteRequest) error {
-	if err := mvcc.Batch(request.Rows).Validate(c.Start, c.End); err != nil {
+	span, err := mvcc.Batch(request.Rows).Validate(c.Start, c.End)
+	if err != nil {
 		return pb.NewFailure(pb.Failure_INVALID, "prewrite: %v", err)
 	}
-	lock := mvcc.NewLock(&pb.LockRecord{StartTimestamp: request.StartTimestamp, PrimaryRow: request.PrimaryRow, Rows: request.Rows})
+	lock := &mvcc.Lock{StartTimestamp: request.StartTimestamp, PrimaryRow: request.PrimaryRow, Rows: request.Rows, RowSpan: span}
 	if primary, others := lock.Partition(lock.PrimaryRow, mvcc.GetSuccessor(lock.PrimaryRow)); primary != nil && others != nil {
 		return pb.NewFailure(pb.Failure_INVALID, "prewrite: primary row %q must have a request of its own", lock.PrimaryRow)
 	}
