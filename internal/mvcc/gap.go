@@ -49,6 +49,13 @@ func (g *Gaps) CopyFrom(other *Gaps) {
 	g.gaps = gaps
 }
 
+// Clear forgets all gaps.
+func (g *Gaps) Clear() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.gaps = nil
+}
+
 func (g *Gaps) listAll() []gap {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -152,7 +152,7 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) {
 	proposed, isProposer := entry.Attachment.([]*heldLock)
 	for index, record := range command.Locks {
-		switch err := checkFence(a.state, record.StartTimestamp); {
+		switch err := checkNewLock(a.state, record.StartTimestamp); {
 		case isProposer && err != nil:
 			proposed[index].refusal = err
 		case isProposer:

@@ -10,10 +10,7 @@ import (
 // readBackupChunk waits for the stable timestamp and not for single locks. Up to it,
 // every change has its version and its notification, even on a deposed leader.
 func (l *leader) readBackupChunk(c call, request *pb.BackupRequest) (*pb.BackupResponse, error) {
-	l.mutex.Lock()
-	isStable := l.stableTimestamp >= max(request.SinceTimestamp, request.Timestamp)
-	l.mutex.Unlock()
-	if !isStable {
+	if l.getStableTimestamp() < max(request.SinceTimestamp, request.Timestamp) {
 		return nil, errPending
 	}
 	if request.Timestamp == 0 {

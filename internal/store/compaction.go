@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -135,6 +136,10 @@ func (s *store) startCompactions(replicas []replicaStatus, slots chan struct{}) 
 			s.startStorageJob(slots, &r.isCompacting, r.mergeRuns)
 		}
 	}
+}
+
+func (s *store) newCompactionLagFailure() error {
+	return pb.NewFailure(pb.Failure_OVERLOADED, "compactions on store %q are lagging", s.Name)
 }
 
 func (r *replica) mergeRuns() error {

@@ -41,8 +41,8 @@ type leader struct {
 	// activeRoundsLeft counts down the maintenance rounds since the last request.
 	activeRoundsLeft atomic.Int32
 	// Each of these is set while its background job is running.
-	isAdvancingStable, isRollingUp, isScanning, isBackfilling atomic.Bool
-	latches                                                   latchTable
+	isAdvancingStable, isRollingUp, isReshaping, isBackfilling atomic.Bool
+	latches                                                    latchTable
 	// writeBatchMutex guards no data; see runWrites.
 	writeBatchMutex sync.Mutex
 

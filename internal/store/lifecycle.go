@@ -49,9 +49,18 @@ func (s *store) openReplicas() error {
 	return err
 }
 
-// finishReplay waits until replayed splits have recreated the replicas that the
-// catalog lacks. A log that still has no replica then belongs to one
-// whose destruction was interrupted.
+func (s *store) hasReplayed() bool {
+	select {
+	case <-s.replayed:
+		return true
+	default:
+		return false
+	}
+}
+
+// finishReplay waits until replayed splits have recreated the replicas that the catalog
+// lacks, as it can in a copy of a running store whose catalog is older than its log. A
+// log that still has no replica then belongs to one whose destruction was interrupted.
 func (s *store) finishReplay() {
 	defer close(s.replayed)
 	for replayed := map[*replica]bool{}; ; {

@@ -32,12 +32,12 @@ func (l *leader) maintain(now time.Time) {
 	}
 	switch {
 	case state.Merge != nil:
-		l.startJob(&l.isScanning, l.abortAbandonedMerge)
+		l.startJob(&l.isReshaping, l.abortAbandonedMerge)
 	case byteCount >= max(l.store.config.SplitBytes, l.load.unsplittableBytes):
-		l.startJob(&l.isScanning, l.splitBySize)
+		l.startJob(&l.isReshaping, l.splitBySize)
 	default:
 		if rows := l.load.findSplitRows(now, *l.store.splitLoad.Load()); rows != nil {
-			l.startJob(&l.isScanning, func() { l.splitByLoad(rows) })
+			l.startJob(&l.isReshaping, func() { l.splitByLoad(rows) })
 		}
 	}
 }

@@ -86,7 +86,7 @@ func (q *notificationQueue) add(notification mvcc.Notification, now time.Time) {
 	}
 	row.timestamps = append(row.timestamps, notification.Timestamp)
 	if row.blockage != nil && row.blockage.failureCount > 0 {
-		// The new version may be the cure.
+		// The observer may succeed on the new version.
 		*row.blockage = blockage{cause: row.blockage.cause}
 	}
 }

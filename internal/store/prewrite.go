@@ -13,7 +13,10 @@ import (
 // cover the rows that an observer's batch has in one shard.
 const maxNamedConflicts = 64
 
-func checkFence(state *pb.ShardState, startTimestamp uint64) error {
+const laterCommitReason = "another transaction committed after it started"
+
+// checkNewLock refuses a lock below the fence, or during a restore.
+func checkNewLock(state *pb.ShardState, startTimestamp uint64) error {
 	if startTimestamp < state.Fence {
 		return pb.NewFailure(pb.Failure_TOO_OLD, "transaction started at %d, below the garbage collection fence %d", startTimestamp, state.Fence)
 	}
@@ -130,7 +133,7 @@ func (l *leader) admitLock(held *heldLock) (admitted *heldLock, retry func(call)
 	}
 	if slices.ContainsFunc(held.writtenCells, func(cell cellHash) bool { return isCommitted(cell, true) }) ||
 		slices.ContainsFunc(held.readCells, func(cell cellHash) bool { return isCommitted(cell, false) }) {
-		return nil, nil, l.newConflict("another transaction committed after it started", held.Lock, isCommitted)
+		return nil, nil, l.newConflict(laterCommitReason, held.Lock, isCommitted)
 	}
 	if holder := l.locks.findHolder(held.lockedCells); holder != nil {
 		return nil, func(c call) error { return l.awaitHolder(c, held.Lock, holder) }, nil
@@ -182,7 +185,7 @@ func (l *leader) checkEngineForConflicts(lock *mvcc.Lock) (conflict error) {
 			}
 			if isCommitted(mvcc.FamilyCell) || (mayMeetReadLocks && mutation.WritesCell() && isCommitted(mvcc.FamilyReadLock)) {
 				conflicting := hashCell(row, mutation.Column)
-				conflict = l.newConflict("another transaction committed after it started", lock, func(cell cellHash, _ bool) bool { return cell == conflicting })
+				conflict = l.newConflict(laterCommitReason, lock, func(cell cellHash, _ bool) bool { return cell == conflicting })
 				return
 			}
 		}
@@ -221,7 +224,7 @@ func (l *leader) checkOverload(lock *mvcc.Lock) error {
 		if isFull {
 			return pb.NewFailure(pb.Failure_OVERLOADED, "observer %q has reached its backlog limit of %d rows in shard %d", column.Observer, l.store.config.MaxBacklog, l.shard.Id)
 		}
-		return pb.NewFailure(pb.Failure_OVERLOADED, "compactions on store %q are lagging", l.store.Name)
+		return l.store.newCompactionLagFailure()
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func (a *applier) applyRestoreStep(step *pb.RestoreState) error {
 	case isSameBackup && step.Phase == pb.RestoreState_FINISHED && current.Phase == pb.RestoreState_IMPORTING:
 		a.state.Restore = &pb.RestoreState{Phase: step.Phase, BackupId: step.BackupId, Timestamp: current.Timestamp}
 		// The imported keys may be below the stable timestamp.
-		a.gaps.CopyFrom(&mvcc.Gaps{})
+		a.gaps.Clear()
 		a.restoreObservedColumns(step.ObservedColumns, current.Timestamp)
 		// No shard has an older lock, so the safe point need not wait for the fence.
 		a.state.Fence, a.state.SafePoint = max(a.state.Fence, current.Timestamp), max(a.state.SafePoint, current.Timestamp)
@@ -131,7 +131,7 @@ func (l *leader) importChunk(c call, command *pb.ImportCommand) error {
 		return pb.NewFailure(pb.Failure_INVALID, "import: %v", err)
 	}
 	if l.store.isCompactionLagging.Load() {
-		return pb.NewFailure(pb.Failure_OVERLOADED, "compactions on store %q are lagging", l.store.Name)
+		return l.store.newCompactionLagFailure()
 	}
 	return l.propose(&pb.Command{Effect: &pb.Command_Import{Import: command}}, nil)
 }

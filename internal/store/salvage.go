@@ -16,9 +16,7 @@ func (s *store) describe(request *pb.DescribeRequest) (*pb.StoreDescription, err
 	if !request.ListsReplicas {
 		return description, nil
 	}
-	select {
-	case <-s.replayed:
-	default:
+	if !s.hasReplayed() {
 		return nil, errPending
 	}
 	// The lock keeps both halves of a split in the list.

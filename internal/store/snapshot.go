@@ -71,9 +71,7 @@ func (s *store) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSi
 	if err := sink.checkpoint.State.UnmarshalVT(header.State); err != nil {
 		return nil, err
 	}
-	select {
-	case <-s.replayed:
-	default:
+	if !s.hasReplayed() {
 		return nil, errors.New("store is replaying its log")
 	}
 	if _, err := sink.listReplaced(); err != nil {

@@ -68,6 +68,12 @@ func (s *store) runStableAdvances(advances *queue.Queue[stableAdvance]) {
 	}
 }
 
+func (l *leader) getStableTimestamp() uint64 {
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
+	return l.stableTimestamp
+}
+
 func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
 	defer l.isAdvancingStable.Store(false)
 	if !isConfirmed || l.ctx.Err() != nil {
@@ -112,8 +118,8 @@ func (l *leader) computeProgress(column *pb.ObservedColumn, start, end []byte) *
 	for held := range l.locks.listAll() {
 		response.LockedRowCount += uint64(held.RowCount)
 	}
-	if queue := l.notifications[column.GetObserver()]; queue != nil {
-		queue.fillProgress(string(start), string(end), response)
+	if q := l.notifications[column.GetObserver()]; q != nil {
+		q.fillProgress(string(start), string(end), response)
 	}
 	// A backfill's notifications stand for changes of any age.
 	isListing, backfillTimestamp := len(column.GetBackfillRow()) > 0, column.GetBackfillTimestamp()

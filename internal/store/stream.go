@@ -165,9 +165,7 @@ func (l *leader) runWrites(calls []call) {
 // runGets serves gets that have all arrived, with one confirmation of leadership.
 // Those that need none go first, so that they never wait for a quorum.
 func (l *leader) runGets(calls []call) {
-	l.readMutex.Lock()
-	stable := l.stableTimestamp
-	l.readMutex.Unlock()
+	stable := l.getStableTimestamp()
 	confirm := sync.OnceValue(l.confirmWithWrites)
 	for _, isAboveStable := range [...]bool{false, true} {
 		for _, c := range calls {
