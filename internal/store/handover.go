@@ -2,10 +2,8 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"sync"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -43,28 +41,4 @@ func (s *store) checkLeadershipOffer(row []byte) error {
 		return pb.NewFailure(pb.Failure_INVALID, "store %q is catching up on shard %d", s.Name, r.id.Group)
 	}
 	return nil
-}
-
-// checkCaughtUp succeeds if each shard that counts on this store's vote has a replica
-// here that has caught up. One of the shard's other stores may then stop.
-func (s *store) checkCaughtUp() error {
-	laggingCount, replicas := 0, s.listReplicas()
-	for _, r := range replicas {
-		if !r.group.HasKeptUp() {
-			laggingCount++
-		}
-	}
-	if laggingCount > 0 {
-		return fmt.Errorf("%d of %d replicas are catching up or have no leader", laggingCount, len(replicas))
-	}
-	// A shard that was split off while the store was down may have no replica here yet.
-	shards, err := s.router.ListShards(s.ctx, nil, mvcc.MaxRow)
-	for _, shard := range shards {
-		if member := shard.Membership.FindNode(s.GetID()); member != nil && !member.IsLearner {
-			if r := s.findShardReplica(shard); r == nil || !r.group.HasKeptUp() {
-				return fmt.Errorf("the replica of shard %d is waiting for a snapshot", shard.Id)
-			}
-		}
-	}
-	return err
 }

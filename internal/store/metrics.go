@@ -60,27 +60,6 @@ func (s *store) publishMetrics(heartbeats *heartbeater) {
 	s.Monitor.SetReadinessCheck(s.checkServing)
 }
 
-// checkServing succeeds if the store has caught up since its start, and is in touch now.
-func (s *store) checkServing() error {
-	if err := s.CheckReadiness(); err != nil {
-		return err
-	}
-	replicas := s.listReplicas()
-	if count := countLeaderless(replicas); count > 0 {
-		return fmt.Errorf("%d of %d replicas have no leader", count, len(replicas))
-	}
-	return nil
-}
-
-func countLeaderless(replicas []*replica) (count int) {
-	for _, r := range replicas {
-		if r.group.GetLeaderNodeID() == 0 {
-			count++
-		}
-	}
-	return count
-}
-
 func (s *store) readReplicaMetrics(scrape monitor.Scrape, now, startTime time.Time) {
 	replicas := s.listReplicas()
 	var byteCount int64

@@ -186,34 +186,6 @@ func (q *notificationQueue) expire(now time.Time) {
 	}
 }
 
-// fillProgress reports the rows [start, end) only: a client that has not learned
-// of a merge asks this shard once for each of the former shards.
-func (q *notificationQueue) fillProgress(start, end string, response *pb.ProgressResponse) {
-	for _, row := range q.rows {
-		if row.row < start || row.row >= end {
-			continue
-		}
-		processed := slices.Min(row.timestamps) - 1
-		response.ProcessedTimestamp = min(response.ProcessedTimestamp, processed)
-		isQuarantined := row.isQuarantined()
-		if !isQuarantined {
-			response.ProcessedExceptQuarantined = min(response.ProcessedExceptQuarantined, processed)
-		}
-		if row.blockage == nil {
-			response.Backlog++
-			continue
-		}
-		if response.BlockedCount++; isQuarantined {
-			response.QuarantinedCount++
-		}
-		response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{
-			Row: []byte(row.row), Cause: row.blockage.cause, Timestamp: slices.Min(row.timestamps), IsQuarantined: isQuarantined,
-		})
-	}
-	slices.SortFunc(response.BlockedRows, func(first, second *pb.BlockedRow) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
-	response.BlockedRows = response.BlockedRows[:min(len(response.BlockedRows), maxReportedBlocked)]
-}
-
 // finishClaim deletes the notifications that a worker has processed, and no newer ones.
 func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
 	command := &pb.MaintenanceCommand{}

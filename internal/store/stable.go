@@ -5,7 +5,6 @@ import (
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // runStableRounds advances the stable timestamp of every shard that the store
@@ -93,41 +92,4 @@ func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
 		l.stableTimestamp = timestamp
 		clear(l.stableSums)
 	}
-}
-
-// getProgress returns values that stay true for ever, even if this leader has
-// been deposed.
-func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
-	l.mutex.Lock()
-	column := findObservedColumn(l.observedColumns, request.Observer)
-	if request.Observer != "" && column == nil {
-		l.mutex.Unlock()
-		if err := l.confirm(); err != nil {
-			return nil, err
-		}
-		return nil, pb.NewFailure(pb.Failure_INVALID, "observer %q is not registered", request.Observer)
-	}
-	defer l.mutex.Unlock()
-	return l.computeProgress(column, c.Start, c.End), nil
-}
-
-// computeProgress covers the notifications of column, which may be nil, in the rows
-// [start, end). The caller holds the mutex.
-func (l *leader) computeProgress(column *pb.ObservedColumn, start, end []byte) *pb.ProgressResponse {
-	response := &pb.ProgressResponse{StableTimestamp: l.stableTimestamp, ProcessedTimestamp: l.stableTimestamp, ProcessedExceptQuarantined: l.stableTimestamp}
-	for held := range l.locks.listAll() {
-		response.LockedRowCount += uint64(held.RowCount)
-	}
-	if q := l.notifications[column.GetObserver()]; q != nil {
-		q.fillProgress(string(start), string(end), response)
-	}
-	// A backfill's notifications stand for changes of any age.
-	isListing, backfillTimestamp := len(column.GetBackfillRow()) > 0, column.GetBackfillTimestamp()
-	if isListing || response.ProcessedTimestamp < backfillTimestamp {
-		response.ProcessedTimestamp, response.IsBackfilling = 0, true
-	}
-	if isListing || response.ProcessedExceptQuarantined < backfillTimestamp {
-		response.ProcessedExceptQuarantined = 0
-	}
-	return response
 }
