@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -47,11 +46,11 @@ func (r *Reader) ReadBackupChunk(options BackupOptions) (chunk *pb.BackupChunk, 
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		family := Family(key[rowPrefixLength])
-		if family != familyOutcome && family != FamilyReadLock && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), options.Timestamp, kindRollup)) {
+		if family != familyOutcome && family != FamilyReadLock && r.advanceToVersion(options.Timestamp) {
 			b.column = appendUnescaped(b.column[:0], r.columnPrefix[rowPrefixLength+1:len(r.columnPrefix)-1])
 			b.addColumn(family)
 		}
-		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
+		r.skipColumn()
 	}
 	b.finishRow()
 	return &pb.BackupChunk{Cells: b.cells.batch, Counters: b.counters.batch, Notifications: b.notifications}, resume

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 
@@ -88,7 +87,7 @@ func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, r
 				scan.addCounter(r)
 			}
 		} else {
-			r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
+			r.skipColumn()
 		}
 	}
 	finishRow()

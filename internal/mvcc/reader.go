@@ -163,7 +163,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		suffix := r.columnPrefix[rowPrefixLength:]
 		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || options.IncludesReserved || suffix[1] != ReservedColumnPrefix)
-		if isSelected && r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), options.Timestamp, kindRollup)) {
+		if isSelected && r.advanceToVersion(options.Timestamp) {
 			timestamp := r.getKey().getTimestamp()
 			if cell := r.readColumn(options.Family); cell == nil {
 				gaps.recordDeletion(timestamp)
@@ -175,7 +175,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 				byteCount += len(cell.Row) + len(cell.Column) + len(cell.Value)
 			}
 		}
-		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
+		r.skipColumn()
 	}
 	gaps.endEmptyRows(r.span.Upper)
 	return cells, nil
@@ -198,6 +198,17 @@ func (r *Reader) advanceTo(target []byte) bool {
 		}
 	}
 	return r.isInColumn()
+}
+
+// advanceToVersion moves to the newest version of the current column at or below
+// timestamp, and reports whether there is one.
+func (r *Reader) advanceToVersion(timestamp uint64) bool {
+	return r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup))
+}
+
+// skipColumn moves past the last version of the current column.
+func (r *Reader) skipColumn() {
+	r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
 }
 
 func (r *Reader) seek(target []byte) {
