@@ -50,7 +50,7 @@ func (l *leader) watchGeneration() {
 
 func (l *leader) askSilentStores() {
 	stores := slices.DeleteFunc(slices.Clone(l.replica.getDirectory().GetStores()), func(store *pb.StoreRecord) bool {
-		return store.IsLost || l.getSilence(store.NodeId) < suspectTimeout
+		return store.IsLost || l.hasRecentHeartbeat(store.NodeId)
 	})
 	ctx, cancel := context.WithTimeout(l.ctx, generationCheckTimeout)
 	defer cancel()

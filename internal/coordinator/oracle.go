@@ -80,15 +80,20 @@ func (o *oracle) raiseCeiling(ceiling uint64) error {
 	return nil
 }
 
+// advance makes the later allocations of this term exceed timestamp.
+func (o *oracle) advance(timestamp uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.last = max(o.last, timestamp)
+}
+
 // AdvanceOracle implements pb.CoordinatorServer.
 func (c *coordinator) AdvanceOracle(_ context.Context, request *pb.AdvanceOracleRequest) (*pb.Empty, error) {
 	l, err := c.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	l.oracle.mutex.Lock()
-	l.oracle.last = max(l.oracle.last, request.Timestamp)
-	l.oracle.mutex.Unlock()
+	l.oracle.advance(request.Timestamp)
 	// An allocation commits a ceiling above the timestamp, for later terms.
 	_, err = l.oracle.allocate(1)
 	return &pb.Empty{}, err
@@ -107,4 +112,8 @@ func (c *coordinator) allocateBatch(request *pb.TimestampRequest) (*pb.Timestamp
 	}
 	first, err := l.oracle.allocate(request.Count)
 	return &pb.TimestampResponse{First: first, RelayList: l.oracle.relays.recordLoad(request, time.Now(), l.listRelayCandidates)}, err
+}
+
+func (c *coordinator) getClockMilliseconds() uint64 {
+	return uint64(max(c.config.Clock().UnixMilli(), 0))
 }

@@ -93,10 +93,6 @@ func (l *leader) adoptCluster(request *pb.HeartbeatRequest) error {
 	return l.propose(&pb.CoordinatorCommand{Rebuild: &pb.Rebuild{ClusterId: request.ClusterId, Generation: generation}}, nil)
 }
 
-func (c *coordinator) getClockMilliseconds() uint64 {
-	return uint64(max(c.config.Clock().UnixMilli(), 0))
-}
-
 // getTimestampFloor returns a timestamp above those of the former group, by the reports so far.
 func (l *leader) getTimestampFloor() uint64 {
 	l.mutex.Lock()
@@ -136,9 +132,7 @@ func (l *leader) finishRebuild() error {
 	if err := l.propose(&pb.CoordinatorCommand{Rebuild: rebuild, TimestampCeiling: floor}, nil); err != nil {
 		return err
 	}
-	l.oracle.mutex.Lock()
-	defer l.oracle.mutex.Unlock()
-	l.oracle.last = max(l.oracle.last, floor)
+	l.oracle.advance(floor)
 	l.Logger.Warn("coordinator state was rebuilt from the stores; drain and declare-lost marks are gone", "generation", rebuild.Generation, "timestamp_floor", floor)
 	return nil
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"time"
 
@@ -78,27 +77,28 @@ func (l *leader) registerStore(store *pb.StoreRecord) error {
 	l.directoryMutex.Lock()
 	defer l.directoryMutex.Unlock()
 	stores := l.replica.getDirectory().GetStores()
-	index := slices.IndexFunc(stores, func(other *pb.StoreRecord) bool { return other.NodeId == store.NodeId })
-	if index >= 0 {
-		if stores[index].IsFenced {
+	known := findStore(stores, store.NodeId)
+	if known != nil {
+		if known.IsFenced {
 			return status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
 		}
-		if store.IsDraining = stores[index].IsDraining; stores[index].EqualVT(store) {
+		store.IsDraining = known.IsDraining
+		if known.EqualVT(store) {
 			return nil
 		}
 	}
 	command := &pb.CoordinatorCommand{Stores: []*pb.StoreRecord{store}}
-	isNew := index < 0 || stores[index].IsLost
+	isNew := known == nil || known.IsLost
 	for _, other := range stores {
 		if !isNew || other.IsLost || (other.Address != store.Address && other.Name != store.Name) {
 			continue
 		}
-		if l.getSilence(other.NodeId) < suspectTimeout {
+		if l.hasRecentHeartbeat(other.NodeId) {
 			if other.Address != store.Address {
 				return status.Errorf(codes.FailedPrecondition, "the store name %q is in use at %s", store.Name, other.Address)
 			}
 			// This may be a delayed heartbeat of the disk that other has replaced.
-			if index >= 0 {
+			if known != nil {
 				return status.Errorf(codes.Unavailable, "another store at %s is still sending heartbeats", store.Address)
 			}
 		}
@@ -164,6 +164,8 @@ func (l *leader) getSilence(nodeID uint64) time.Duration {
 	return suspectTimeout + time.Since(l.startTime)
 }
 
+func (l *leader) hasRecentHeartbeat(nodeID uint64) bool { return l.getSilence(nodeID) < suspectTimeout }
+
 func (l *leader) getStoreState(store *pb.StoreRecord) placement.StoreState {
 	switch silence := l.getSilence(store.NodeId); {
 	case store.IsLost || silence >= suspectTimeout+l.config.DeadStoreTimeout:
@@ -205,14 +207,13 @@ func (c *coordinator) RetireStore(_ context.Context, request *pb.RetireStoreRequ
 			otherLiveCount++
 		}
 	}
-	// Rebuilt coordinators know a store that never returned only by the ID in its shards.
-	if nodeID, err := strconv.ParseUint(request.Name, 16, 64); target == nil && request.IsLost && err == nil && l.replica.getRebuild() != nil && l.findStore(nodeID) == nil {
-		target = &pb.StoreRecord{NodeId: nodeID, Name: request.Name}
+	if target == nil && request.IsLost {
+		target = l.describeUnknownStore(request.Name)
 	}
 	switch {
 	case target == nil:
 		return nil, status.Errorf(codes.NotFound, "no store is named %q", request.Name)
-	case request.IsLost && !target.IsLost && l.getSilence(target.NodeId) < suspectTimeout:
+	case request.IsLost && !target.IsLost && l.hasRecentHeartbeat(target.NodeId):
 		return nil, status.Errorf(codes.FailedPrecondition, "store %q is running; drain it instead", request.Name)
 	case request.IsLost:
 		target.IsLost = true
@@ -225,13 +226,23 @@ func (c *coordinator) RetireStore(_ context.Context, request *pb.RetireStoreRequ
 	return &pb.Empty{}, l.propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{target}}, nil)
 }
 
-func (l *leader) findStore(nodeID uint64) *pb.StoreRecord {
-	for _, store := range l.replica.getDirectory().GetStores() {
+func findStore(stores []*pb.StoreRecord, nodeID uint64) *pb.StoreRecord {
+	for _, store := range stores {
 		if store.NodeId == nodeID {
 			return store
 		}
 	}
 	return nil
+}
+
+// describeUnknownStore returns nil unless name is the ID of a store that has not returned
+// since a rebuild. Rebuilt coordinators know such a store only by the ID in its shards.
+func (l *leader) describeUnknownStore(name string) *pb.StoreRecord {
+	nodeID, err := strconv.ParseUint(name, 16, 64)
+	if err != nil || l.replica.getRebuild() == nil || findStore(l.replica.getDirectory().GetStores(), nodeID) != nil {
+		return nil
+	}
+	return &pb.StoreRecord{NodeId: nodeID, Name: name}
 }
 
 // FenceStores implements pb.CoordinatorServer.
@@ -244,7 +255,7 @@ func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequ
 	defer l.directoryMutex.Unlock()
 	command := &pb.CoordinatorCommand{}
 	for _, nodeID := range request.NodeIds {
-		store := l.findStore(nodeID).CloneVT()
+		store := findStore(l.replica.getDirectory().GetStores(), nodeID).CloneVT()
 		if !store.GetIsLost() {
 			return nil, status.Errorf(codes.FailedPrecondition, "store %016x is not lost; it may have returned", nodeID)
 		}

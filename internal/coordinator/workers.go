@@ -16,7 +16,7 @@ func (c *coordinator) AssignStores(_ context.Context, request *pb.AssignmentRequ
 	}
 	stores := assignment.Stores{
 		Directory: l.replica.getDirectory(),
-		IsLive:    func(nodeID uint64) bool { return l.getSilence(nodeID) < suspectTimeout },
+		IsLive:    l.hasRecentHeartbeat,
 	}
 	nodeIDs, delay := l.workers.Assign(request, stores, time.Now())
 	return &pb.AssignmentResponse{StoreNodeIds: nodeIDs, DelayMilliseconds: uint32(delay.Milliseconds()), Directory: l.getNewerDirectory(request.DirectoryVersion)}, nil

@@ -119,7 +119,7 @@ func (p *planner) chooseBalanceMove(stores []storeIndex, movable [][]int32, to s
 			if newPeerCount > 0 && isSlight && p.hasEnoughPeers(to) {
 				continue
 			}
-			// A source that is only busy still sets the bar: taking from emptier
+			// A source that is only busy still raises minCount: taking from emptier
 			// stores meanwhile would force further moves to refill them.
 			minCount = max(minCount, count-p.replicaTolerance+1)
 			if !p.hasMoveCapacity(s, from, to, maxOptionalMoveCost) {
