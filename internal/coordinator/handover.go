@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -29,17 +28,4 @@ func (c *coordinator) handOverLeadership(ctx context.Context) {
 			return identity.GetIsReady()
 		})
 	})
-}
-
-// checkCaughtUp succeeds if this coordinator is a voter that has caught up.
-func (c *coordinator) checkCaughtUp() error {
-	r := c.replica.Load()
-	switch {
-	case r == nil || r.getMembership().FindNode(c.GetID()).GetIsLearner():
-		return errors.New("the coordinator is waiting to be made a voter")
-	case !r.group.HasKeptUp():
-		return errors.New("the coordinator is catching up or has no leader")
-	default:
-		return nil
-	}
 }

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"errors"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/monitor"
@@ -12,17 +11,6 @@ import (
 func (c *coordinator) publishMetrics() {
 	c.Monitor.AddSource(c.readMetrics)
 	c.Monitor.SetReadinessCheck(c.checkServing)
-}
-
-// checkServing succeeds if the coordinator has caught up since its start, and is in touch now.
-func (c *coordinator) checkServing() error {
-	if err := c.CheckReadiness(); err != nil {
-		return err
-	}
-	if r := c.replica.Load(); r == nil || r.group.GetLeaderNodeID() == 0 {
-		return errors.New("the coordinator has not heard from a leader lately")
-	}
-	return nil
 }
 
 // readMetrics describes the cluster only on the leader, so that sums count it once.

@@ -1,0 +1,29 @@
+package coordinator
+
+import (
+	"errors"
+)
+
+// checkCaughtUp succeeds if this coordinator is a voter that has caught up.
+func (c *coordinator) checkCaughtUp() error {
+	r := c.replica.Load()
+	switch {
+	case r == nil || r.getMembership().FindNode(c.GetID()).GetIsLearner():
+		return errors.New("the coordinator is waiting to be made a voter")
+	case !r.group.HasKeptUp():
+		return errors.New("the coordinator is catching up or has no leader")
+	default:
+		return nil
+	}
+}
+
+// checkServing succeeds if the coordinator has caught up since its start, and is in touch now.
+func (c *coordinator) checkServing() error {
+	if err := c.CheckReadiness(); err != nil {
+		return err
+	}
+	if r := c.replica.Load(); r == nil || r.group.GetLeaderNodeID() == 0 {
+		return errors.New("the coordinator has not heard from a leader lately")
+	}
+	return nil
+}
