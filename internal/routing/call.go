@@ -2,11 +2,9 @@ package routing
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -123,153 +121,6 @@ func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Re
 		})
 	}
 	return runAll(pieces)
-}
-
-// RowsCall describes requests about a sorted list of rows.
-type RowsCall struct {
-	// Rows may be reused once CallRows returns, even if a request is still queued.
-	Rows [][]byte
-	// Cuts are ascending indexes of Rows at which a new request must begin.
-	Cuts []int
-	// Build returns a request for Rows[low:high]. Its range is filled in.
-	Build func(low, high int) *pb.Request
-	// Handle, if set, returns how many of the rows from low on the response has
-	// dealt with. The others are requested again. It may be called concurrently.
-	Handle func(low, high int, response *pb.Response) (rowCount int, err error)
-}
-
-// rowRange is Rows[low:high] of a RowsCall, which route is expected to hold.
-type rowRange struct {
-	low, high int
-	route     *route
-}
-
-func (c *RowsCall) buildRequest(low, high int) *pb.Request {
-	request := c.Build(low, high)
-	request.Start, request.End = bytes.Clone(c.Rows[low]), mvcc.GetSuccessor(c.Rows[high-1])
-	return request
-}
-
-// handleResponse returns the index of the first row that remains to be requested.
-func (c *RowsCall) handleResponse(low, high int, response *pb.Response) (int, error) {
-	if c.Handle == nil {
-		return high, nil
-	}
-	rowCount, err := c.Handle(low, high, response)
-	return low + rowCount, err
-}
-
-// CallRows sends each shard its rows, in parallel. It waits for all the requests,
-// even after an error, so that none is still on its way when the caller cleans up.
-// Only a piece that needs a second request has a goroutine.
-func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
-	pieces, err := r.partitionRows(ctx, &call)
-	if err != nil {
-		return err
-	}
-	var retries *retryGroup
-	done := make(chan *exchange, min(len(pieces), maxParallelCalls))
-	for sentCount, doneCount := 0, 0; doneCount < len(pieces); doneCount++ {
-		for ; sentCount < len(pieces) && sentCount-doneCount < cap(done); sentCount++ {
-			piece := pieces[sentCount]
-			r.startExchange(call.buildRequest(piece.low, piece.high), &exchange{ctx: ctx, done: done, route: piece.route, nodeID: piece.route.leaderNodeID.Load(), pieceIndex: sentCount})
-		}
-		var attempt *exchange
-		select {
-		case attempt = <-done:
-		case <-ctx.Done():
-		}
-		if attempt == nil {
-			err = cmp.Or(err, fmt.Errorf("call %d of %d shards: %w", len(pieces)-doneCount, len(pieces), context.Cause(ctx)))
-			break
-		}
-		piece := pieces[attempt.pieceIndex]
-		failed := attempt
-		if attempt.err == nil {
-			piece.route.recordSuccess()
-			next, handleError := call.handleResponse(piece.low, piece.high, attempt.response)
-			if err = cmp.Or(err, handleError); handleError != nil || next == piece.high {
-				continue
-			}
-			piece.low, failed = next, nil
-		}
-		if retries == nil {
-			retries = new(retryGroup)
-			retries.SetLimit(maxParallelCalls)
-		}
-		r.startRetry(ctx, retries, call, piece, failed)
-	}
-	if retries != nil {
-		err = cmp.Or(retries.waitForError(), err)
-	}
-	return err
-}
-
-func (r *Router) partitionRows(ctx context.Context, call *RowsCall) ([]rowRange, error) {
-	pieces := make([]rowRange, 0, 2)
-	for low, cuts := 0, call.Cuts; low < len(call.Rows); {
-		route, err := r.findRoute(ctx, call.Rows[low])
-		if err != nil {
-			return nil, err
-		}
-		high := low + countRowsBelow(call.Rows[low:], route.shard.End)
-		if len(cuts) > 0 && cuts[0] <= high {
-			high, cuts = cuts[0], cuts[1:]
-		}
-		pieces, low = append(pieces, rowRange{low, high, route}), high
-	}
-	return pieces, nil
-}
-
-// retryGroup runs the pieces of a RowsCall that need a second request.
-type retryGroup struct {
-	errgroup.Group
-	mutex     sync.Mutex
-	conflicts []*pb.Cell
-}
-
-func (g *retryGroup) recordConflicts(err error) {
-	if failure, isFailure := errors.AsType[*pb.Failure](err); isFailure {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.conflicts = append(g.conflicts, failure.Conflicts...)
-	}
-}
-
-// waitForError returns the first error. A conflict names the cells of all shards.
-func (g *retryGroup) waitForError() error {
-	err := g.Wait()
-	if failure, isFailure := errors.AsType[*pb.Failure](err); isFailure && failure.Code == pb.Failure_CONFLICT {
-		failure.Conflicts = g.conflicts
-	}
-	return err
-}
-
-// startRetry requests the rows of piece until all are handled. failed, if not nil, is
-// the first attempt.
-func (r *Router) startRetry(ctx context.Context, group *retryGroup, call RowsCall, piece rowRange, failed *exchange) {
-	group.Go(func() error {
-		for low := piece.low; low < piece.high; failed = nil {
-			var high int
-			response, err := r.continueCall(ctx, call.Rows[low], func(shardEnd []byte) *pb.Request {
-				high = low + countRowsBelow(call.Rows[low:piece.high], shardEnd)
-				return call.buildRequest(low, high)
-			}, failed)
-			if err == nil {
-				low, err = call.handleResponse(low, high, response)
-			}
-			if err != nil {
-				group.recordConflicts(err)
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func countRowsBelow(rows [][]byte, end []byte) int {
-	count, _ := slices.BinarySearchFunc(rows, end, bytes.Compare)
-	return count
 }
 
 // MinRow returns the lesser of two row keys.

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// NotifiedRow is a row with notifications, the newest of them at Timestamp.
+type NotifiedRow struct {
+	Row       string
+	Timestamp Timestamp
+}
+
+// Claim is a lease on some notified rows, renewed until Finish is called. It
+// only avoids redundant work: two claims can hold the same row.
+type Claim struct {
+	// Rows is sorted.
+	Rows []NotifiedRow
+	// RemainingRowCount counts the store's rows that did not fit in the claim.
+	RemainingRowCount int
+	// IsRetry reports that the rows have failed before.
+	IsRetry bool
+
+	client       *Client
+	subscription Subscription
+	id           uint64
+	stopRenewal  context.CancelFunc
+}
+
+// ClaimRows waits up to about a second for notified rows on one store, and returns
+// nil if there are none. The claim is renewed while ctx lasts.
+func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription Subscription, maxRowCount int) (*Claim, error) {
+	request := &pb.ClaimRequest{Observer: subscription.Observer, MaxRowCount: uint32(maxRowCount)}
+	response, err := c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_Claim{Claim: request}})
+	if err != nil || len(response.Claim.GetRows()) == 0 {
+		return nil, convertError(err)
+	}
+	claim := &Claim{
+		RemainingRowCount: int(response.Claim.RemainingRowCount), IsRetry: response.Claim.IsRetry,
+		client: c, subscription: subscription, id: response.Claim.ClaimId,
+	}
+	tablePrefix := encodeRowKey(subscription.Table, "")
+	for _, row := range response.Claim.Rows {
+		// Shards of another table can have an observer of the same name.
+		if rowName, isInTable := bytes.CutPrefix(row.Row, tablePrefix); isInTable {
+			claim.Rows = append(claim.Rows, NotifiedRow{Row: string(rowName), Timestamp: Timestamp(row.Timestamp)})
+		}
+	}
+	if len(claim.Rows) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(claim.Rows, func(first, second NotifiedRow) int { return cmp.Compare(first.Row, second.Row) })
+	ctx, claim.stopRenewal = context.WithCancel(ctx)
+	go rpc.Repeat(ctx, pb.RenewalInterval, func() {
+		_, _ = c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_RenewClaim{RenewClaim: &pb.RenewClaimRequest{ClaimId: claim.id}}})
+	})
+	return claim, nil
+}
+
+// RowResult says what became of one claimed row.
+type RowResult struct {
+	Row string
+	// ProcessedThrough clears the row's notifications up to this timestamp. Every
+	// change up to it must be reflected in a committed transaction.
+	ProcessedThrough Timestamp
+	// Err makes the row wait before it is claimed again. Unless IsTransient
+	// holds for it, it counts toward quarantine.
+	Err error
+}
+
+// Report gives back rows of the claim.
+func (c *Claim) Report(ctx context.Context, results []RowResult) error {
+	rows := make([]*pb.NotifiedRow, len(results))
+	for index, result := range results {
+		rows[index] = &pb.NotifiedRow{Row: encodeRowKey(c.subscription.Table, result.Row), Timestamp: uint64(result.ProcessedThrough)}
+		if result.Err != nil {
+			rows[index].Cause, rows[index].IsWaiting = fmt.Sprintf("%.500s", result.Err), IsTransient(result.Err)
+		}
+	}
+	slices.SortFunc(rows, func(first, second *pb.NotifiedRow) int { return bytes.Compare(first.Row, second.Row) })
+	call := routing.RowsCall{Build: func(low, high int) *pb.Request {
+		request := &pb.FinishClaimRequest{Observer: c.subscription.Observer, ClaimId: c.id, Rows: rows[low:high]}
+		return &pb.Request{Body: &pb.Request_FinishClaim{FinishClaim: request}}
+	}}
+	for _, row := range rows {
+		call.Rows = append(call.Rows, row.Row)
+	}
+	return convertError(c.client.router.CallRows(ctx, call))
+}
+
+// Finish stops renewing the claim. Rows that were not reported are soon offered again.
+func (c *Claim) Finish() { c.stopRenewal() }

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// listWritesFrom returns the sorted writes at or after a cell.
+func (b *writeBuffer) listWritesFrom(row, column []byte) []write {
+	if b == nil {
+		return nil
+	}
+	if b.sortedCount < len(b.writes) {
+		b.sortWrites(func(write) {})
+	}
+	index, _ := slices.BinarySearchFunc(b.writes, row, func(w write, row []byte) int {
+		return cmp.Or(bytes.Compare(b.getRow(w), row), bytes.Compare(b.getMutation(w).Column, column))
+	})
+	return b.writes[index:]
+}
+
+// applyWrite changes a stored cell into what the transaction should see.
+func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
+	mutation := b.getMutation(w)
+	exists := mutation.Operation != mvcc.OperationDelete
+	switch mutation.Operation {
+	case mvcc.OperationAdd:
+		cell.Value = mvcc.Vector(nil).AddEncoded(cell.Value).AddEncoded(mutation.Value).AppendEncoded(nil)
+		exists = len(cell.Value) > 0
+	case mvcc.OperationCopy:
+		cell.Value = bytes.Clone(b.copiedValues[w.offset])
+	default:
+		cell.Value = bytes.Clone(mutation.Value)
+	}
+	if cell.Timestamp = uncommittedTimestamp; !exists {
+		cell.Value, cell.Timestamp, cell.OriginalTimestamp = nil, 0, 0
+	}
+}
+
+// overlayCell applies the buffered write at address, if any, to a stored cell.
+func (b *writeBuffer) overlayCell(family mvcc.Family, address, stored *pb.Cell) *pb.Cell {
+	for _, w := range b.listWritesFrom(address.Row, address.Column) {
+		mutation := b.getMutation(w)
+		if !bytes.Equal(b.getRow(w), address.Row) || !bytes.Equal(mutation.Column, address.Column) {
+			break
+		}
+		if mutation.ChangesFamily(family) {
+			b.applyWrite(stored, w)
+		}
+	}
+	return stored
+}
+
+// overlayScan merges the buffered writes to the rows [start, end) into a page.
+func (b *writeBuffer) overlayScan(family mvcc.Family, start, end []byte, rows Range, stored []*pb.Cell) []*pb.Cell {
+	var merged []*pb.Cell
+	for _, w := range b.listWritesFrom(start, nil) {
+		mutation := b.getMutation(w)
+		cell := &pb.Cell{Row: b.getRow(w), Column: mutation.Column}
+		if bytes.Compare(cell.Row, end) >= 0 {
+			break
+		}
+		isSelected := string(cell.Column) == rows.Column || (rows.Column == "" && (rows.IncludesReserved || cell.Column[0] != mvcc.ReservedColumnPrefix))
+		if !isSelected || !mutation.ChangesFamily(family) {
+			continue
+		}
+		index, isStored := slices.BinarySearchFunc(stored, cell, (*pb.Cell).CompareAddress)
+		merged, stored = append(merged, stored[:index]...), stored[index:]
+		if isStored {
+			cell, stored = stored[0], stored[1:]
+		}
+		if b.applyWrite(cell, w); cell.Timestamp != 0 {
+			merged = append(merged, cell)
+		}
+	}
+	if merged == nil {
+		return stored
+	}
+	return append(merged, stored...)
+}
