@@ -134,7 +134,11 @@ func (m *usageMeter) waitUntilSettled(ctx context.Context) (time.Duration, error
 		}
 		last := m.takeSnapshot()
 		currentBytes := last.sumDiskBytes()
-		if currentBytes-previousBytes < settledBytesPerSecond*max(last.countProcesses(launcher.RoleStore)/3, 1) || elapsed >= maxSettleTime {
+		if currentBytes-previousBytes < settledBytesPerSecond*max(last.countProcesses(launcher.RoleStore)/3, 1) {
+			return elapsed.Round(time.Second), nil
+		}
+		if elapsed >= maxSettleTime {
+			m.session.Logf("The cluster has not settled within %s: it still writes %d bytes a second", maxSettleTime, currentBytes-previousBytes)
 			return elapsed.Round(time.Second), nil
 		}
 		previousBytes = currentBytes
