@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
@@ -192,7 +193,12 @@ func (c *child) runWorkload(ctx context.Context) error {
 	for {
 		index, err := linkindex.Open(ctx, cluster)
 		if err == nil {
-			return observer.Run(ctx, cluster, observer.Options{Logger: c.logger}, append(storage.ListObservers(), index.Observer())...)
+			group, ctx := errgroup.WithContext(ctx)
+			group.Go(func() error { return c.runBackfilledObservers(ctx, storage) })
+			group.Go(func() error {
+				return observer.Run(ctx, cluster, observer.Options{Logger: c.logger}, append(storage.ListObservers(), index.Observer())...)
+			})
+			return group.Wait()
 		}
 		if errors.Is(err, linkindex.ErrIncompatibleSchema) {
 			return fmt.Errorf("open the link index: %w", err)

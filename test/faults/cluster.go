@@ -98,6 +98,8 @@ func (c *cluster) listProcesses(roles ...role) []*process {
 	return processes
 }
 
+func (c *cluster) getEndpoint() string { return "http://" + c.processes[gatewayName].config.Address }
+
 // forEachProcess calls action in parallel, and joins the errors.
 func forEachProcess(processes []*process, action func(*process) error) error {
 	errs := make([]error, len(processes))

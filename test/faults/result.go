@@ -26,7 +26,8 @@ const (
 var requiredChecks = []string{
 	history.CheckSnapshotRead, history.CheckCounterSum, history.CheckWriteConflict, history.CheckBankTotal, history.CheckTimestampOrder,
 	history.CheckExactlyOnce, history.CheckWatermark, workload.CheckIngest, workload.CheckQueryAfterWait, workload.CheckVerify,
-	workload.CheckFinalViews, workload.CheckFeedBatch, workload.CheckFeedExport, checkReplicas,
+	workload.CheckFinalViews, workload.CheckFeedBatch, workload.CheckFeedExport, checkReplicas, history.CheckReadLock, workload.CheckQueueTotals,
+	history.CheckRestoredRead, workload.CheckRestoredViews, workload.CheckRestoredQueueTotals,
 }
 
 // totals has counts by section and by name.

@@ -50,6 +50,8 @@ type run struct {
 	crawl      *workload.Crawl
 	feed       *workload.FeedConsumer
 	lastStatus atomic.Pointer[pb.ClusterStatus]
+	// operatorTasks are the backfill and the backup. They end with ctx at the latest.
+	operatorTasks sync.WaitGroup
 
 	mutex       sync.Mutex
 	faultCounts map[string]int
@@ -84,7 +86,7 @@ func (r *run) execute() (err error) {
 		return err
 	}
 	defer r.router.Close()
-	gateway, err := api.NewClient("http://" + r.cluster.processes[gatewayName].config.Address)
+	gateway, err := api.NewClient(r.cluster.getEndpoint())
 	if err != nil {
 		return err
 	}
@@ -93,6 +95,7 @@ func (r *run) execute() (err error) {
 	r.crawl = &workload.Crawl{Gateway: gateway, Recorder: r.recorder, Directory: r.directory}
 	r.feed = &workload.FeedConsumer{Crawl: r.crawl, Retention: retention}
 
+	defer r.operatorTasks.Wait()
 	for _, phase := range []func() error{r.startCluster, r.injectFaultsUnderLoad, r.recordFinalState} {
 		if r.failOnError(phase()); r.ctx.Err() != nil {
 			r.saveDiagnostics()
@@ -134,6 +137,7 @@ func (r *run) injectFaultsUnderLoad() error {
 	defer stopLoad()
 	load.Go(func() { r.crawl.Run(crawlContext, loadContext, r.seed) })
 	load.Go(func() { r.feed.Run(loadContext) })
+	r.startOperatorTasks(loadContext)
 
 	plan := newSchedule(r.seed, r.duration, r.cluster.layout)
 	r.failOnError(os.WriteFile(filepath.Join(r.directory, "schedule.txt"), []byte(plan.String()), 0o644))
@@ -187,9 +191,13 @@ func (r *run) terminateProcesses(roles ...role) error {
 }
 
 func (r *run) recordFinalState() error {
-	for _, step := range []func() error{
+	r.operatorTasks.Wait()
+	return runSteps(
 		func() error { return r.waitForProgress("compare the feed's copy with an export", r.feed.RunSession) },
 		func() error { return r.waitForProgress("wait for the observers", r.storage.WaitForObservers) },
+		func() error {
+			return r.waitForProgress("compare the queue", func(ctx context.Context) error { return r.storage.CompareQueue(ctx, workload.CheckQueueTotals) })
+		},
 		func() error {
 			ctx, cancel := r.withProgressTimeout()
 			defer cancel()
@@ -200,7 +208,12 @@ func (r *run) recordFinalState() error {
 		func() error { return r.waitForProgress("read the final state", r.storage.RecordFinalState) },
 		func() error { return r.waitForProgress("compare the replicas", r.checkStoresRepaired) },
 		func() error { return r.terminateProcesses(roleStore, roleCoordinator) },
-	} {
+	)
+}
+
+// runSteps stops at the first error.
+func runSteps(steps ...func() error) error {
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}

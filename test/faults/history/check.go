@@ -8,6 +8,8 @@ const (
 	CheckSnapshotRead    = "snapshot_read"
 	CheckCounterSum      = "counter_sum"
 	CheckWriteConflict   = "write_conflict"
+	CheckReadLock        = "read_lock"
+	CheckRestoredRead    = "restored_read"
 	CheckBankTotal       = "bank_total"
 	CheckTimestampOrder  = "timestamp_order"
 	CheckExactlyOnce     = "exactly_once"
@@ -67,6 +69,7 @@ func Check(events []Event, schema Schema) Report {
 	cells, counters := buildVersions(c.committed)
 	c.checkTimestampOrder()
 	c.checkWriteConflicts(cells)
+	c.checkReadLocks(cells)
 	for _, event := range events {
 		switch {
 		case event.Read != nil && event.Read.IsCounter:

@@ -13,6 +13,7 @@ var (
 	bob    = Key{"bank", "bob", "balance"}
 	source = Key{"source", "page", "value"}
 	signal = Key{"source", "page", "weak"}
+	guard  = Key{"guard", "row", "value"}
 	total  = Key{"counter", "total", "value"}
 
 	testSchema = Schema{BankTable: "bank", Observers: []Observer{
@@ -110,6 +111,18 @@ func newValidHistory() testHistory {
 	h["watermark"] = Event{Watermark: &Watermark{Observer: "strong", Processed: 124, Visible: 130}}
 	h["final watermark"] = Event{Watermark: &Watermark{Observer: "strong", Processed: 900, Visible: 901}}
 	h["final weak watermark"] = Event{Watermark: &Watermark{Observer: "weak", Processed: 900, Visible: 901}}
+	h.addCommit("first reader", 300, 310)
+	h.addCommit("concurrent reader", 301, 311)
+	h.addCommit("reader that writes", 320, 330, newSet(guard, "1"))
+	h.addIntent("aborted reader", 321)
+	h.addOutcome("aborted reader", Outcome{Error: "conflict"})
+	for _, name := range []string{"first reader", "concurrent reader", "reader that writes", "aborted reader"} {
+		h[name].Intent.ReadLocks = []Key{guard}
+	}
+	h["restored scan"] = Event{Read: &Read{Snapshot: 49, IsRestored: true, Range: &Range{Table: "bank"}, Results: []Result{{alice, "-8", 2000, nil}, {bob, "8", 2000, nil}}}}
+	h["restored receipt"] = Event{Read: &Read{
+		Snapshot: 49, IsRestored: true, Keys: []Key{h["undetermined transfer"].Intent.Receipt}, Results: []Result{{Key: h["undetermined transfer"].Intent.Receipt, Timestamp: 2000}},
+	}}
 	h["count"] = Event{Comparison: &Comparison{Check: "query_after_wait", Expected: "2", Actual: "2"}}
 	h["timeout"] = Event{Failure: &Failure{Call: "get", Error: "timeout", IsExpected: true}}
 	return h
@@ -118,7 +131,7 @@ func newValidHistory() testHistory {
 func TestCheckAcceptsValidHistory(t *testing.T) {
 	report := newValidHistory().check()
 	require.Empty(t, report.Anomalies)
-	require.Equal(t, map[string]int{"committed": 6, "aborted": 1, "undetermined_committed": 1, "killed_aborted": 1, "observer_committed": 4}, report.OutcomeCounts)
+	require.Equal(t, map[string]int{"committed": 9, "aborted": 2, "undetermined_committed": 1, "killed_aborted": 1, "observer_committed": 4}, report.OutcomeCounts)
 }
 
 func TestCheckRejectsModifiedHistory(t *testing.T) {
@@ -142,11 +155,22 @@ func TestCheckRejectsModifiedHistory(t *testing.T) {
 		{"partial commit", func(h testHistory) { h["scan"].Read.Results = h["scan"].Read.Results[:1] }, []string{"snapshot_read at scan", "bank_total at scan"}},
 		{"acknowledged write lost", func(h testHistory) { h.removeReceipt("deletion") }, []string{"snapshot_read at final receipts"}},
 		{"aborted write appears", func(h testHistory) { h.addReceipt("aborted transfer", 24) }, []string{"snapshot_read at final receipts"}},
-		{"undetermined write appears without its receipt", func(h testHistory) { h.removeReceipt("undetermined transfer") }, []string{"snapshot_read at get"}},
-		{"receipt appears without its writes", func(h testHistory) { h.addReceipt("killed transfer", 47) }, []string{"snapshot_read at get"}},
+		{"undetermined write appears without its receipt", func(h testHistory) { h.removeReceipt("undetermined transfer") }, []string{
+			"snapshot_read at get", "restored_read at restored receipt", "restored_read at restored scan",
+		}},
+		{"receipt appears without its writes", func(h testHistory) { h.addReceipt("killed transfer", 47) }, []string{"snapshot_read at get", "restored_read at restored scan"}},
 		{"delta applied twice", func(h testHistory) { h["early sum"].Read.Results[0].Sum = []int64{2, 14} }, []string{"counter_sum at early sum"}},
 		{"delta lost", func(h testHistory) { h["late sum"].Read.Results[0].Sum = []int64{1, 7} }, []string{"counter_sum at late sum"}},
 		{"overlapping writers commit", func(h testHistory) { h.addCommit("overlap", 55, 65, newSet(bob, "0")) }, []string{"write_conflict at overlap"}},
+		{"writer commits before an overlapping reader", func(h testHistory) { h.addCommit("writer", 290, 305, newSet(guard, "0")) }, []string{
+			"read_lock at first reader", "read_lock at concurrent reader",
+		}},
+		{"writer commits after an overlapping reader", func(h testHistory) {
+			h.addCommit("late reader", 340, 350)
+			h["late reader"].Intent.ReadLocks = []Key{guard}
+			h.addCommit("writer", 345, 355, newSet(guard, "0"))
+		}, []string{"read_lock at late reader"}},
+		{"backup has another snapshot", func(h testHistory) { h["restored scan"].Read.Snapshot = 39 }, []string{"restored_read at restored scan"}},
 		{"outcome changes", func(h testHistory) {
 			h["settled outcome"] = Event{Outcome: &Outcome{StartTimestamp: 10}}
 		}, []string{"outcome at settled outcome"}},

@@ -67,9 +67,12 @@ type Read struct {
 	Minimum   uint64 `json:"minimum,omitempty"`
 	IsCounter bool   `json:"is_counter,omitempty"`
 	// IsFinal marks a read whose snapshot follows the end of every writer.
-	IsFinal bool   `json:"is_final,omitempty"`
-	Keys    []Key  `json:"keys,omitempty"`
-	Range   *Range `json:"range,omitempty"`
+	IsFinal bool `json:"is_final,omitempty"`
+	// IsRestored marks a read of another cluster, into which the backup at Snapshot was
+	// restored. Its cells have other commit timestamps.
+	IsRestored bool   `json:"is_restored,omitempty"`
+	Keys       []Key  `json:"keys,omitempty"`
+	Range      *Range `json:"range,omitempty"`
 	// Results omits absent cells and zero counters.
 	Results []Result `json:"results"`
 }
@@ -108,6 +111,8 @@ type Intent struct {
 	StartTimestamp uint64 `json:"start_timestamp"`
 	// Writes sets or deletes a cell at most once.
 	Writes []Write `json:"writes"`
+	// ReadLocks has the arguments of LockForRead.
+	ReadLocks []Key `json:"read_locks,omitempty"`
 	// Receipt is a cell in Writes that no other transaction writes. Reading it
 	// settles a transaction whose client never learned the outcome.
 	Receipt Key `json:"receipt"`

@@ -37,7 +37,7 @@ func (c *checker) settleTransactions() {
 			}
 			c.transactions[intent.StartTimestamp] = &transaction{Intent: intent, location: event.Location, intentTime: event.Time, answerTime: math.MaxInt64}
 		}
-		if read := event.Read; read != nil && !read.IsCounter {
+		if read := event.Read; read != nil && !read.IsCounter && !read.IsRestored {
 			for _, result := range read.Results {
 				receiptTimestamps[result.Key] = result.Timestamp
 			}

@@ -126,11 +126,14 @@ func (m *versionMap) describeVersions(key Key, snapshot uint64) string {
 // finds lost, stale, future, partial and aborted writes alike.
 func (c *checker) checkRead(check string, event Event, versions *versionMap) {
 	read := event.Read
+	if read.IsRestored {
+		check = CheckRestoredRead
+	}
 	if c.CheckCounts[check]++; read.Snapshot < read.Minimum {
 		c.report(check, event.Location, "snapshot %d is below the requested minimum %d", read.Snapshot, read.Minimum)
 	}
 	expected, actual := versions.computeResults(read), read.Results
-	for len(expected) > 0 && len(actual) > 0 && isSameResult(expected[0], actual[0]) {
+	for len(expected) > 0 && len(actual) > 0 && isSameResult(expected[0], actual[0], read.IsRestored) {
 		expected, actual = expected[1:], actual[1:]
 	}
 	if len(expected) == 0 && len(actual) == 0 {
@@ -144,8 +147,8 @@ func (c *checker) checkRead(check string, event Event, versions *versionMap) {
 		read.Snapshot, formatFirstResult(expected), formatFirstResult(actual), versions.describeVersions(differing[0].Key, read.Snapshot))
 }
 
-func isSameResult(first, second Result) bool {
-	return first.Key == second.Key && first.Value == second.Value && first.Timestamp == second.Timestamp && slices.Equal(first.Sum, second.Sum)
+func isSameResult(first, second Result, ignoresTimestamp bool) bool {
+	return first.Key == second.Key && first.Value == second.Value && (ignoresTimestamp || first.Timestamp == second.Timestamp) && slices.Equal(first.Sum, second.Sum)
 }
 
 func formatFirstResult(results []Result) string {
@@ -168,6 +171,21 @@ func (c *checker) checkWriteConflicts(cells *versionMap) {
 			previous, writer := versions[index-1].writer, versions[index].writer
 			if c.CheckCounts[CheckWriteConflict]++; writer.StartTimestamp <= previous.commitTimestamp {
 				c.report(CheckWriteConflict, writer.location, "%s and %s overlap, and both wrote %s", previous, writer, key)
+			}
+		}
+	}
+}
+
+// checkReadLocks requires that no other writer of a read-locked cell overlaps the
+// holder of the lock, whichever of them commits first.
+func (c *checker) checkReadLocks(cells *versionMap) {
+	for _, reader := range c.committed {
+		for _, key := range reader.ReadLocks {
+			c.CheckCounts[CheckReadLock]++
+			for _, later := range cells.versions[key][cells.countVersions(key, reader.StartTimestamp):] {
+				if writer := later.writer; writer != reader && writer.StartTimestamp < reader.commitTimestamp {
+					c.report(CheckReadLock, reader.location, "%s read-locked %s, and overlaps its writer %s", reader, key, writer)
+				}
 			}
 		}
 	}

@@ -122,6 +122,11 @@ func (t *recordedTransaction) notifyCell(key history.Key) {
 	t.intent.Writes = append(t.intent.Writes, history.Write{Operation: history.OperationNotify, Key: key})
 }
 
+func (t *recordedTransaction) lockForRead(key history.Key) {
+	t.writer.LockForRead(client.Key(key))
+	t.intent.ReadLocks = append(t.intent.ReadLocks, key)
+}
+
 // recordIntent writes the receipt, in a row of a receipt table unless a row has
 // been chosen, and records the intent.
 func (t *recordedTransaction) recordIntent() {

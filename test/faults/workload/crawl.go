@@ -27,6 +27,7 @@ const (
 	CheckVerify         = "verify"
 	CheckExport         = "export"
 	CheckFinalViews     = "final_views"
+	CheckRestoredViews  = "restored_views"
 )
 
 const (
@@ -87,6 +88,15 @@ func (c *Crawl) CheckFinalViews(ctx context.Context) error {
 		return err
 	}
 	return c.retryRequest(ctx, "export", func(ctx context.Context) error { return c.compareExport(ctx, CheckFinalViews, c.acknowledgedInput) })
+}
+
+// VerifyRestoredViews waits for the index of a restored cluster, and verifies it. That
+// finds a page whose notification the backup lacks.
+func (c *Crawl) VerifyRestoredViews(ctx context.Context) error {
+	if _, err := c.Gateway.Wait(ctx, 0); err != nil {
+		return err
+	}
+	return c.recordVerification(ctx, CheckRestoredViews)
 }
 
 // tryRequest makes one attempt, and records its failure.
@@ -170,7 +180,9 @@ func (c *Crawl) runProbe(ctx context.Context) error {
 	})
 }
 
-func (c *Crawl) verifyViews(ctx context.Context) error {
+func (c *Crawl) verifyViews(ctx context.Context) error { return c.recordVerification(ctx, CheckVerify) }
+
+func (c *Crawl) recordVerification(ctx context.Context, check string) error {
 	response, err := c.Gateway.Verify(ctx, api.VerifyOptions{})
 	if err != nil {
 		return err
@@ -179,7 +191,7 @@ func (c *Crawl) verifyViews(ctx context.Context) error {
 	if !response.OK {
 		differences = fmt.Sprintf("%+v", response.Differences)
 	}
-	c.recordComparison(CheckVerify, fmt.Sprintf("differences at snapshot %s, watermark %s", response.Timestamp, response.Processed), "", differences)
+	c.recordComparison(check, fmt.Sprintf("differences at snapshot %s, watermark %s", response.Timestamp, response.Processed), "", differences)
 	return nil
 }
 

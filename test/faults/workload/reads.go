@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -91,14 +92,25 @@ func (s *Storage) recordView(ctx context.Context, minimum client.Timestamp, read
 // RecordFinalState scans the cells and counters of every table at one fresh
 // snapshot. Call it after every client and worker has exited.
 func (s *Storage) RecordFinalState(ctx context.Context) error {
+	return s.recordAllTables(ctx, history.Read{IsFinal: true})
+}
+
+// RecordRestoredState scans every table of a cluster that has no write but the restore
+// of the backup at backupSnapshot.
+func (s *Storage) RecordRestoredState(ctx context.Context, backupSnapshot client.Timestamp) error {
+	return s.recordAllTables(ctx, history.Read{Snapshot: uint64(backupSnapshot), IsRestored: true})
+}
+
+// recordAllTables records copies of read, at read.Snapshot unless that is zero.
+func (s *Storage) recordAllTables(ctx context.Context, read history.Read) error {
 	snapshot, err := s.Client.NewSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	for _, t := range tables {
 		for _, isCounter := range []bool{false, true} {
-			read := history.Read{Range: &history.Range{Table: t.name}, IsCounter: isCounter, IsFinal: true}
-			if _, err := s.recordRead(ctx, snapshot, snapshot.Timestamp(), read); err != nil {
+			read.Range, read.IsCounter = &history.Range{Table: t.name}, isCounter
+			if _, err := s.recordRead(ctx, snapshot, cmp.Or(client.Timestamp(read.Snapshot), snapshot.Timestamp()), read); err != nil {
 				return err
 			}
 		}

@@ -31,6 +31,8 @@ const (
 	valueColumn = "value"
 	// weakColumn is only notified, never written.
 	weakColumn = "weak"
+	// guardColumn is written and read-locked.
+	guardColumn = "guard"
 )
 
 // GetSchema describes the tables and observers of Storage to history.Check.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -25,6 +26,10 @@ const (
 	shortCommitInterval   = 8
 	maxShortCommitTimeout = 15 * time.Millisecond
 	maxRegisterValueBytes = 2048
+	// guardRowCount rows of the register table have a guardColumn. Its transactions stay
+	// open for up to maxGuardDelay, so that they overlap.
+	guardRowCount = 10
+	maxGuardDelay = 100 * time.Millisecond
 )
 
 // Storage is the workload on the transaction and observer API. Any number of
@@ -58,10 +63,15 @@ func (s *Storage) Run(ctx context.Context, seed uint64) {
 		{"get a watermark", 300 * time.Millisecond, s.getWatermark},
 		{"wait for an observer", 2 * time.Second, s.writeAndWait},
 	}
+	// The index of a loop seeds it, so further operations go at the end.
+	loops := slices.Concat(slices.Repeat(operations, loopsPerOperation), slices.Repeat([]operation{
+		{"write under read locks", 300 * time.Millisecond, s.newWriteOperation(writeUnderReadLocks)},
+		{"add an item", 600 * time.Millisecond, s.newWriteOperation(addItem)},
+	}, loopsPerOperation))
 	var group sync.WaitGroup
-	for index := range loopsPerOperation * len(operations) {
+	for index, operation := range loops {
 		group.Go(func() {
-			operation, random := operations[index%len(operations)], rand.New(rand.NewPCG(seed, uint64(index)))
+			random := rand.New(rand.NewPCG(seed, uint64(index)))
 			for rpc.Sleep(ctx, drawDuration(random, 0, 2*operation.meanInterval)) == nil {
 				operationContext, cancel := context.WithTimeout(ctx, drawDuration(random, minOperationTimeout, maxOperationTimeout))
 				s.recordFailure(operation.name, operation.run(operationContext, random))
@@ -188,4 +198,19 @@ func changeSources(_ context.Context, random *rand.Rand, transaction *recordedTr
 		}
 	}
 	return nil
+}
+
+// writeUnderReadLocks writes one cell after reading two, which is the shape of write skew.
+func writeUnderReadLocks(ctx context.Context, random *rand.Rand, transaction *recordedTransaction) error {
+	var keys []history.Key
+	for _, index := range random.Perm(guardRowCount)[:3] {
+		keys = append(keys, history.Key{Table: registerTable.name, Row: formatRow(index * registerTable.rowCount / guardRowCount), Column: guardColumn})
+	}
+	if _, err := transaction.getCells(ctx, keys[:2]...); err != nil {
+		return err
+	}
+	transaction.lockForRead(keys[0])
+	transaction.lockForRead(keys[1])
+	writeRandomValue(random, transaction, keys[1+random.IntN(2)], maxRecordedValueBytes)
+	return rpc.Sleep(ctx, drawDuration(random, 0, maxGuardDelay))
 }
