@@ -86,14 +86,36 @@ func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) 
 			combined := cmp.Or(subscriptions[identity], identity)
 			combined.BackfillTimestamp = max(combined.BackfillTimestamp, Timestamp(column.BackfillTimestamp))
 			combined.BackfillColumn = cmp.Or(combined.BackfillColumn, string(column.BackfillColumn))
-			combined.IsBackfilling = combined.IsBackfilling || len(column.BackfillRow) > 0
 			subscriptions[identity] = combined
 		}
 	})
 	if err != nil {
 		return nil, convertError(err)
 	}
+	for identity, combined := range subscriptions {
+		if combined.BackfillTimestamp != 0 {
+			if combined.IsBackfilling, err = c.isBackfilling(ctx, identity); err != nil {
+				return nil, err
+			}
+			subscriptions[identity] = combined
+		}
+	}
 	return slices.SortedFunc(maps.Values(subscriptions), func(first, second Subscription) int {
 		return cmp.Or(cmp.Compare(first.Observer, second.Observer), cmp.Compare(first.Table, second.Table), cmp.Compare(first.Column, second.Column))
 	}), nil
+}
+
+// isBackfilling reports whether a shard of the table has yet to notify all its rows, which
+// includes one that the registration has not reached.
+func (c *Client) isBackfilling(ctx context.Context, subscription Subscription) (isBackfilling bool, _ error) {
+	start, end, err := subscription.getSpan()
+	if err != nil {
+		return false, err
+	}
+	err = c.router.CallSpan(ctx, start, end, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}}, func(response *pb.Response) {
+		isBackfilling = isBackfilling || !slices.ContainsFunc(response.Inspect.GetObservedColumns(), func(column *pb.ObservedColumn) bool {
+			return column.Observer == subscription.Observer && column.BackfillTimestamp != 0 && len(column.BackfillRow) == 0
+		})
+	})
+	return isBackfilling, convertError(err)
 }

@@ -29,7 +29,8 @@ type Observer struct {
 	// their position through any failure. Until all are processed the watermark is zero.
 	Backfill bool
 	// BackfillColumn is the column whose cells select the rows of the backfill. The default
-	// is Column, which has no cells if it is only notified.
+	// is Column, which has no cells if it is only notified. A transaction that sets such a
+	// cell may notify another row, so this backfill starts once every shard is registered.
 	BackfillColumn string
 	// Upstream has the observers whose transactions write or notify the observed column.
 	// Wait follows a change through them.

@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -94,13 +96,16 @@ func mergeObservedColumns(left, right *pb.ShardState) (merged []*pb.ObservedColu
 
 // getBackfillSpan returns the shard's rows of a table from firstRow on. start may be above end.
 func getBackfillSpan(shard *pb.ShardDescriptor, tablePrefix, firstRow []byte) (start, end []byte) {
-	start, end = slices.MaxFunc([][]byte{shard.Start, tablePrefix, firstRow}, bytes.Compare), shard.End
-	if len(tablePrefix) > 0 {
-		tableEnd := bytes.Clone(tablePrefix)
-		tableEnd[len(tableEnd)-1]++
-		end = routing.MinRow(end, tableEnd)
+	return slices.MaxFunc([][]byte{shard.Start, tablePrefix, firstRow}, bytes.Compare), routing.MinRow(shard.End, getTableEnd(tablePrefix))
+}
+
+func getTableEnd(tablePrefix []byte) []byte {
+	if len(tablePrefix) == 0 {
+		return mvcc.MaxRow
 	}
-	return start, end
+	end := bytes.Clone(tablePrefix)
+	end[len(end)-1]++
+	return end
 }
 
 func (a *applier) setObservedColumns(columns []*pb.ObservedColumn) {
@@ -145,6 +150,9 @@ func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
 		var cells []*pb.Cell
 		scannedColumn := column.Column
 		if len(column.BackfillColumn) > 0 {
+			if !l.isStableAboveRegistration(column) {
+				return
+			}
 			scannedColumn = column.BackfillColumn
 		}
 		err := l.readEngine(start, end, 0, func(reader *mvcc.Reader) {
@@ -160,6 +168,48 @@ func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
 		}
 	}
 	_ = l.propose(&pb.Command{Effect: &pb.Command_Backfill{Backfill: command}}, nil)
+}
+
+// registrationID tells an observer from an earlier one of the same name.
+type registrationID struct {
+	observer          string
+	backfillTimestamp uint64
+}
+
+// registrationCache has, for each registration, a timestamp that was allocated after
+// every shard of its table had it. The leaders of a store share it.
+type registrationCache struct {
+	mutex      sync.Mutex
+	timestamps map[registrationID]uint64
+}
+
+// isStableAboveRegistration reports whether the engine has every commit that may have
+// notified nobody. A cell in BackfillColumn does not notify by itself, and its transaction's
+// notification can be in another shard, which is registered and unlocked at other times.
+func (l *leader) isStableAboveRegistration(column *pb.ObservedColumn) bool {
+	timestamp, err := l.store.getRegistrationTimestamp(l.ctx, column)
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
+	return err == nil && l.stableTimestamp >= timestamp
+}
+
+// getRegistrationTimestamp fails while a shard of the table lacks column.
+func (s *store) getRegistrationTimestamp(ctx context.Context, column *pb.ObservedColumn) (uint64, error) {
+	cache, id := &s.registrations, registrationID{column.Observer, column.BackfillTimestamp}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if timestamp, exists := cache.timestamps[id]; exists {
+		return timestamp, nil
+	}
+	request := &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{Observer: column.Observer}}}
+	if err := s.router.CallSpan(ctx, column.TablePrefix, getTableEnd(column.TablePrefix), request, nil); err != nil {
+		return 0, err
+	}
+	timestamp, err := s.router.AllocateTimestamp(ctx)
+	if err == nil {
+		cache.timestamps[id] = timestamp
+	}
+	return timestamp, err
 }
 
 func (a *applier) applyBackfill(command *pb.BackfillCommand) {

@@ -61,10 +61,11 @@ type store struct {
 	tasks  sync.WaitGroup
 	router *routing.Router
 	engine
-	host     *multiraft.Host
-	events   eventCounts
-	relay    *routing.TimestampServer
-	proposer proposer
+	host          *multiraft.Host
+	events        eventCounts
+	relay         *routing.TimestampServer
+	proposer      proposer
+	registrations registrationCache
 
 	// lifecycle is held to create, destroy, split, merge or replace a replica. It
 	// is a channel so that a replica that is being stopped can give up waiting.
@@ -111,6 +112,7 @@ func Run(ctx context.Context, config Config) error {
 func newStore(ctx context.Context, n *node.Node, config Config) *store {
 	return &store{
 		Node: n, config: config, ctx: ctx, requestDurations: newRequestDurations(),
+		registrations:   registrationCache{timestamps: map[registrationID]uint64{}},
 		lifecycle:       make(chan struct{}, 1),
 		replayed:        make(chan struct{}),
 		storageSignal:   make(chan struct{}, 1),

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -145,6 +146,73 @@ func TestMergeDuringRegistrationBackfillsBothSides(t *testing.T) {
 			f.waitForObserver(newBackfilledCounter())
 			f.requireRunCounts(2, 1)
 		})
+	}
+}
+
+// As in a combine queue, a transaction notifies one shard and writes the backfill column
+// in another. The first is not yet registered, so only the backfill can find the change.
+func TestBackfillFindsCellWhoseNotificationPrecededRegistration(t *testing.T) {
+	t.Parallel()
+	counter := newBackfilledCounter()
+	counter.Column, counter.BackfillColumn = "notified", column
+	commitChange := func(f *fixture) *rawTransaction {
+		x := f.beginRaw("s:primary")
+		x.prewriteEach(newSet("s:primary", "x"), rowWrite{"t:a", mvcc.Mutation{Operation: mvcc.OperationNotify, Column: []byte(counter.Column)}}, newSet("t:m", "x"))
+		x.commitPrimary()
+		x.resolveRows("t:a")
+		return x
+	}
+	for name, interleave := range map[string]func(*fixture){
+		"the cell is locked": func(f *fixture) {
+			x := commitChange(f)
+			require.NoError(f.t, observer.Register(f.ctx, f.client, counter))
+			f.waitForBackfillRow("t:a")
+			f.waitForStable("t:a")
+			x.resolveRows("t:m")
+		},
+		"the cell's shard is registered first": func(f *fixture) {
+			f.callRow("t:m", &pb.Request{Body: &pb.Request_Observe{Observe: &pb.ObservedColumn{
+				Observer: counter.Name, TablePrefix: []byte("t:"), Column: []byte(counter.Column),
+				BackfillTimestamp: f.allocateTimestamp(), BackfillRow: []byte("t:"), BackfillColumn: []byte(column),
+			}}})
+			// This backfill starts no earlier than the other could.
+			witness := observer.Observer{Name: "witness", Table: "u", Column: column, Backfill: true}
+			require.NoError(f.t, observer.Register(f.ctx, f.client, witness))
+			f.waitForObserver(witness)
+			commitChange(f).resolveRows("t:m")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, clustertest.Options{})
+			f.splitAt("t:l", "u:")
+			interleave(f)
+			f.startWorker(f.client, counter)
+			f.waitForObserver(counter)
+			f.requireRunCounts(1, 1)
+		})
+	}
+}
+
+// A backup that lists a backfill as finished before and after its first pass does not restart it.
+func TestPartlyRegisteredBackfillIsListedAsUnfinished(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, clustertest.Options{})
+	f.splitAt("t:", "t:l", "u:")
+	isBackfilling := func() bool {
+		subscriptions, err := f.client.ListSubscriptions(f.ctx)
+		require.NoError(t, err)
+		require.Len(t, subscriptions, 1)
+		return subscriptions[0].IsBackfilling
+	}
+	observed := &pb.ObservedColumn{Observer: "count", TablePrefix: []byte("t:"), Column: []byte(column), BackfillTimestamp: f.allocateTimestamp(), BackfillRow: []byte("t:")}
+	for _, step := range []struct {
+		row      string
+		expected bool
+	}{{"t:a", true}, {"t:m", false}} {
+		f.callRow(step.row, &pb.Request{Body: &pb.Request_Observe{Observe: observed}})
+		f.waitForBackfillRow(step.row)
+		require.Equal(t, step.expected, isBackfilling(), "after the registration in the shard of %q", step.row)
 	}
 }
 
