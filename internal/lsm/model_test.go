@@ -139,10 +139,15 @@ func TestTreeMatchesSet(t *testing.T) {
 
 func TestMergesBoundRunsAndRewrites(t *testing.T) {
 	t.Parallel()
+	checkMergeBounds(t, true, maxReadRunCount)
+	checkMergeBounds(t, false, maxUnreadRunCount)
+}
+
+func checkMergeBounds(t *testing.T, expectsReads bool, maxRunCount int) {
 	const flushCount = 400
 	f := openFixture(t, vfs.NewMem())
 	tree := f.directory.NewTree(nil)
-	tree.ExpectReads(true)
+	tree.ExpectReads(expectsReads)
 	var expected []string
 	var rewrittenCount int64
 	for index := range flushCount {
@@ -154,7 +159,7 @@ func TestMergesBoundRunsAndRewrites(t *testing.T) {
 			rewrittenCount += merge.inputs.Runs.summarize().Total.KeyCount
 			f.compact(merge)
 		}
-		require.LessOrEqual(t, tree.GetStatus().RunCount, maxReadRunCount+4)
+		require.LessOrEqual(t, tree.GetStatus().RunCount, maxRunCount+4)
 	}
 	require.Less(t, rewrittenCount, int64(2*2*flushCount))
 	require.EqualValues(t, 3*flushCount, tree.GetStatus().Uncollected.KeyCount)

@@ -107,15 +107,22 @@ func TestApplyWaitsUntilMemtablesAreFlushed(t *testing.T) {
 }
 
 func TestStorageJobsMergeRunsAndCollectOnTheirOwn(t *testing.T) {
+	t.Parallel()
+	t.Run("leader", func(t *testing.T) { checkStorageJobs(t, true, 20) })
+	t.Run("follower", func(t *testing.T) { checkStorageJobs(t, false, 50) })
+}
+
+func checkStorageJobs(t *testing.T, expectsReads bool, runCount int) {
 	f := startFixture(t)
 	r := f.getReplica("a")
-	for range 50 {
+	for range runCount {
 		f.setCells("x", "a")
 		require.NoError(t, r.writeCheckpoint())
 	}
+	r.tree.ExpectReads(expectsReads)
 	f.tasks.Go(f.runStorageJobs)
 	f.waitForFileCount(1)
-	require.Len(t, f.listVersions("a"), 50)
+	require.Len(t, f.listVersions("a"), runCount)
 	f.advanceSafePoint("a")
 	f.waitUntil("one version remains", func() bool { return r.tree.GetStatus().Total.KeyCount == 1 })
 	f.applyCommand("a", f.newCommit("a", mvcc.OperationDelete, ""))

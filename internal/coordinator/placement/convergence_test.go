@@ -96,7 +96,8 @@ func TestBalancesCounts(t *testing.T) {
 		s.checkFinalPlacement()
 		replicaCounts, leaderCounts := s.countPerStore()
 		tolerance := int(computeTolerance(int64(3*len(s.shards)), len(s.stores)))
-		tolerance = max(tolerance, int(computeCountSlack(int64(3*len(s.shards)/len(s.stores)))))
+		// A difference of a quarter of the mean, up to 10, is not worth another peer.
+		tolerance = max(tolerance, min(3*len(s.shards)/len(s.stores)/4, 10))
 		require.LessOrEqual(t, slices.Max(replicaCounts)-slices.Min(replicaCounts), 2*tolerance, "%v", replicaCounts)
 		// Leadership moves only within a shard, so the bound is between its stores.
 		tolerance = int(computeTolerance(int64(len(s.shards)), len(s.stores)))
