@@ -32,8 +32,22 @@ A split leaves an observer's column in shards outside its table, from which a me
 
 Removal showed a fault in the first combine queue. Its column is only notified, so updates that were pending at a removal, or added before the registration, stayed unapplied for ever. `BackfillColumn` lets its backfill find them.
 
+## A notification and its cell in two shards
+
+A review found that this first `BackfillColumn` could still lose an update. A backfill relies on a lock that is released after the registration notifying by itself. A queue's update does not: its transaction notifies the segment's row, which a split can put in another shard. If that shard released its lock before it was registered, and the update's shard had scanned already, the update stayed unapplied while `Wait` succeeded. A stranded lock or a slow registration is enough; `TestBackfillFindsCellWhoseNotificationPrecededRegistration` forces both.
+
+| Option | Why not |
+|---|---|
+| Register without a backfill first, and with one afterwards | The watermark is wrong in between, and stays so if the client dies. |
+| Notify the update's own row | One notification for each update, for ever, to cover one moment. |
+| Backfill from the traces of `Notify` | Garbage collection drops them. |
+
+Chosen: such a backfill asks every shard of the table whether it has the observer, allocates a timestamp, and scans only once its stable timestamp has reached that. A later commit notifies, and an earlier one is in the engine. A store asks once for all its leaders.
+
+The same review found that `ListSubscriptions` called a backfill finished when the shards that it had reached were. A backup that began then did not restart it, and lacked the notifications of the other shards.
+
 ## Checks
 
 Each guard was removed in turn, and a test failed: the cursor and the pending rows in the watermark, both merge rules, the check of a step against its registration, the leader's confirmation of a repeated registration, the removal of stored notifications, and the upstream's visible timestamp in `Wait`.
 
-One run on three store processes, with `--max-backlog 2000 --split-bytes 64MiB`: the referring-domains view was added after 100,000 changes, while 40,000 more were ingested, and two stores and the view's worker got SIGKILL during the backfill. Its 4,993 counts were exact. Without a worker the link index then stalled, with the observer named in the error; it caught up 2.7 s after `remove-observer`. Added again, the view was exact again. The fault harness has no backfill.
+One run on three store processes, with `--max-backlog 2000 --split-bytes 64MiB`: the referring-domains view was added after 100,000 changes, while 40,000 more were ingested, and two stores and the view's worker got SIGKILL during the backfill. Its 4,993 counts were exact. Without a worker the link index then stalled, with the observer named in the error; it caught up 2.7 s after `remove-observer`. Added again, the view was exact again.

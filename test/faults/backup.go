@@ -2,15 +2,19 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/cli"
+	"github.com/cutwater/cutwater/internal/gateway"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/test/faults/workload"
 )
@@ -19,13 +23,7 @@ import (
 // It records that cluster's tables before its worker starts, and its views afterwards.
 func (r *run) checkBackup() error {
 	backupDirectory, restoredDirectory := filepath.Join(r.directory, "backup"), filepath.Join(r.directory, "restored")
-	err := r.waitForProgress("take a backup", func(ctx context.Context) error {
-		// An attempt can time out after it has completed the backup.
-		if err := os.RemoveAll(backupDirectory); err != nil {
-			return err
-		}
-		return runCommand(ctx, r.cluster, "backup", "--output-dir", backupDirectory)
-	})
+	err := r.waitForProgress("take a backup", func(ctx context.Context) error { return r.takeBackup(ctx, backupDirectory) })
 	if err != nil {
 		return err
 	}
@@ -43,21 +41,23 @@ func (r *run) checkBackup() error {
 		return err
 	}
 	defer restoredClient.Close()
-	gateway, err := api.NewClient(restored.getEndpoint())
+	restoredGateway, err := api.NewClient(restored.getEndpoint())
 	if err != nil {
 		return err
 	}
-	defer gateway.Close()
-	storage, crawl := &workload.Storage{Client: restoredClient, Recorder: r.recorder}, &workload.Crawl{Gateway: gateway, Recorder: r.recorder}
+	defer restoredGateway.Close()
+	storage, crawl := &workload.Storage{Client: restoredClient, Recorder: r.recorder}, &workload.Crawl{Gateway: restoredGateway, Recorder: r.recorder}
 	return runSteps(
 		func() error {
 			return forEachProcess(restored.listProcesses(roleCoordinator, roleStore, roleGateway), (*process).start)
 		},
-		func() error { return r.waitForProgress("start the gateway for the restore", gateway.CheckReady) },
+		func() error {
+			return r.waitForProgress("start the gateway for the restore", restoredGateway.CheckReady)
+		},
 		func() error {
 			ctx, cancel := r.withProgressTimeout()
 			defer cancel()
-			return runCommand(ctx, restored, "restore", "--input-dir", backupDirectory)
+			return runCommand(ctx, restored.getEndpoint(), "restore", "--input-dir", backupDirectory)
 		},
 		func() error {
 			return r.waitForProgress("read the restored state", func(ctx context.Context) error { return storage.RecordRestoredState(ctx, reader.Snapshot) })
@@ -71,10 +71,31 @@ func (r *run) checkBackup() error {
 	)
 }
 
-// runCommand runs a command of the cutwater binary on the gateway of c.
-func runCommand(ctx context.Context, c *cluster, arguments ...string) error {
+// takeBackup runs a gateway of its own, to which the network faults of the other apply.
+// A gateway that went on running would hold garbage collection back for a minute.
+func (r *run) takeBackup(ctx context.Context, outputDirectory string) error {
+	// An earlier attempt can have timed out after it completed the backup.
+	if err := os.RemoveAll(outputDirectory); err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan error, 1)
+	go func() {
+		result <- gateway.Run(ctx, gateway.Config{Listener: listener, Coordinators: r.cluster.coordinators, Logger: r.logger, ShutdownTimeout: time.Second})
+	}()
+	err = runCommand(ctx, "http://"+listener.Addr().String(), "backup", "--output-dir", outputDirectory)
+	cancel()
+	return errors.Join(err, <-result)
+}
+
+// runCommand runs a command of the cutwater binary.
+func runCommand(ctx context.Context, endpoint string, arguments ...string) error {
 	var stderr strings.Builder
-	if exitCode := cli.Run(ctx, append(arguments, "--endpoint", c.getEndpoint()), nil, io.Discard, &stderr); exitCode != 0 {
+	if exitCode := cli.Run(ctx, append(arguments, "--endpoint", endpoint), nil, io.Discard, &stderr); exitCode != 0 {
 		return fmt.Errorf("%s exited with code %d: %s", arguments[0], exitCode, &stderr)
 	}
 	return nil
