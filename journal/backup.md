@@ -55,3 +55,7 @@ The first large run made 679 corrections for 109 missing links, and gave up afte
 On a local cluster under ingest, a store and the gateway were killed during a backup. The restore into five stores was killed once; during its second run a store, a coordinator and the gateway were killed. The export then equalled the source's export at the backup's snapshot, and the 4,701 pending pages were indexed. Two repairs of 68,875 deleted links ran under ingest while their gateway was killed, and `verify` passed.
 
 Each of these removals made a test fail: the trace of `Notify`, the first pass, the restart of a backfill, the raising of the oracle, the safe point after a restore, the pin, the reload in the observer and in queries, the wait for locks, the second inspection, the ban on merges, the check after a read, the wait for the stable timestamp, the repair token, and repair's two checks for newer versions. So did three changes to the format of run files, against the stored fixture. The wait for a stable timestamp at the end of a restore has no deterministic test.
+
+## Registrations that change during a backup
+
+The manifest first had the observers of the second pass's beginning. A shard derives a chunk's notifications from the observers that it has when it is read, so one that was removed in between was restored without some, and its watermark passed them. The observers are now listed after the last chunk. A backfill that was registered after the snapshot gets the snapshot as its timestamp, since the restored oracle starts only above that, and a run clears no notification above its start.

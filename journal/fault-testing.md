@@ -61,6 +61,21 @@ The consumer pins nothing, since a pin would hold back the garbage collection th
 | The scan drops the rows beyond a shard that has split | 1 of 6 | `feed_export`; always by `TestScanChangesFollowsSplitThatClientHasNotSeen`, which this miss prompted |
 | Neither the gateway nor the store refuses an old checkpoint | 0 of 6 | Only by `TestChangeScanFromBelowSafePointFails`: the consumer is rarely that far behind. |
 
+### Read locks, backfills and backups
+
+These checks came later, and were tried in runs of 30 s. The first three faults were in one binary.
+
+| Fault | Failing runs | Caught by |
+|---|---|---|
+| A leader does not remember committed read locks | 2 of 2 | `read_lock`, 23 and 37 times |
+| Each step of a backfill omits its first row | 2 of 2 | `queue_totals` |
+| A backup reads at its first snapshot, not its second | 2 of 2 | `restored_read` |
+| A restore imports no notification | 2 of 2 | `restored_views`; `restored_queue_totals` in one run |
+
+A backfill of the existing tables would have shown little: their rows change every few seconds, which repairs a missed one. Hence the items, which are written once.
+
+The first version took the backup through the cluster's gateway. Its pin outlives the backup by a minute, so garbage collection stood still for the second half of the faults, and a seed took up to 134 s. With a gateway that stops after the backup, seeds took 78 to 81 s on a machine with a load average above 100, and one of the earlier harness took 86 s. The restore and its checks take about 2 s, beside the faults.
+
 ## Campaigns
 
 | Schedule | Seeds of 60 s | Failed |

@@ -95,14 +95,19 @@ func writeBackup(ctx context.Context, connection *connection, outputDirectory st
 	if err := run.copyRanges(ctx, "rows", second.Cursors, second.Snapshot); err != nil {
 		return nil, err
 	}
+	// The chunks lack the notifications of an observer that was removed meanwhile.
+	last, err := callGateway(ctx, connection, connection.gateway.BeginBackup)
+	if err != nil {
+		return nil, err
+	}
 	// The first pass has the notifications of a backfill only if that had written them
-	// all. A restore starts any other again.
-	for index, observer := range second.Observers {
+	// all. A restore starts any other again, and its oracle starts above the snapshot.
+	for index, observer := range last.Observers {
 		if observer.BackfillTimestamp != 0 && !slices.Contains(first.Observers, observer) {
-			second.Observers[index].IsBackfilling = true
+			last.Observers[index].IsBackfilling, last.Observers[index].BackfillTimestamp = true, min(observer.BackfillTimestamp, second.Snapshot)
 		}
 	}
-	return run.writer.Finish(second.Snapshot, second.SchemaVersion, second.Observers)
+	return run.writer.Finish(second.Snapshot, second.SchemaVersion, last.Observers)
 }
 
 // copyRanges writes one pass, as a file for each range.

@@ -192,7 +192,7 @@ func TestRestoreKeepsNotificationsThatWerePendingAtTheSnapshot(t *testing.T) {
 
 	var beginCount atomic.Int32
 	proxy := source.interceptRequests(t, "/v1/backup/begin", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		if beginCount.Add(1) == 1 {
+		if beginCount.Add(1) != 2 {
 			forward.ServeHTTP(response, request)
 			return
 		}
@@ -229,6 +229,44 @@ func TestRestoreKeepsNotificationsThatWerePendingAtTheSnapshot(t *testing.T) {
 		}
 	}
 	require.Equal(t, expected, readTable(t, target.takeSnapshot(t), "runs"))
+}
+
+// A shard adds no notification to its chunks for an observer that it no longer has.
+func TestBackupFollowsRegistrationsThatChangeAfterItsSnapshot(t *testing.T) {
+	t.Parallel()
+	// The source's timestamps are ahead of the target's clock.
+	var clockOffset atomic.Int64
+	clockOffset.Store(int64(time.Hour))
+	source := startSystem(t, clustertest.Options{Clock: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }})
+	removed, replaced := newCountingObserver("removed", false), newCountingObserver("replaced", false)
+	require.NoError(t, observer.Register(t.Context(), source.client, removed, replaced))
+	replaced.Backfill = true
+	var beginCount atomic.Int32
+	proxy := source.interceptRequests(t, "/v1/backup/begin", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if beginCount.Add(1) != 2 {
+			forward.ServeHTTP(response, request)
+			return
+		}
+		source.writeCells(t, func(transaction client.ReadWriter) {
+			transaction.Set(client.Key{Table: "events", Row: "row", Column: "e"}, nil)
+		})
+		recorder := httptest.NewRecorder()
+		forward.ServeHTTP(recorder, request)
+		require.NoError(t, observer.Unregister(t.Context(), source.client, removed, replaced))
+		clockOffset.Add(int64(time.Minute))
+		require.NoError(t, observer.Register(t.Context(), source.client, replaced))
+		_, _ = io.Copy(response, recorder.Body)
+	})
+	directory, result := proxy.writeBackup(t)
+
+	target := startSystem(t, clustertest.Options{})
+	target.requireSuccess(t, "restore", "--input-dir", directory)
+	subscriptions, err := target.client.ListSubscriptions(t.Context())
+	require.NoError(t, err)
+	require.Len(t, subscriptions, 2, "the link index's observer and the replaced one")
+	require.Equal(t, result.Snapshot, subscriptions[1].BackfillTimestamp, "a run clears no notification above its start timestamp")
+	target.runObservers(t, replaced)
+	require.Equal(t, map[string]string{"counter " + client.Key{Table: "runs", Row: "row", Column: "replaced"}.String(): "[1]"}, readTable(t, target.takeSnapshot(t), "runs"))
 }
 
 // The backup outlasts the retention while a counter is rolled up, which is hazard T15.

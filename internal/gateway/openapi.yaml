@@ -373,9 +373,9 @@ paths:
       security: [{token: [admin]}]
       summary: Pin a snapshot and cut all tables into ranges
       description: |
-        A backup calls this twice. It reads every range of the first response with that
+        A backup calls this three times. It reads every range of the first response with that
         response's snapshot as `since`. It then calls again, and reads every range with the
-        same `since` and the new `snapshot`.
+        same `since` and the new `snapshot`. It keeps the observers of the third response.
       parameters:
         - $ref: "#/components/parameters/timeout"
       responses:
