@@ -70,7 +70,7 @@ present engine are in [guard-removal-engine.md](guard-removal-engine.md).
 | Locks hold back the stable timestamp | `store/stable.go` | `TestLockedDeltaHoldsBackStableTimestampAndRollups` | 9 |
 | A lock's bound includes the published stable timestamp | `store/prewrite.go` | `TestLateLockIsBoundedByPublishedStableTimestamp` | 1 |
 | A commit must be above its lock's bound | `store/decide.go` | `TestLateLockIsBoundedByPublishedStableTimestamp` | 0 |
-| A rollup stops at the stable timestamp | `store/maintenance.go` | `TestLockedDeltaHoldsBackStableTimestampAndRollups` | 0 |
+| A rollup stops at the stable timestamp | `store/rollup.go` | `TestLockedDeltaHoldsBackStableTimestampAndRollups` | 0 |
 | A waiting request does not block its stream | `store/server.go` | `TestBlockedRequestsDelayNoOtherCommit` | 10 |
 
 ### Garbage collection

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,32 @@ func TestLockThatFollowsTheStartOfARestoreInTheLogHasNoEffect(t *testing.T) {
 	require.NoError(t, a.applyRestoreStep(&pb.RestoreState{Phase: pb.RestoreState_CLOSED, BackupId: "backup"}))
 	applyLock(2)
 	require.Len(t, a.writer.Locks, 1)
+}
+
+// Scans of the metadata continue during a restore, at stable timestamps above that of the import.
+func TestScanAfterRestoreFindsImportedRowAmongDeletedOnes(t *testing.T) {
+	const deletedRowCount = 3000
+	f := startFixture(t)
+	applyStep := func(phase pb.RestoreState_Phase) {
+		f.applyCommand("a", &pb.Command{Effect: &pb.Command_Restore{Restore: &pb.RestoreState{Phase: phase, BackupId: "backup", Timestamp: f.lastTimestamp + 1}}})
+	}
+	r := f.getReplica("a")
+	scanCells := func() (cells []*pb.Cell) {
+		stable := f.lastTimestamp + 2
+		require.NoError(t, newLeader(r, 1).readEngine(nil, mvcc.MaxRow, stable, func(reader *mvcc.Reader) {
+			cells, _ = reader.Scan(mvcc.ScanOptions{Family: mvcc.FamilyCell, Timestamp: stable, MaxCells: 10, MaxBytes: maxResponseBytes, Gaps: &r.gaps, StableTimestamp: stable})
+		}))
+		return cells
+	}
+	for index := range deletedRowCount {
+		f.applyCommand("a", f.newCommit(fmt.Sprintf("%04d", index), mvcc.OperationDelete, ""))
+	}
+	applyStep(pb.RestoreState_CLOSED)
+	applyStep(pb.RestoreState_IMPORTING)
+	require.Empty(t, scanCells())
+
+	imported := mvcc.Batch{}.Append(nil, []byte("1500"), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(testColumn), Value: []byte("x")}))
+	f.applyCommand("a", &pb.Command{Effect: &pb.Command_Import{Import: &pb.ImportCommand{BackupId: "backup", Chunk: &pb.BackupChunk{Cells: imported}}}})
+	applyStep(pb.RestoreState_FINISHED)
+	require.Len(t, scanCells(), 1)
 }

@@ -40,6 +40,8 @@ type fixture struct {
 	areResolversEnabled atomic.Bool
 	// checkCount counts the answers that resolvers have received.
 	checkCount atomic.Int64
+	// interceptCheck, if set, gets the requests of resolvers until they are enabled.
+	interceptCheck atomic.Pointer[requestInterceptor]
 }
 
 func startFixture(t *testing.T, options clustertest.Options) *fixture {
@@ -70,6 +72,8 @@ func (f *fixture) interceptResolver(request *pb.Request) responseInterceptor {
 		return nil
 	case f.areResolversEnabled.Load():
 		return func(*pb.Response) { f.checkCount.Add(1) }
+	case f.interceptCheck.Load() != nil:
+		return (*f.interceptCheck.Load())(request)
 	default:
 		// The store answers a request without a body with a final failure.
 		request.Body = nil

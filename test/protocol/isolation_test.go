@@ -61,10 +61,10 @@ func TestQuarantinedRowIsShownByWaitAndCuredByNewVersion(t *testing.T) {
 	f.setCells("valid", "t:z")
 	f.waitUntil("another row is processed", func() bool { return f.getSum("runs:z") == 1 })
 
-	// The cure is a secondary that stays locked until Wait has asked twice.
-	cure := f.beginRaw("p:a")
-	cure.prewriteEach(newSet("p:a", "x"), newSet("t:m", "valid"))
-	cure.commitPrimary()
+	// The correction is a secondary that stays locked until Wait has asked twice.
+	correction := f.beginRaw("p:a")
+	correction.prewriteEach(newSet("p:a", "x"), newSet("t:m", "valid"))
+	correction.commitPrimary()
 	var pollCount atomic.Int64
 	waitingClient := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
 		if request.GetProgress() != nil && pollCount.Add(1) == 2 {
@@ -72,7 +72,7 @@ func TestQuarantinedRowIsShownByWaitAndCuredByNewVersion(t *testing.T) {
 		}
 		return nil
 	}))
-	watermark, err = observer.Wait(f.ctx, waitingClient, strict, client.Timestamp(cure.commitTimestamp))
+	watermark, err = observer.Wait(f.ctx, waitingClient, strict, client.Timestamp(correction.commitTimestamp))
 	require.NoError(t, err)
 	require.Empty(t, watermark.BlockedRows)
 	require.EqualValues(t, 1, f.getSum("runs:m"))
