@@ -94,7 +94,8 @@ func (p ChangePage) All() iter.Seq2[[]byte, *Change] {
 				if hasChange && !yield(row, change) {
 					return
 				}
-				if hasChange = true; !isSameColumn {
+				hasChange = true
+				if !isSameColumn {
 					change.Column = string(mutation.Column)
 				}
 				if mutation.WritesCell() {

@@ -112,7 +112,8 @@ func visitChangePages(ctx context.Context, router *routing.Router, start, end []
 			continue
 		}
 		piece := <-answered
-		if piece.isDone = true; piece.err != nil {
+		piece.isDone = true
+		if piece.err != nil {
 			return piece.err
 		}
 		pieces = slices.Insert(pieces, slices.Index(pieces, piece)+1, piece.listRemainingPieces()...)

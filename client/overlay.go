@@ -36,7 +36,8 @@ func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
 	default:
 		cell.Value = bytes.Clone(mutation.Value)
 	}
-	if cell.Timestamp = uncommittedTimestamp; !exists {
+	cell.Timestamp = uncommittedTimestamp
+	if !exists {
 		cell.Value, cell.Timestamp, cell.OriginalTimestamp = nil, 0, 0
 	}
 }

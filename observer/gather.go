@@ -97,7 +97,8 @@ func (g *gatherer) finishPolls(ctx context.Context) {
 		claims, pollCount := g.claims, g.pollCount
 		g.claims = nil
 		g.mutex.Unlock()
-		if g.startRound(ctx, claims); pollCount == 0 {
+		g.startRound(ctx, claims)
+		if pollCount == 0 {
 			return
 		}
 		<-g.signal
@@ -165,7 +166,8 @@ func (g *gatherer) startClaims(ctx context.Context) {
 		// Twice a store's share of a batch leaves room for its rate to vary, and bounds
 		// a round at about three batches however large the backlog is.
 		limit := 2*g.maxBatchRows*(s.claimedCount+s.remainingCount)/max(totalDemand, 1) + g.maxBatchRows/len(g.sources) + 1
-		if s.isPolling = true; s.claimedCount > 0 {
+		s.isPolling = true
+		if s.claimedCount > 0 {
 			g.awaited[s] = struct{}{}
 		}
 		g.pollCount++

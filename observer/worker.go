@@ -81,7 +81,8 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 	}
 	gatherers := make([]*gatherer, len(observers))
 	for index, observer := range observers {
-		if gatherers[index] = newGatherer(w, observer); options.Metrics != nil {
+		gatherers[index] = newGatherer(w, observer)
+		if options.Metrics != nil {
 			if err := options.Metrics.Register(gatherers[index].metrics); err != nil {
 				return fmt.Errorf("register the metrics of observer %q: %w", observer.Name, err)
 			}

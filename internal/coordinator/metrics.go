@@ -70,7 +70,8 @@ func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underRep
 			if member.IsLearner {
 				continue
 			}
-			if voterCount++; isUp[member.NodeId] {
+			voterCount++
+			if isUp[member.NodeId] {
 				upVoterCount++
 			}
 		}

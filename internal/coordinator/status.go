@@ -32,7 +32,8 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 	for _, store := range l.replica.getDirectory().GetStores() {
 		status := &pb.StoreStatus{Store: store, State: storeStateNames[l.getStoreState(store)]}
 		if store.IsLost {
-			if status.State = "lost"; !hasReplicas[store.NodeId] {
+			status.State = "lost"
+			if !hasReplicas[store.NodeId] {
 				continue
 			}
 		}

@@ -91,7 +91,8 @@ func (h *mergingHeap) advanceFirst() {
 		return
 	}
 	if h.second == 0 {
-		if h.second = 1; len(items) > 2 && h.isLess(items[2].entry, items[1].entry) {
+		h.second = 1
+		if len(items) > 2 && h.isLess(items[2].entry, items[1].entry) {
 			h.second = 2
 		}
 	}

@@ -86,7 +86,8 @@ func (it *Iterator) filterByTimestamp(items []heapItem) []heapItem {
 	kept := items[:0]
 	for _, item := range items {
 		filtered := &intervalCursor{cursor: item.cursor, entry: item.entry, schema: it.schema, interval: it.options.getInterval()}
-		if item.cursor = filtered; filtered.skipOmittedKeys() {
+		item.cursor = filtered
+		if filtered.skipOmittedKeys() {
 			kept = append(kept, item)
 		}
 	}

@@ -98,7 +98,8 @@ func (it *Iterator) SeekInGroup(key []byte) bool {
 }
 
 func (it *Iterator) seek(target seekTarget) bool {
-	if it.target = target; bytes.Compare(target.key, it.options.Lower) < 0 {
+	it.target = target
+	if bytes.Compare(target.key, it.options.Lower) < 0 {
 		it.target.key = it.options.Lower
 	}
 	items := slices.Grow(it.heap.items[:0], len(it.memoryCursors)+len(it.fileCursors))

@@ -181,7 +181,8 @@ type memoryCursor struct {
 }
 
 func (c *memoryCursor) seek(target *seekTarget) bool {
-	if c.locations = c.run.locations; target.group != nil {
+	c.locations = c.run.locations
+	if target.group != nil {
 		c.locations = c.run.groups.narrow(c, target)
 	}
 	c.index = sort.Search(len(c.locations), func(index int) bool { return bytes.Compare(c.table.getKey(c.locations[index]), target.key) >= 0 }) - 1

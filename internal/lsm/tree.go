@@ -74,7 +74,8 @@ func (t *Tree) ExpectReads(isExpected bool) {
 	if isExpected == t.expectsReads {
 		return
 	}
-	if t.builder.fanIn = unreadFanIn; isExpected {
+	t.builder.fanIn = unreadFanIn
+	if isExpected {
 		t.builder.fanIn = readFanIn
 	}
 	t.mutex.Lock()

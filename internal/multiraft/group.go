@@ -219,7 +219,8 @@ func (g *Group) markChanged() {
 
 func (g *Group) tick() {
 	g.markChanged()
-	if g.leaderlessTicks++; g.GetLeaderNodeID() != 0 {
+	g.leaderlessTicks++
+	if g.GetLeaderNodeID() != 0 {
 		g.leaderlessTicks = 0
 	}
 	if !g.isCaughtUp() {

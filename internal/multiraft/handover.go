@@ -49,7 +49,8 @@ func (g *Group) chooseSuccessor(isExcluded map[uint64]bool) (nodeID uint64, hasN
 		if member.IsLearner || isExcluded[member.NodeId] || !g.isActive(member.ReplicaId) {
 			continue
 		}
-		if candidateCount++; slices.Contains(caughtUp, member.ReplicaId) {
+		candidateCount++
+		if slices.Contains(caughtUp, member.ReplicaId) {
 			nodeIDs = append(nodeIDs, member.NodeId)
 		}
 	}

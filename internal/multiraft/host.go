@@ -147,7 +147,8 @@ func (h *Host) runEventLoop() {
 			h.recordDelay(time.Since(tickTime))
 			h.tickCount++
 			for _, group := range h.groups {
-				if group.updateKeptUp(); !group.skipTick() {
+				group.updateKeptUp()
+				if !group.skipTick() {
 					group.tick()
 				}
 			}

@@ -108,7 +108,8 @@ func (g *Group) addProbeEntries(isHeartbeat bool) {
 	}
 	followers := l.followers
 	if l.probedReads.roundID == roundID {
-		if l.probedReads.index = l.commitIndex; !isHeartbeat {
+		l.probedReads.index = l.commitIndex
+		if !isHeartbeat {
 			followers = g.chooseQuorum()
 		}
 	}
@@ -127,7 +128,8 @@ func (g *Group) chooseQuorum() []follower {
 	getRank := func(f follower) (rank int) {
 		isResponsive := f.peer.answeredRoundID >= f.peer.probedRoundID && g.isActive(f.replicaID)
 		for _, isPreferred := range [...]bool{f.isVoter, isResponsive, f.peer.probe != nil} {
-			if rank <<= 1; isPreferred {
+			rank <<= 1
+			if isPreferred {
 				rank++
 			}
 		}

@@ -74,7 +74,8 @@ func (g *Group) readRegisteredTerm(round *recoveryRound) {
 	}
 	round.hasAskedRegistry = true
 	g.host.registrations.Push(registration{group: g, onDone: func(registeredTerm uint64) {
-		if round.registeredTerm = registeredTerm; g.recovery == round {
+		round.registeredTerm = registeredTerm
+		if g.recovery == round {
 			g.finishRecoveryIfComplete()
 		}
 	}})

@@ -107,7 +107,8 @@ func (h *Host) writeUpdates(updates []raftlog.Update, mustSync bool) error {
 	if mustSync {
 		h.syncDurations.Observe(duration.Seconds())
 	}
-	if h.recordDelay(duration); duration >= slowWriteDuration {
+	h.recordDelay(duration)
+	if duration >= slowWriteDuration {
 		h.config.Logger.Warn("log write was slow", "duration", duration)
 	}
 	h.writeStart.Store(nil)

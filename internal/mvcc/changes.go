@@ -45,7 +45,8 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []
 	}
 	buffer := changeBufferPool.Get().(*Batch)
 	*buffer, resumeRow, splitRows = r.appendChanges((*buffer)[:0], options)
-	if changes = slices.Clone(*buffer); cap(*buffer) <= maxPooledChangeBytes {
+	changes = slices.Clone(*buffer)
+	if cap(*buffer) <= maxPooledChangeBytes {
 		changeBufferPool.Put(buffer)
 	}
 	return changes, resumeRow, splitRows

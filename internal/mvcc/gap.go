@@ -191,7 +191,8 @@ func (s *gapScan) findChangedRow(current *gap, rowPrefix []byte) []byte {
 // endEmptyRows is called when the row at upper has a cell, and when the scan ends there.
 func (s *gapScan) endEmptyRows(upper []byte) {
 	lower, lastTimestamp := s.emptyFrom, min(s.options.Timestamp, s.options.StableTimestamp)
-	if s.emptyFrom = nil; lower == nil || s.options.Gaps == nil || lastTimestamp == 0 {
+	s.emptyFrom = nil
+	if lower == nil || s.options.Gaps == nil || lastTimestamp == 0 {
 		return
 	}
 	// A gap that is still empty gets a newer timestamp, so that the search for changes

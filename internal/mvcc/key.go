@@ -119,7 +119,8 @@ func (k Keyspace) appendRow(key, row []byte) []byte {
 func appendEscaped(key, text []byte) []byte {
 	for {
 		index := findEscapedByte(text)
-		if key = append(key, text[:index]...); index == len(text) {
+		key = append(key, text[:index]...)
+		if index == len(text) {
 			return append(key, 0)
 		}
 		key, text = append(key, 1, text[index]+1), text[index+1:]

@@ -78,7 +78,8 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 		if attempt.err == nil {
 			piece.route.recordSuccess()
 			next, handleError := call.handleResponse(piece.low, piece.high, attempt.response)
-			if err = cmp.Or(err, handleError); handleError != nil || next == piece.high {
+			err = cmp.Or(err, handleError)
+			if handleError != nil || next == piece.high {
 				continue
 			}
 			piece.low, failed = next, nil

@@ -78,7 +78,8 @@ type exchange struct {
 }
 
 func (e *exchange) finish(response *pb.Response, err error) {
-	if e.response, e.err = response, err; response.GetFailure() != nil {
+	e.response, e.err = response, err
+	if response.GetFailure() != nil {
 		e.response, e.err = nil, response.Failure
 	}
 	e.done <- e
@@ -167,7 +168,8 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 		for requests := s.requests.Take(); len(requests) > 0; {
 			count := queue.CountPrefix(requests, rpc.MaxBatchBytes, (*pb.Request).SizeVT)
 			batch := c.dropAbandonedRequests(s, requests[:count])
-			if requests = requests[count:]; len(batch) == 0 {
+			requests = requests[count:]
+			if len(batch) == 0 {
 				continue
 			}
 			s.uploadedBytes.Store(int64(max(batch[0].SizeVT(), rpc.MaxBatchBytes)))

@@ -68,7 +68,8 @@ func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneInde
 			}
 		}
 		if waiters := slices.Clone(b.waiters.Take()); len(waiters) > 0 {
-			if startTime, interval = time.Now(), b.minInterval; len(waiters) >= busyWaiterCount {
+			startTime, interval = time.Now(), b.minInterval
+			if len(waiters) >= busyWaiterCount {
 				interval = max(interval, busyBatchInterval)
 			}
 			batches[idleIndexes[len(idleIndexes)-1]] <- waiters

@@ -95,7 +95,8 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		leaderLoad += report.Load
 		state := l.replica.state.Load()
 		request.LastTimestamp = max(request.LastTimestamp, state.MaxTimestamp, state.Fence)
-		if reported[l.shard.Id] = previous; previous == nil || isWorthReporting(previous, report) {
+		reported[l.shard.Id] = previous
+		if previous == nil || isWorthReporting(previous, report) {
 			reported[l.shard.Id], request.Reports = report, append(request.Reports, report)
 		}
 	}
@@ -105,7 +106,8 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if h.reported = reported; response.Term != h.coordinatorTerm || response.Generation != request.Generation {
+	h.reported = reported
+	if response.Term != h.coordinatorTerm || response.Generation != request.Generation {
 		h.coordinatorTerm, h.reported = response.Term, nil
 	}
 	if err := cmp.Or(h.JoinCluster(response.ClusterId), h.RaiseGeneration(response.Generation)); err != nil {
@@ -127,7 +129,8 @@ func (h *heartbeater) listLeaderlessRows() (rows [][]byte) {
 		if !isKnown {
 			since = now
 		}
-		if leaderlessSince[r] = since; now.Sub(since) >= leaderlessTimeout {
+		leaderlessSince[r] = since
+		if now.Sub(since) >= leaderlessTimeout {
 			rows = append(rows, r.getShard().Start)
 		}
 	}

@@ -124,7 +124,8 @@ func (x *lockIndex) add(held *heldLock) {
 
 func (x *lockIndex) remove(held *heldLock) {
 	others := slices.DeleteFunc(x.byTransaction[held.StartTimestamp], func(other *heldLock) bool { return other == held })
-	if x.byTransaction[held.StartTimestamp] = others; len(others) == 0 {
+	x.byTransaction[held.StartTimestamp] = others
+	if len(others) == 0 {
 		delete(x.byTransaction, held.StartTimestamp)
 	}
 	x.byCell.remove(held.writtenCells)

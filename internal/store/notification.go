@@ -161,11 +161,13 @@ func (q *notificationQueue) finish(claimID uint64, result *pb.NotifiedRow, clear
 func (q *notificationQueue) expire(now time.Time) {
 	for c, rows := range q.claimed {
 		rows = slices.DeleteFunc(rows, func(row *notifiedRow) bool { return row.claim != c })
-		if q.claimed[c] = rows; len(rows) > 0 && !c.isExpired(now) {
+		q.claimed[c] = rows
+		if len(rows) > 0 && !c.isExpired(now) {
 			continue
 		}
 		for _, row := range rows {
-			if row.claim = nil; row.blockage == nil {
+			row.claim = nil
+			if row.blockage == nil {
 				q.enqueue(row, row.queuedAt)
 			}
 		}
@@ -174,7 +176,8 @@ func (q *notificationQueue) expire(now time.Time) {
 	if _, isRetrying := q.claimed[q.retryClaim]; isRetrying {
 		return
 	}
-	if q.retryClaim = nil; len(q.due) == 0 {
+	q.retryClaim = nil
+	if len(q.due) == 0 {
 		for row := range q.blocked {
 			if row.claim == nil && !now.Before(row.blockage.retryAt) {
 				q.due = append(q.due, row)

@@ -61,7 +61,8 @@ func (q *notificationQueue) fillProgress(start, end string, response *pb.Progres
 			response.Backlog++
 			continue
 		}
-		if response.BlockedCount++; isQuarantined {
+		response.BlockedCount++
+		if isQuarantined {
 			response.QuarantinedCount++
 		}
 		response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{

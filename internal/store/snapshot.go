@@ -135,7 +135,8 @@ func (sink *snapshotSink) WriteChunk(chunk []byte) error {
 func (sink *snapshotSink) Install() error {
 	s := sink.store
 	runs, err := sink.writer.Finish(getDataSpan(sink.checkpoint.State.Shard))
-	if sink.writer = nil; err != nil {
+	sink.writer = nil
+	if err != nil {
 		return s.checkEngineError(err)
 	}
 	defer runs.Release()

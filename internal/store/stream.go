@@ -184,7 +184,8 @@ func (l *leader) runGets(calls []call) {
 
 // start runs the call on a goroutine of its own. l is the result of findLeader.
 func (c call) start(l *leader) {
-	if c.isShared = false; c.confirm == nil {
+	c.isShared = false
+	if c.confirm == nil {
 		c.confirm = l.confirm
 	}
 	c.tasks.Go(func() { c.run(l) })

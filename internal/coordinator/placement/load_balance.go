@@ -82,7 +82,8 @@ func (p *planner) planLoadBalance() {
 	slices.SortStableFunc(candidates, func(x, y *shardView) int { return cmp.Compare(y.Load, x.Load) })
 	b := loadBalancer{planner: p}
 	for _, store := range p.liveStores {
-		if b.meanLoad += p.stores[store].heavyLoad / float64(len(p.liveStores)); !p.stores[store].isSlow {
+		b.meanLoad += p.stores[store].heavyLoad / float64(len(p.liveStores))
+		if !p.stores[store].isSlow {
 			b.targets = append(b.targets, store)
 		}
 	}
