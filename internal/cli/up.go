@@ -28,8 +28,9 @@ processes on loopback ports. A process that exits is restarted. SIGINT or SIGTER
 stops all of them.
 
 Run again, the command reopens D. --stores, --replicas and --base-port then default
-to their values in the last run. While the cluster serves, D/cluster.json lists its
-endpoint and processes. The logs are in D/logs.`,
+to their values in the last run, and --tls stays on for as long as D/tls exists.
+While the cluster serves, D/cluster.json lists its endpoint and processes. The logs
+are in D/logs.`,
 		Example: "  cutwater up --data-dir data\n  cutwater up --data-dir data --stores 5 --base-port 9000 --memory 1GiB",
 		Args:    requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -157,6 +157,16 @@ func newConfigIn(t *testing.T, dataDirectory string) launcher.Config {
 	return config
 }
 
+func TestReopenedClusterKeepsTLS(t *testing.T) {
+	config := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1, EnableTLS: true})
+	first := startCluster(t, config)
+	require.NoError(t, first.Stop())
+	config.EnableTLS = false
+	second := startCluster(t, config)
+	require.Equal(t, fmt.Sprintf("https://127.0.0.1:%d", config.BasePort), second.Endpoint())
+	require.Equal(t, first.GetCredentials(), second.GetCredentials())
+}
+
 func TestKilledNodesAreRestarted(t *testing.T) {
 	config := newConfig(t, launcher.Config{WorkerCount: 1})
 	cluster := startCluster(t, config)

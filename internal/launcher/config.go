@@ -73,7 +73,7 @@ type Config struct {
 	// EnableDebug makes every node serve net/http/pprof at its Process.MonitorAddress.
 	EnableDebug bool
 	// EnableTLS runs the cluster with TLS and tokens, which Start creates in
-	// DataDirectory/tls if they are missing.
+	// DataDirectory/tls if they are missing. It is implied if that directory exists.
 	EnableTLS bool
 	// LogLevel is the minimum level of the logs of the nodes.
 	LogLevel slog.Level

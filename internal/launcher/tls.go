@@ -1,7 +1,10 @@
 package launcher
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -18,11 +21,13 @@ func (c *Config) getTLSPath(elements ...string) string {
 }
 
 // prepareTLS creates the missing certificates and tokens, and returns the credentials
-// of an administrator. They are zero without EnableTLS.
+// of an administrator. They are zero without TLS. It sets EnableTLS if an earlier run
+// has left certificates, so that a restart does not drop authentication.
 func prepareTLS(config *Config) (api.Credentials, error) {
-	if !config.EnableTLS {
+	if _, err := os.Lstat(filepath.Join(config.DataDirectory, tlsDirectoryName)); !config.EnableTLS && errors.Is(err, fs.ErrNotExist) {
 		return api.Credentials{}, nil
 	}
+	config.EnableTLS = true
 	if _, err := security.CreateFiles(config.getTLSPath(), nil); err != nil {
 		return api.Credentials{}, fmt.Errorf("create certificates: %w", err)
 	}
