@@ -108,7 +108,8 @@ type ReplicaMismatch struct {
 }
 
 // CompareReplicas makes every replica of every shard hash its data, and returns
-// the shards whose replicas differ. It fails if a replica cannot be reached.
+// the shards whose replicas differ. It fails with ErrUnavailable if a replica cannot
+// be reached.
 func (c *Client) CompareReplicas(ctx context.Context) ([]ReplicaMismatch, error) {
 	var mismatches []ReplicaMismatch
 	for start := []byte{}; bytes.Compare(start, mvcc.MaxRow) < 0; {
@@ -160,6 +161,9 @@ func (c *Client) collectChecksums(ctx context.Context, row []byte) (*pb.ShardDes
 			indexes[response.GetChecksumIndex()] = true
 			if checksums[name] = fmt.Sprintf("%x", response.GetChecksum()); callError != nil {
 				err = fmt.Errorf("checksum of shard %d on store %q: %s", started.Shard.Id, name, callError.Error())
+				if _, hasResponded := errors.AsType[*pb.Failure](callError); !hasResponded {
+					err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+				}
 			}
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -65,4 +66,14 @@ func TestRepeatedChecksumCommandReportsNoMismatch(t *testing.T) {
 	restartWithDisk(store, store.CopyDisk())
 	f.setCell(leftRow, "second")
 	f.workload.verifyReplicas()
+}
+
+func TestComparisonWithStoppedStoreIsUnavailable(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	f.workload.verifyReplicas()
+	f.StoreNodes[2].Stop()
+	f.setCell(leftRow, "first")
+	_, err := f.client.CompareReplicas(f.ctx)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, f.StoreNodes[2].Name)
 }
