@@ -99,7 +99,7 @@ func TestDrainMovesDataAndUnknownStoresAreNamed(t *testing.T) {
 	gateway.indexLines(t, sampleLines...)
 
 	for _, commandName := range []string{"drain", "declare-lost"} {
-		require.Contains(t, gateway.runCommand(t, commandName, "missing").requireExitCode(t, exitFailure).stderr, `"missing"`)
+		require.Contains(t, gateway.runCommand(t, commandName, "missing").requireExitCode(t, exitFailure).stderr, commandName+`: no store is named "missing"`)
 	}
 
 	startStore("new")

@@ -144,7 +144,7 @@ func (s *service) runStoreCommand(ctx context.Context, incoming *request, comman
 	case isTransientError(err) || ctx.Err() != nil:
 		return nil, fmt.Errorf("store %q: %w", storeName, err)
 	default:
-		// The coordinator refused the command, for example for an unknown name.
-		return nil, newInvalidRequestError("store %q: %v", storeName, err)
+		// The coordinator refused the command, and its message names the store.
+		return nil, newInvalidRequestError("%v", err)
 	}
 }
