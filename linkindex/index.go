@@ -50,7 +50,8 @@ type metadata struct {
 
 // Open returns the link index of cluster and creates it on first use. Any number
 // of processes may call it concurrently. The first one stores its Public Suffix
-// List in the cluster, and every process computes domains from that copy.
+// List in the cluster, and every process computes domains from that copy. Run the
+// observers of the index on the same client, whose reads are how it learns of a restore.
 func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
 	x := &Index{cluster: cluster}
 	if err := x.Reload(ctx); err != nil {

@@ -27,6 +27,10 @@ func (x *Index) NewPageObserver(name string, observePages func(ctx context.Conte
 		if err != nil {
 			return err
 		}
+		// observePages may compute domains, and a restore replaces the suffix list.
+		if err := x.Refresh(ctx); err != nil {
+			return err
+		}
 		var decodeError error
 		err = observePages(ctx, transaction, func(yield func(*crawl.Change) bool) {
 			for _, cell := range cells {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
@@ -62,6 +64,7 @@ func (s testSystem) runObservers(t *testing.T, observers ...observer.Observer) {
 	defer worker.Wait()
 	defer cancel()
 	worker.Go(func() { _ = observer.Run(ctx, s.client, observer.Options{}, observers...) })
+	require.NoError(t, observer.Register(ctx, s.client, observers...))
 	for _, o := range observers {
 		_, err := observer.Wait(ctx, s.client, o, s.takeSnapshot(t).Timestamp())
 		require.NoError(t, err)
@@ -344,6 +347,16 @@ func TestRunningNodesAdoptTheRestoredSuffixList(t *testing.T) {
 	target := startSystem(t, clustertest.Options{})
 	index, err := linkindex.Open(t.Context(), target.client)
 	require.NoError(t, err)
+	// The worker of another view has an index of its own, which indexes no page.
+	viewIndex, err := linkindex.Open(t.Context(), target.client)
+	require.NoError(t, err)
+	domainKey := client.Key{Table: "view", Row: "domain", Column: "v"}
+	pageObserver := viewIndex.NewPageObserver("view", func(_ context.Context, transaction client.ReadWriter, pages iter.Seq[*crawl.Change]) error {
+		for page := range pages {
+			transaction.Set(domainKey, []byte(viewIndex.GetURLDomain(page.URL)))
+		}
+		return nil
+	})
 	otherGateway := startGatewayFor(t, target.coordinators)
 	target.requireSuccess(t, "restore", "--input-dir", directory)
 	target.runObservers(t, index.Observer())
@@ -352,4 +365,8 @@ func TestRunningNodesAdoptTheRestoredSuffixList(t *testing.T) {
 		require.Equal(t, api.DomainSummary{Domain: "user.hosting.example", Pages: 1}, summary.DomainSummary)
 		gateway.requireSuccess(t, "verify")
 	}
+	target.runObservers(t, pageObserver)
+	cell, err := target.takeSnapshot(t).Get(t.Context(), domainKey)
+	require.NoError(t, err)
+	require.Equal(t, "user.hosting.example", string(cell.Value))
 }
