@@ -60,6 +60,21 @@ func decodeRelativeSourceKey(targetKey, relative string) string {
 	return sourceKey
 }
 
+// buildCountKey returns the key of the count of target. Its row is a prefix of those of the links.
+func buildCountKey(target string) client.Key {
+	return client.Key{Table: inlinkTable, Row: encodeURLKey(target) + inlinkSeparator, Column: valueColumn}
+}
+
+func buildLinkKey(source, target string) client.Key {
+	targetKey := encodeURLKey(target)
+	marker, rest := cutRelativeSourceKey(targetKey, encodeURLKey(source))
+	return client.Key{Table: inlinkTable, Row: targetKey + inlinkSeparator + string([]byte{marker}) + rest, Column: valueColumn}
+}
+
+func appendLinkValue(value, anchor []byte, rel crawl.Rel) []byte {
+	return append(append(value, byte(rel)), anchor...)
+}
+
 // Inlink is one link, as seen from its target.
 type Inlink struct {
 	Target, Source, Anchor string
@@ -89,26 +104,25 @@ var increment, decrement = []int64{1}, []int64{-1}
 
 // addLink records a link that did not exist. sourceKey is a URL key.
 func (w *inlinkWriter) addLink(sourceKey, target string, anchor []byte, rel crawl.Rel) {
-	linkKey, countKey := w.buildKeys(sourceKey, target)
-	w.transaction.Add(countKey, increment...)
-	w.setValue(linkKey, anchor, rel)
+	w.value = appendLinkValue(w.value[:0], anchor, rel)
+	w.writeLink(sourceKey, target, increment, w.value)
 }
 
 // updateLink replaces the anchor and flags of an existing link.
 func (w *inlinkWriter) updateLink(sourceKey, target string, anchor []byte, rel crawl.Rel) {
-	linkKey, _ := w.buildKeys(sourceKey, target)
-	w.setValue(linkKey, anchor, rel|updateFlag)
+	w.value = appendLinkValue(w.value[:0], anchor, rel|updateFlag)
+	w.writeLink(sourceKey, target, nil, w.value)
 }
 
 // removeLink removes an existing link.
 func (w *inlinkWriter) removeLink(sourceKey, target string) {
-	linkKey, countKey := w.buildKeys(sourceKey, target)
-	w.transaction.Add(countKey, decrement...)
-	w.transaction.Delete(linkKey)
+	w.writeLink(sourceKey, target, decrement, nil)
 }
 
-// buildKeys returns keys that are valid until its next call. It does not keep target.
-func (w *inlinkWriter) buildKeys(sourceKey, target string) (linkKey, countKey client.Key) {
+// writeLink adds countDeltas, unless it is nil, and sets the link to value or, if that is
+// nil, deletes it. Its keys equal those of buildCountKey and buildLinkKey, but alias w.row,
+// so they go only to the transaction. It does not keep target.
+func (w *inlinkWriter) writeLink(sourceKey, target string, countDeltas []int64, value []byte) {
 	if !hasOrigin(target, w.origin) {
 		w.origin = w.origins.copyString(getOrigin(target))
 		writeURLKey(w.origins.beginString(len(w.origin)), w.origin)
@@ -116,16 +130,16 @@ func (w *inlinkWriter) buildKeys(sourceKey, target string) (linkKey, countKey cl
 		w.originKeyLength = len(w.row)
 	}
 	w.row = append(w.row[:w.originKeyLength], target[len(w.origin):]...)
-	countRowLength := len(w.row) + len(inlinkSeparator)
 	marker, rest := cutRelativeSourceKey(aliasString(w.row), sourceKey)
-	w.row = append(append(append(w.row, inlinkSeparator...), marker), rest...)
-	row := aliasString(w.row)
-	return client.Key{Table: inlinkTable, Row: row, Column: valueColumn}, client.Key{Table: inlinkTable, Row: row[:countRowLength], Column: valueColumn}
-}
-
-func (w *inlinkWriter) setValue(linkKey client.Key, anchor []byte, rel crawl.Rel) {
-	w.value = append(append(w.value[:0], byte(rel)), anchor...)
-	w.transaction.Set(linkKey, w.value)
+	if w.row = append(w.row, inlinkSeparator...); countDeltas != nil {
+		w.transaction.Add(client.Key{Table: inlinkTable, Row: aliasString(w.row), Column: valueColumn}, countDeltas...)
+	}
+	w.row = append(append(w.row, marker), rest...)
+	if key := (client.Key{Table: inlinkTable, Row: aliasString(w.row), Column: valueColumn}); value != nil {
+		w.transaction.Set(key, value)
+	} else {
+		w.transaction.Delete(key)
+	}
 }
 
 // CountInlinks returns the number of links to each of targets, normalized URLs.
@@ -147,14 +161,13 @@ func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource 
 	if err := validateURL(target); err != nil {
 		return nil, err
 	}
-	rows := client.NewPrefixRange(inlinkTable, encodeURLKey(target)+inlinkSeparator)
+	rows := client.NewPrefixRange(inlinkTable, buildCountKey(target).Row)
 	rows.Start, rows.Limit = rows.Start+"\x00", limit
 	if afterSource != "" {
 		if err := validateURL(afterSource); err != nil {
 			return nil, err
 		}
-		after, _ := new(inlinkWriter).buildKeys(encodeURLKey(afterSource), target)
-		rows.Start = after.Row + "\x00"
+		rows.Start = buildLinkKey(afterSource, target).Row + "\x00"
 	}
 	return collectRows(scanInlinks(ctx, reader, rows))
 }
@@ -173,7 +186,7 @@ func CountAndListInlinks(ctx context.Context, reader client.Reader, target, afte
 	if err := validateURL(target); err != nil {
 		return 0, nil, err
 	}
-	rows := client.NewPrefixRange(inlinkTable, encodeURLKey(target)+inlinkSeparator)
+	rows := client.NewPrefixRange(inlinkTable, buildCountKey(target).Row)
 	rows.Column, rows.Limit = valueColumn, limit
 	counter, cells, err := reader.SumAndScan(ctx, valueColumn, rows)
 	links := make([]Inlink, len(cells))

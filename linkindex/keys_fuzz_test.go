@@ -24,7 +24,7 @@ func FuzzInlinkKeys(f *testing.F) {
 			if err != nil || target == source {
 				continue
 			}
-			linkKey, _ := writer.buildKeys(encodeURLKey(source), target)
+			linkKey, _ := requireWrittenKeys(t, &writer, source, target)
 			link, err := decoder.decodeLink(linkKey, client.Write{IsDelete: true})
 			require.NoError(t, err)
 			require.Equal(t, Inlink{Target: target, Source: source}, link)
@@ -43,7 +43,7 @@ func FuzzDecodeRow(f *testing.F) {
 			require.Equal(t, row, encodeMemberKey(contentHash, url))
 		}
 		if link, err := new(inlinkDecoder).decodeLink(client.Key{Row: row, Column: valueColumn}, client.Write{IsDelete: true}); err == nil {
-			linkKey, _ := new(inlinkWriter).buildKeys(encodeURLKey(link.Source), link.Target)
+			linkKey, _ := requireWrittenKeys(t, new(inlinkWriter), link.Source, link.Target)
 			require.Equal(t, row, linkKey.Row)
 		}
 	})

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/client"
 )
 
 // generateBytes draws short strings over alphabet, so that equal strings and
@@ -66,6 +68,29 @@ func TestURLKeysOfHostAndSubdomainsFormOneRange(t *testing.T) {
 	})
 }
 
+// keyRecorder is a transaction that keeps copies of the keys of Add and Delete.
+type keyRecorder struct {
+	client.ReadWriter
+	keys []client.Key
+}
+
+func (r *keyRecorder) Add(key client.Key, _ ...int64) { r.Delete(key) }
+
+func (r *keyRecorder) Delete(key client.Key) {
+	key.Row = strings.Clone(key.Row)
+	r.keys = append(r.keys, key)
+}
+
+// requireWrittenKeys returns the keys of a link, and requires that writer writes the same.
+func requireWrittenKeys(t require.TestingT, writer *inlinkWriter, source, target string) (linkKey, countKey client.Key) {
+	recorder := &keyRecorder{}
+	writer.transaction = recorder
+	writer.removeLink(encodeURLKey(source), target)
+	linkKey, countKey = buildLinkKey(source, target), buildCountKey(target)
+	require.Equal(t, []client.Key{countKey, linkKey}, recorder.keys)
+	return linkKey, countKey
+}
+
 func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var writer inlinkWriter
@@ -78,9 +103,8 @@ func TestInlinkRowsSortByTargetAndRoundTrip(t *testing.T) {
 			targets[0] += padding
 			sources[0] = targets[0] + rapid.StringMatching(`[a-c]{0,2}`).Draw(t, "suffix")
 		}
-		linkA, countA := writer.buildKeys(encodeURLKey(sources[0]), targets[0])
-		linkA.Row, countA.Row = strings.Clone(linkA.Row), strings.Clone(countA.Row)
-		linkB, countB := writer.buildKeys(encodeURLKey(sources[1]), targets[1])
+		linkA, countA := requireWrittenKeys(t, &writer, sources[0], targets[0])
+		linkB, countB := requireWrittenKeys(t, &writer, sources[1], targets[1])
 		require.Equal(t, encodeURLKey(targets[0])+inlinkSeparator, countA.Row)
 		require.Equal(t, encodeURLKey(targets[1])+inlinkSeparator, countB.Row)
 		if targets[0] == targets[1] {

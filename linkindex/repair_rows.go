@@ -93,7 +93,7 @@ func (r *repairRound) correctRows(ctx context.Context, transaction client.ReadWr
 		}
 		switch row.id.view {
 		case ViewInlinkCounts:
-			transaction.Add(client.Key{Table: inlinkTable, Row: encodeURLKey(row.id.key) + inlinkSeparator, Column: valueColumn}, deltas[:]...)
+			transaction.Add(buildCountKey(row.id.key), deltas[:]...)
 		case ViewClusterSizes:
 			transaction.Add(buildSizeKey(row.id.key), deltas[:]...)
 		case ViewDomains:
@@ -131,11 +131,10 @@ func (r *repairRound) correctCells(ctx context.Context, transaction client.ReadW
 
 // correctPageCells reads nothing unless the page has changed since the snapshot.
 func (r *repairRound) correctPageCells(ctx context.Context, transaction client.ReadWriter, indexed client.Cell, rows []differingRow) error {
-	inlinks, keys := inlinkWriter{transaction: transaction}, make([]client.Key, len(rows))
+	keys := make([]client.Key, len(rows))
 	for index, row := range rows {
 		if row.id.view == ViewInlinks {
-			keys[index], _ = inlinks.buildKeys(encodeURLKey(row.id.subkey), row.id.key)
-			keys[index].Row = strings.Clone(keys[index].Row)
+			keys[index] = buildLinkKey(row.id.subkey, row.id.key)
 		} else {
 			keys[index] = buildMemberKey(row.id.key, row.id.subkey)
 		}
@@ -167,9 +166,9 @@ func (r *repairRound) correctPageCells(ctx context.Context, transaction client.R
 		case row.id.view == ViewClusterMembers:
 			transaction.Set(key, nil)
 		case isStored:
-			inlinks.setValue(key, []byte(expected.anchor), rel|updateFlag)
+			transaction.Set(key, appendLinkValue(nil, []byte(expected.anchor), rel|updateFlag))
 		default:
-			inlinks.setValue(key, []byte(expected.anchor), rel)
+			transaction.Set(key, appendLinkValue(nil, []byte(expected.anchor), rel))
 		}
 	}
 	return nil

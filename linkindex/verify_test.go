@@ -25,7 +25,7 @@ func newIndexedFixture(t *testing.T) *fixture {
 }
 
 func buildInlinkKeys(source, target string) (linkKey, countKey client.Key) {
-	return new(inlinkWriter).buildKeys(encodeURLKey(source), target)
+	return buildLinkKey(source, target), buildCountKey(target)
 }
 
 // corruption changes one cell or counter. Applying it a second time with isUndo
