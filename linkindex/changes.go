@@ -34,8 +34,21 @@ type LinkChange struct {
 	Rel                    crawl.Rel
 }
 
-// ChangeQuery selects changes to the views. A view whose handler is nil is not read.
+// ChangeViews is a set of views, each named after its field of ChangeHandlers.
+type ChangeViews uint8
+
+// The views of a ChangeQuery.
+const (
+	LinkChanges ChangeViews = 1 << iota
+	CountChanges
+	ClusterChanges
+	DomainChanges
+	PageChanges
+)
+
+// ChangeQuery selects changes to the views.
 type ChangeQuery struct {
+	Views ChangeViews
 	// Domain, a result of Index.GetDomain, or URLPrefix, a normalized URL, restricts
 	// links and counts by their target and pages by their URL. Neither applies to
 	// clusters, and only Domain applies to domains.
@@ -43,10 +56,11 @@ type ChangeQuery struct {
 	// ReadsTotals passes the new totals to OnCount and OnDomain, at the cost of one
 	// point read each. Otherwise they are zero.
 	ReadsTotals bool
-	ChangeHandlers
 }
 
-// ChangeHandlers receive the changes to each view.
+func (q *ChangeQuery) hasView(views ChangeViews) bool { return q.Views&views != 0 }
+
+// ChangeHandlers receive the changes. Each view of the query must have a handler.
 type ChangeHandlers struct {
 	// The arguments of OnLink and OnCount are valid only during the call, and must not be modified.
 	OnLink  func(*LinkChange) error
@@ -64,9 +78,9 @@ func (q *ChangeQuery) Validate() error {
 	switch {
 	case q.Domain != "" && q.URLPrefix != "":
 		return fmt.Errorf("%w: a domain and a URL prefix exclude each other", ErrInvalidFilter)
-	case q.OnCluster != nil && q.Domain+q.URLPrefix != "":
+	case q.hasView(ClusterChanges) && q.Domain+q.URLPrefix != "":
 		return fmt.Errorf("%w: clusters cannot be filtered by domain or URL prefix", ErrInvalidFilter)
-	case q.OnDomain != nil && q.URLPrefix != "":
+	case q.hasView(DomainChanges) && q.URLPrefix != "":
 		return fmt.Errorf("%w: domains cannot be filtered by URL prefix", ErrInvalidFilter)
 	case q.URLPrefix != "":
 		return validateURL(q.URLPrefix)
@@ -75,14 +89,14 @@ func (q *ChangeQuery) Validate() error {
 	}
 }
 
-// VisitChanges calls the handlers of query with the net changes that turn the views at
+// VisitChanges calls handlers with the net changes that turn the views at
 // since into those of snapshot, at most once for each row. The calls and their order
 // depend only on the arguments. It returns the first error, and holds a bounded
 // number of changes in memory.
-func (x *Index) VisitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) error {
+func (x *Index) VisitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery, handlers ChangeHandlers) error {
 	for part, err := range x.SplitChanges(ctx, snapshot, since, query) {
 		if err == nil {
-			err = part(ctx, query.ChangeHandlers)
+			err = part(ctx, handlers)
 		}
 		if err != nil {
 			return err
@@ -91,12 +105,11 @@ func (x *Index) VisitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 	return nil
 }
 
-// ChangePart passes some consecutive changes to handlers, which must include one for
-// each view of the query.
+// ChangePart passes some consecutive changes to handlers.
 type ChangePart func(ctx context.Context, handlers ChangeHandlers) error
 
-// SplitChanges is VisitChanges in parts that may run concurrently. The handlers of query
-// only select the views. The sequence ends after yielding an error.
+// SplitChanges is VisitChanges in parts that may run concurrently. The sequence ends
+// after yielding an error.
 func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) iter.Seq2[ChangePart, error] {
 	scan := &changeScan{query: query, index: x, snapshot: snapshot, since: since}
 	domainRows, pageRows := client.Range{Table: domainTable}, scan.getURLRange(pageTable)
@@ -112,10 +125,10 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 			isSelected bool
 			parts      iter.Seq2[ChangePart, error]
 		}{
-			{query.OnLink != nil || query.OnCount != nil, scan.splitRange(ctx, scan.getURLRange(inlinkTable), scan.visitInlinks)},
-			{query.OnCluster != nil, scan.splitClusters(ctx)},
-			{query.OnDomain != nil, scan.splitRange(ctx, domainRows, scan.visitDomains)},
-			{query.OnPage != nil, scan.splitRange(ctx, pageRows, scan.visitPages)},
+			{query.hasView(LinkChanges | CountChanges), scan.splitRange(ctx, scan.getURLRange(inlinkTable), scan.visitInlinks)},
+			{query.hasView(ClusterChanges), scan.splitClusters(ctx)},
+			{query.hasView(DomainChanges), scan.splitRange(ctx, domainRows, scan.visitDomains)},
+			{query.hasView(PageChanges), scan.splitRange(ctx, pageRows, scan.visitPages)},
 		} {
 			if !view.isSelected {
 				continue
@@ -164,7 +177,7 @@ func (s *changeScan) isInDomain(url string) bool {
 }
 
 func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
-	totals, err := s.readTotals(ctx, page, s.query.OnCount != nil)
+	totals, err := s.readTotals(ctx, page, s.query.hasView(CountChanges))
 	if err != nil {
 		return err
 	}
@@ -173,13 +186,13 @@ func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, h
 	for row, change := range page.All() {
 		isValid, hasChanged := true, false
 		switch {
-		case change.Delta == nil && s.query.OnLink != nil:
+		case change.Delta == nil && s.query.hasView(LinkChanges):
 			link.Anchor, link.Rel, isValid = decoder.readLink(aliasString(row), change.Column, change.Last)
 			if link.Kind, hasChanged = classifyLinkChange(change); isValid && hasChanged && s.isTargetInDomain(&decoder) {
 				link.Target, link.Source = decoder.target, decoder.source
 				err = handlers.OnLink(&link)
 			}
-		case change.Delta != nil && s.query.OnCount != nil:
+		case change.Delta != nil && s.query.hasView(CountChanges):
 			total := totals.takeNext()
 			if isValid = decoder.readCount(aliasString(row), change.Column, change.Delta); isValid && s.isTargetInDomain(&decoder) {
 				err = handlers.OnCount(decoder.target, change.Delta[0], total.GetValue(0))

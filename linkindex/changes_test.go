@@ -49,9 +49,12 @@ func setRow[Key comparable, Row any](rows map[Key]Row, key Key, row Row, exists 
 	}
 }
 
-// addHandlers makes query apply every view's changes to c, and check them against it.
-func (c viewCopy) addHandlers(t *testing.T, query ChangeQuery) ChangeQuery {
-	query.OnLink = func(change *LinkChange) error {
+// applyChanges applies to c the changes to every view that the filter of query allows, and
+// checks them against it.
+func (c viewCopy) applyChanges(f *fixture, since, until *client.Snapshot, query ChangeQuery) {
+	t, handlers := f.t, ChangeHandlers{}
+	query.Views = LinkChanges | CountChanges | PageChanges
+	handlers.OnLink = func(change *LinkChange) error {
 		kind, link := change.Kind, Inlink{Target: string(change.Target), Source: string(change.Source), Anchor: string(change.Anchor), Rel: change.Rel}
 		key := [2]string{link.Target, link.Source}
 		_, exists := c.links[key]
@@ -59,7 +62,7 @@ func (c viewCopy) addHandlers(t *testing.T, query ChangeQuery) ChangeQuery {
 		setRow(c.links, key, link, kind != LinkRemoved)
 		return nil
 	}
-	query.OnCount = func(targetBytes []byte, delta, total int64) error {
+	handlers.OnCount = func(targetBytes []byte, delta, total int64) error {
 		target := string(targetBytes)
 		require.NotZero(t, delta)
 		count := c.counts[target] + delta
@@ -67,12 +70,13 @@ func (c viewCopy) addHandlers(t *testing.T, query ChangeQuery) ChangeQuery {
 		setRow(c.counts, target, count, count != 0)
 		return nil
 	}
-	query.OnPage = func(page *crawl.Change) error {
+	handlers.OnPage = func(page *crawl.Change) error {
 		c.pages[page.URL] = page
 		return nil
 	}
 	if query.URLPrefix == "" {
-		query.OnDomain = func(delta, total DomainSummary) error {
+		query.Views |= DomainChanges
+		handlers.OnDomain = func(delta, total DomainSummary) error {
 			old := c.domains[delta.Domain]
 			sum := DomainSummary{delta.Domain, old.Pages + delta.Pages, old.Outlinks + delta.Outlinks, old.Inlinks + delta.Inlinks, old.ExternalInlinks + delta.ExternalInlinks}
 			require.True(t, !query.ReadsTotals || total == sum, "total is %v, expected %v", total, sum)
@@ -81,13 +85,14 @@ func (c viewCopy) addHandlers(t *testing.T, query ChangeQuery) ChangeQuery {
 		}
 	}
 	if query.URLPrefix+query.Domain == "" {
-		query.OnCluster = func(cluster Cluster) error {
+		query.Views |= ClusterChanges
+		handlers.OnCluster = func(cluster Cluster) error {
 			require.Equal(t, cluster.Size == 0, cluster.CanonicalURL == "", "cluster %v", cluster)
 			setRow(c.clusters, cluster.ContentHash, cluster, cluster.Size != 0)
 			return nil
 		}
 	}
-	return query
+	require.NoError(t, f.index.VisitChanges(t.Context(), until, since.Timestamp(), query, handlers))
 }
 
 func acceptAll(string) bool { return true }
@@ -133,7 +138,7 @@ func TestChangesTurnEachSnapshotIntoEachLaterOne(t *testing.T) {
 		for sinceIndex, since := range snapshots {
 			for untilIndex, until := range snapshots[sinceIndex:] {
 				actual := f.copyViews(since, test.hasURL, test.hasDomain)
-				require.NoError(t, f.index.VisitChanges(t.Context(), until, since.Timestamp(), actual.addHandlers(t, test.query)))
+				actual.applyChanges(f, since, until, test.query)
 				require.Equal(t, f.copyViews(until, test.hasURL, test.hasDomain), actual, "query %+v from snapshot %d to %d", test.query, sinceIndex, sinceIndex+untilIndex)
 			}
 		}
@@ -152,7 +157,7 @@ func TestChangesSpanSeveralLookupBatches(t *testing.T) {
 	}
 	until := f.indexChanges(changes...)
 	actual := f.copyViews(since, acceptAll, acceptAll)
-	require.NoError(t, f.index.VisitChanges(t.Context(), until, since.Timestamp(), actual.addHandlers(t, ChangeQuery{ReadsTotals: true})))
+	actual.applyChanges(f, since, until, ChangeQuery{ReadsTotals: true})
 	require.Len(t, actual.clusters, len(changes))
 	require.Equal(t, f.copyViews(until, acceptAll, acceptAll), actual)
 }

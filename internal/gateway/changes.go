@@ -232,3 +232,19 @@ func (s *service) parseChangeFilter(incoming *request, options *api.ChangeOption
 	}
 	return nil
 }
+
+var changeViewByName = map[string]linkindex.ChangeViews{
+	api.FeedInlinks:      linkindex.LinkChanges,
+	api.FeedInlinkCounts: linkindex.CountChanges,
+	api.FeedClusters:     linkindex.ClusterChanges,
+	api.FeedDomains:      linkindex.DomainChanges,
+	api.FeedPages:        linkindex.PageChanges,
+}
+
+func buildChangeQuery(options api.ChangeOptions) linkindex.ChangeQuery {
+	query := linkindex.ChangeQuery{Domain: options.Domain, URLPrefix: options.URLPrefix, ReadsTotals: options.HasTotals}
+	for _, name := range options.Views {
+		query.Views |= changeViewByName[name]
+	}
+	return query
+}

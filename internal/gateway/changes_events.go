@@ -36,27 +36,6 @@ func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
 	}
 }
 
-// buildChangeQuery returns the query of the changes that options selects. Its handlers must not be called.
-func buildChangeQuery(options api.ChangeOptions) linkindex.ChangeQuery {
-	query := linkindex.ChangeQuery{Domain: options.Domain, URLPrefix: options.URLPrefix, ReadsTotals: options.HasTotals}
-	handlers := new(eventEncoder).getHandlers()
-	for _, view := range options.Views {
-		switch view {
-		case api.FeedInlinks:
-			query.OnLink = handlers.OnLink
-		case api.FeedInlinkCounts:
-			query.OnCount = handlers.OnCount
-		case api.FeedDomains:
-			query.OnDomain = handlers.OnDomain
-		case api.FeedClusters:
-			query.OnCluster = handlers.OnCluster
-		case api.FeedPages:
-			query.OnPage = handlers.OnPage
-		}
-	}
-	return query
-}
-
 func (e *eventEncoder) encodePart(part linkindex.ChangePart) {
 	defer close(e.chunks)
 	e.buffer = allocateEventChunk()
