@@ -13,7 +13,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
@@ -59,6 +61,27 @@ func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
 	}
 	// In a restored cluster the first read is news of the restore.
 	return x, x.Refresh(ctx)
+}
+
+// OpenWhenAvailable is Open for a cluster that may be starting or failing over. It retries
+// until ctx ends or the cluster is incompatible, and logs each other failure.
+func OpenWhenAvailable(ctx context.Context, cluster *client.Client, logger *slog.Logger) (*Index, error) {
+	// attemptTimeout ends an attempt so that its cause is logged.
+	const attemptTimeout, retryDelay = 30 * time.Second, 250 * time.Millisecond
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		index, err := Open(attemptContext, cluster)
+		cancel()
+		if err == nil || errors.Is(err, ErrIncompatibleSchema) || errors.Is(err, client.ErrIncompatibleCluster) {
+			return index, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(retryDelay):
+			logger.Info("waiting for the cluster", "error", err)
+		}
+	}
 }
 
 // Reload reads the suffix list and the creation timestamp again. A restore replaces both.

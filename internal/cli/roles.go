@@ -3,8 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
-	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/gateway"
 	"github.com/cutwater/cutwater/internal/node"
-	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/internal/store"
 	"github.com/cutwater/cutwater/linkindex"
@@ -110,7 +107,7 @@ func newWorkerCommand() *cobra.Command {
 			return err
 		}
 		defer storage.Close()
-		index, err := openLinkIndex(ctx, storage, options.logger)
+		index, err := linkindex.OpenWhenAvailable(ctx, storage, options.logger)
 		if err != nil {
 			return err
 		}
@@ -122,24 +119,6 @@ func newWorkerCommand() *cobra.Command {
 	})
 	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)
 	return command
-}
-
-// openLinkIndex waits for a cluster that is starting or failing over.
-func openLinkIndex(ctx context.Context, storage *client.Client, logger *slog.Logger) (*linkindex.Index, error) {
-	// attemptTimeout ends an attempt so that its cause is logged.
-	const attemptTimeout, retryDelay = 30 * time.Second, 250 * time.Millisecond
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		index, err := linkindex.Open(attemptContext, storage)
-		cancel()
-		if err == nil || errors.Is(err, linkindex.ErrIncompatibleSchema) || errors.Is(err, client.ErrIncompatibleCluster) {
-			return index, err
-		}
-		if err := rpc.Sleep(ctx, retryDelay); err != nil {
-			return nil, err
-		}
-		logger.Info("worker is waiting for the cluster", "error", err)
-	}
 }
 
 func newGatewayCommand() *cobra.Command {

@@ -22,7 +22,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
-	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -35,9 +34,6 @@ const (
 	// whose peer neither sends its body nor reads the response.
 	idleTimeout            = 2 * time.Minute
 	defaultShutdownTimeout = 30 * time.Second
-	// openTimeout bounds one attempt to open the index, so that its cause is logged.
-	openTimeout    = 30 * time.Second
-	openRetryDelay = 250 * time.Millisecond
 )
 
 // Config configures Run.
@@ -117,7 +113,12 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 		return nil
 	})
 	group.Go(func() error {
-		index, floor, err := openIndex(groupContext, cluster, logger)
+		// floor is above every snapshot that an earlier run of this gateway can have reported.
+		var floor client.Timestamp
+		index, err := linkindex.OpenWhenAvailable(groupContext, cluster, logger)
+		if err == nil {
+			floor, err = cluster.AllocateTimestamp(groupContext)
+		}
 		if groupContext.Err() != nil {
 			return nil
 		} else if err != nil {
@@ -147,26 +148,4 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 		service.batcher.waitForTransactions()
 	}
 	return err
-}
-
-// openIndex retries until the index is open, ctx ends or the cluster is incompatible.
-// It also returns a fresh timestamp, which is above every snapshot that an
-// earlier run of this gateway can have reported.
-func openIndex(ctx context.Context, cluster *client.Client, logger *slog.Logger) (*linkindex.Index, client.Timestamp, error) {
-	for {
-		var floor client.Timestamp
-		attemptContext, cancel := context.WithTimeout(ctx, openTimeout)
-		index, err := linkindex.Open(attemptContext, cluster)
-		if err == nil {
-			floor, err = cluster.AllocateTimestamp(attemptContext)
-		}
-		cancel()
-		if err == nil || ctx.Err() != nil || errors.Is(err, linkindex.ErrIncompatibleSchema) || errors.Is(err, client.ErrIncompatibleCluster) {
-			return index, floor, err
-		}
-		logger.Info("gateway is waiting for the cluster", "error", err)
-		if err := rpc.Sleep(ctx, openRetryDelay); err != nil {
-			return nil, 0, err
-		}
-	}
 }
