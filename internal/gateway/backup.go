@@ -79,7 +79,7 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	if err != nil {
 		return nil, err
 	}
-	header, output := incoming.writer.Header(), &exportWriter{writer: incoming.writer}
+	header, output := incoming.writer.Header(), &streamWriter{writer: incoming.writer}
 	header.Set("Content-Type", "application/zstd")
 	header.Set(api.HeaderNextCursor, cmp.Or(base64.RawURLEncoding.EncodeToString(nextCursor), api.BackupEnd))
 	// With the headers, the client can request the next chunk while this one is compressed.
@@ -88,13 +88,6 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 		_, _ = output.Write(chunkEncoder.EncodeAll(chunk, make([]byte, 0, len(chunk)/2)))
 	}
 	return nil, nil
-}
-
-func (r *request) getRequiredTimestamp(name string) (client.Timestamp, error) {
-	if _, err := r.getRequired(name); err != nil {
-		return 0, err
-	}
-	return r.getTimestamp(name)
 }
 
 func (r *request) getBackupID() (string, error) {

@@ -32,7 +32,7 @@ type changeStream struct {
 	*service
 	options api.ChangeOptions
 	query   linkindex.ChangeQuery
-	output  *exportWriter
+	output  *streamWriter
 
 	// checkpoint is where the next batch starts.
 	checkpoint client.Timestamp
@@ -57,7 +57,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	if creation := s.index.GetCreationTimestamp(); options.Since != 0 && options.Since < creation {
 		return nil, newError(api.CodeSnapshotTooOld, "parameter since is %s, which precedes the creation of this index at %s; %s", options.Since, creation, restartAdvice)
 	}
-	stream := &changeStream{service: s, options: options, output: &exportWriter{writer: incoming.writer}, query: buildChangeQuery(options), releasePin: func() {}}
+	stream := &changeStream{service: s, options: options, output: &streamWriter{writer: incoming.writer}, query: buildChangeQuery(options), releasePin: func() {}}
 	defer func() { stream.releasePin() }()
 	if err := stream.query.Validate(); err != nil {
 		return nil, newInvalidRequestError("parameters views, domain and url_prefix: %v", err)

@@ -3,13 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"iter"
-	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +22,7 @@ import (
 const exportParallelism = 8
 
 // exporter writes one file and returns its number of rows.
-type exporter func(context.Context, *linkindex.Index, *client.Snapshot, *exportWriter) (int64, error)
+type exporter func(context.Context, *linkindex.Index, *client.Snapshot, *streamWriter) (int64, error)
 
 // scanSplitter returns the rows of a file as sequences that may run concurrently.
 type scanSplitter[Row any] func(*linkindex.Index, context.Context, *client.Snapshot) ([]iter.Seq2[Row, error], error)
@@ -48,10 +45,10 @@ func init() {
 
 // addExporters registers the JSON Lines file fileName and its Parquet form.
 func addExporters[Row, Record any](fileName string, split scanSplitter[Row], appendLine func([]byte, Row) []byte, newRecord func(Row) (Record, int)) {
-	exporterByFile[fileName] = func(ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, output *exportWriter) (int64, error) {
+	exporterByFile[fileName] = func(ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, output *streamWriter) (int64, error) {
 		return encodeRows(ctx, index, snapshot, split, func() rowEncoder[Row] { return &lineEncoder[Row]{output: output, appendLine: appendLine} })
 	}
-	exporterByFile[api.FormatParquet.GetFileName(fileName)] = func(ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, output *exportWriter) (int64, error) {
+	exporterByFile[api.FormatParquet.GetFileName(fileName)] = func(ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, output *streamWriter) (int64, error) {
 		file := newParquetFile(output, snapshot.Timestamp(), newRecord)
 		rowCount, err := encodeRows(ctx, index, snapshot, split, file.newEncoder)
 		if err != nil {
@@ -90,7 +87,7 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	defer func() { s.releaseAfter(releaseDelay, release) }()
 
 	header, description := incoming.writer.Header(), describeSnapshot(snapshot.Timestamp())
-	output := &exportWriter{writer: incoming.writer, format: api.GetExportFormat(fileName)}
+	output := &streamWriter{writer: incoming.writer, format: api.GetExportFormat(fileName)}
 	header.Set("Content-Type", output.format.GetMediaType())
 	header.Set(api.HeaderSnapshot, description.Timestamp.String())
 	header.Set(api.HeaderSnapshotAge, strconv.FormatInt(description.AgeMilliseconds, 10))
@@ -142,39 +139,4 @@ func encodeRows[Row any](ctx context.Context, index *linkindex.Index, snapshot *
 	}
 	err = cmp.Or(err, group.Wait())
 	return totalRowCount.Load(), err
-}
-
-// exportWriter sends each write at once and in one piece. It is safe for concurrent use.
-type exportWriter struct {
-	mutex  sync.Mutex
-	writer http.ResponseWriter
-	format api.ExportFormat
-}
-
-func (w *exportWriter) Write(content []byte) (int, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	// The deadline keeps a client that stops reading from holding the pin forever.
-	controller := http.NewResponseController(w.writer)
-	if err := controller.SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
-	}
-	byteCount, err := w.writer.Write(content)
-	if err != nil {
-		return byteCount, err
-	}
-	return byteCount, controller.Flush()
-}
-
-// abortStream sends failure as the last line and closes the connection without
-// the final chunk, which every HTTP/1.1 client reports as an error. It does not
-// return.
-func (w *exportWriter) abortStream(failure *api.Error) {
-	if line, err := json.Marshal(api.ErrorResponse{Error: failure}); err == nil {
-		if w.format == api.FormatParquet {
-			line = append([]byte{'\n'}, line...)
-		}
-		_, _ = w.Write(append(line, '\n'))
-	}
-	panic(http.ErrAbortHandler)
 }

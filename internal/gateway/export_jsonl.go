@@ -16,7 +16,7 @@ const exportChunkBytes = 128 << 10
 
 // lineEncoder is the rowEncoder of JSON Lines. It writes whole lines only.
 type lineEncoder[Row any] struct {
-	output     *exportWriter
+	output     *streamWriter
 	appendLine func([]byte, Row) []byte
 	buffer     []byte
 }

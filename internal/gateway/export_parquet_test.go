@@ -15,7 +15,7 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// deadlineRecorder accepts the write deadlines that an exportWriter sets.
+// deadlineRecorder accepts the write deadlines that an streamWriter sets.
 type deadlineRecorder struct{ *httptest.ResponseRecorder }
 
 func (deadlineRecorder) SetWriteDeadline(time.Time) error { return nil }
@@ -30,7 +30,7 @@ func TestConcurrentEncodersWriteEveryRowInBoundedRowGroups(t *testing.T) {
 		return hex.EncodeToString(content)
 	}
 	response := deadlineRecorder{httptest.NewRecorder()}
-	file := newParquetFile(&exportWriter{writer: response}, 7, newInlinkCountRecord)
+	file := newParquetFile(&streamWriter{writer: response}, 7, newInlinkCountRecord)
 	var group errgroup.Group
 	for encoderIndex := range int64(encoderCount) {
 		encoder := file.newEncoder()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func (s *service) handleObservers(ctx context.Context, _ *request) (any, error) {
@@ -35,7 +36,7 @@ func (s *service) handleRemoveObserver(ctx context.Context, incoming *request) (
 	switch {
 	case err != nil:
 		return nil, err
-	case name == s.index.Observer().Name:
+	case name == linkindex.ObserverName:
 		return nil, newInvalidRequestError("observer %q maintains the link index, and cannot be removed", name)
 	}
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)

@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"encoding/base64"
-	"encoding/binary"
-	"hash/crc32"
 	"net/url"
 	"slices"
 	"strconv"
@@ -157,30 +154,36 @@ func (r *request) getListQuery(view string) (query listQuery, err error) {
 	return query, err
 }
 
-// A cursor is, in base64url: a checksum, the snapshot, and the last URL returned.
-// The checksum also covers the view and the queried URL, so that a cursor that is
-// cut or belongs to another list is refused instead of skipping items.
-const (
-	cursorChecksumBytes = 4
-	cursorHeaderBytes   = cursorChecksumBytes + 8
-)
-
-func encodeCursor(view, queriedURL string, snapshot client.Timestamp, after string) string {
-	content := make([]byte, cursorChecksumBytes, cursorHeaderBytes+len(after))
-	content = append(binary.BigEndian.AppendUint64(content, uint64(snapshot)), after...)
-	binary.BigEndian.PutUint32(content, computeCursorChecksum(view, queriedURL, content))
-	return base64.RawURLEncoding.EncodeToString(content)
-}
-
-func decodeCursor(cursor, view, queriedURL string) (snapshot client.Timestamp, after string, err error) {
-	content, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil || len(content) <= cursorHeaderBytes ||
-		binary.BigEndian.Uint32(content) != computeCursorChecksum(view, queriedURL, content) {
-		return 0, "", newInvalidRequestError("parameter cursor is not a next_cursor of the %s of %s", view, queriedURL)
+func (r *request) getRequiredTimestamp(name string) (client.Timestamp, error) {
+	if _, err := r.getRequired(name); err != nil {
+		return 0, err
 	}
-	return client.Timestamp(binary.BigEndian.Uint64(content[cursorChecksumBytes:])), string(content[cursorHeaderBytes:]), nil
+	return r.getTimestamp(name)
 }
 
-func computeCursorChecksum(view, queriedURL string, content []byte) uint32 {
-	return crc32.ChecksumIEEE(append([]byte(view+" "+queriedURL+" "), content[cursorChecksumBytes:]...))
+// escapeBytes returns printable text, with the escapes of a Go string but for quotes.
+func escapeBytes(raw string) string {
+	quoted := strconv.Quote(raw)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
+
+// getBytes inverts escapeBytes for a parameter.
+func (r *request) getBytes(name string) (string, error) {
+	var raw []byte
+	for text := r.parameters.Get(name); text != ""; {
+		if text[0] != '\\' {
+			raw, text = append(raw, text[0]), text[1:]
+			continue
+		}
+		character, isRune, rest, err := strconv.UnquoteChar(text, '"')
+		if err != nil {
+			return "", newInvalidRequestError(`parameter %s has the invalid escape %.4q, expected one such as \x00 or \\`, name, text)
+		}
+		if text = rest; isRune {
+			raw = append(raw, string(character)...)
+		} else {
+			raw = append(raw, byte(character))
+		}
+	}
+	return string(raw), nil
 }

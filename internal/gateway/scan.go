@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strconv"
-	"strings"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -136,31 +134,4 @@ func (r *request) getScanRange() (client.Range, error) {
 	}
 	rows.Column, rows.IncludesReserved = column, true
 	return rows, cmp.Or(tableError, startError, endError, prefixError, columnError)
-}
-
-// escapeBytes returns printable text, with the escapes of a Go string but for quotes.
-func escapeBytes(raw string) string {
-	quoted := strconv.Quote(raw)
-	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
-}
-
-// getBytes inverts escapeBytes for a parameter.
-func (r *request) getBytes(name string) (string, error) {
-	var raw []byte
-	for text := r.parameters.Get(name); text != ""; {
-		if text[0] != '\\' {
-			raw, text = append(raw, text[0]), text[1:]
-			continue
-		}
-		character, isRune, rest, err := strconv.UnquoteChar(text, '"')
-		if err != nil {
-			return "", newInvalidRequestError(`parameter %s has the invalid escape %.4q, expected one such as \x00 or \\`, name, text)
-		}
-		if text = rest; isRune {
-			raw = append(raw, string(character)...)
-		} else {
-			raw = append(raw, byte(character))
-		}
-	}
-	return string(raw), nil
 }

@@ -17,8 +17,6 @@ const (
 	HeaderNextCursor = "Cutwater-Next-Cursor"
 	// BackupEnd is the cursor that follows the last chunk of a range.
 	BackupEnd = "end"
-	// MaxBackupRequests bounds the concurrent backup and restore requests of a gateway.
-	MaxBackupRequests = 64
 	// MaxChunkBytes bounds a chunk, compressed or not. One has about 2 MiB, plus the
 	// size of its last cell.
 	MaxChunkBytes = 64 << 20

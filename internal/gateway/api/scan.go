@@ -48,26 +48,6 @@ type ScanResponse struct {
 	NextCursor string           `json:"next_cursor,omitempty"`
 }
 
-// ObserverStatus describes one registered observer.
-type ObserverStatus struct {
-	Name   string `json:"name"`
-	Table  string `json:"table"`
-	Column string `json:"column"`
-	// Processed is zero during a backfill.
-	Processed        client.Timestamp `json:"processed"`
-	IsBackfilling    bool             `json:"backfilling"`
-	Backlog          int              `json:"backlog"`
-	BlockedCount     int              `json:"blocked_count"`
-	QuarantinedCount int              `json:"quarantined_count"`
-	// Error says why the progress could not be read.
-	Error string `json:"error,omitempty"`
-}
-
-// ObserversResponse lists the observers by name.
-type ObserversResponse struct {
-	Observers []ObserverStatus `json:"observers"`
-}
-
 // Scan returns one page of the raw entries of a range.
 func (c *Client) Scan(ctx context.Context, rows ScanRange, options ListOptions) (*ScanResponse, error) {
 	query := url.Values{}
@@ -77,15 +57,4 @@ func (c *Client) Scan(ctx context.Context, rows ScanRange, options ListOptions) 
 		}
 	}
 	return call[ScanResponse](ctx, c, http.MethodGet, "/v1/scan", options.encodeQuery(query), nil)
-}
-
-// ListObservers returns every registered observer with its progress.
-func (c *Client) ListObservers(ctx context.Context) (*ObserversResponse, error) {
-	return call[ObserversResponse](ctx, c, http.MethodGet, "/v1/observers", nil, nil)
-}
-
-// RemoveObserver unregisters an observer, and drops its notifications.
-func (c *Client) RemoveObserver(ctx context.Context, name string) error {
-	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/remove-observer", url.Values{"name": {name}}, nil)
-	return err
 }

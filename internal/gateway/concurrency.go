@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"golang.org/x/sync/semaphore"
+)
+
+// concurrencyLimit refuses requests of one kind past a fixed number.
+type concurrencyLimit struct {
+	kind  string
+	limit int64
+	slots *semaphore.Weighted
+	// memoryBytes is what each request reserves.
+	memoryBytes int64
+	// waiting, if not nil, applies instead to requests that have indexed_through, so
+	// that a stalled index does not let them take every slot.
+	waiting *concurrencyLimit
+}
+
+func newConcurrencyLimit(kind string, limit int64) *concurrencyLimit {
+	return &concurrencyLimit{kind: kind, limit: limit, slots: semaphore.NewWeighted(limit)}
+}
+
+// newBufferingLimit is newConcurrencyLimit for requests that each buffer about memoryBytes.
+func newBufferingLimit(kind string, limit, memoryBytes int64) *concurrencyLimit {
+	buffering := newConcurrencyLimit(kind, limit)
+	buffering.memoryBytes = memoryBytes
+	return buffering
+}

@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/security"
+)
+
+// request is an HTTP request with its parsed query string.
+type request struct {
+	*http.Request
+	writer     http.ResponseWriter
+	parameters url.Values
+}
+
+// newHandler returns the handler of the whole API. It answers 503 while current
+// is nil, except to declare-lost, which the index may be waiting for. It refuses
+// the requests that a page of another origin makes a browser send.
+func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
+		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q; /openapi.yaml lists them", incoming.URL.Path))
+	})
+	for _, route := range listRoutes() {
+		if route.scope == 0 {
+			panic("route " + route.path + " declares no scope")
+		}
+		recordRequest := metrics.newRecorder(route.path)
+		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
+			startTime := time.Now()
+			s := current.Load()
+			if s == nil && route.path == declareLostPath {
+				s = &service{cluster: cluster}
+			}
+			response, failure := route.serveRequest(s, policy, &request{Request: incoming, writer: writer})
+			recordRequest(startTime, failure)
+			switch {
+			case failure != nil:
+				if failure.Code == api.CodeInternal {
+					logger.Error("request failed", "path", incoming.URL.Path, "error", failure.Message)
+				}
+				writeError(writer, failure)
+			case response != nil:
+				writeJSON(writer, http.StatusOK, response)
+			}
+		})
+	}
+	assets := newAssetHandlers()
+	return http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		// A request can be lost on an idle connection that the server closes.
+		if s := current.Load(); s != nil && s.isStopping.Load() {
+			writer.Header().Set("Connection", "close")
+		}
+		if err := policy.checkHost(incoming); err != nil {
+			writeError(writer, newError(api.CodeForbidden, "%v", err))
+		} else if asset := assets[incoming.URL.Path]; asset != nil {
+			// Assets hold no data, and a link on another site must be able to open them.
+			asset.ServeHTTP(writer, incoming)
+		} else if err := security.CheckOrigin(incoming); err != nil {
+			writeError(writer, newError(api.CodeForbidden, "%v", err))
+		} else {
+			mux.ServeHTTP(writer, incoming)
+		}
+	})
+}
+
+func (r *route) serveRequest(s *service, policy accessPolicy, incoming *request) (any, *api.Error) {
+	if failure := policy.checkScope(incoming, r.scope); failure != nil {
+		return nil, failure
+	}
+	if incoming.Method != r.method {
+		incoming.writer.Header().Set("Allow", r.method)
+		return nil, newError(api.CodeMethodNotAllowed, "%s takes method %s, not %s", r.path, r.method, incoming.Method)
+	}
+	timeout, err := incoming.parseQueryString(r.parameters, r.timeout)
+	if err != nil {
+		return nil, classifyError(incoming.Context(), err)
+	}
+	if s == nil {
+		discardBody(incoming)
+		return nil, newError(api.CodeUnavailable, "gateway is starting: the index is not open yet")
+	}
+	if limit := r.concurrency; limit != nil {
+		if limit.waiting != nil && incoming.parameters.Has("indexed_through") {
+			limit = limit.waiting
+		}
+		if !limit.slots.TryAcquire(1) {
+			return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent %s", limit.limit, limit.kind)
+		}
+		defer limit.slots.Release(1)
+		if err := s.reserveMemory(incoming, limit.memoryBytes); err != nil {
+			return nil, classifyError(incoming.Context(), err)
+		}
+	}
+	ctx := incoming.Context()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, timeoutError(timeout))
+		defer cancel()
+	}
+	response, err := r.handle(s, ctx, incoming)
+	if err != nil {
+		return nil, classifyError(ctx, err)
+	}
+	return response, nil
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		writeError(writer, newError(api.CodeInternal, "encode response: %v", err))
+		return
+	}
+	body = append(body, '\n')
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
+	// Both calls fail only if the connection is closed, and then nobody can be told.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(idleTimeout))
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body)
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/observer"
+)
+
+// service holds what the handlers use once the index is open.
+type service struct {
+	cluster *client.Client
+	index   *linkindex.Index
+	logger  *slog.Logger
+	// isStopping is set at the start of the shutdown delay. running ends after it, before
+	// the contexts of the requests.
+	isStopping atomic.Bool
+	running    context.Context
+
+	// floor is the lowest timestamp that a default query may read at.
+	floor monotonicTimestamp
+	// processed is a watermark whose visible timestamp is at or below floor.
+	processed monotonicTimestamp
+
+	batcher          *batcher
+	bulk             *bulkWindow
+	ingestSlots      *semaphore.Weighted
+	largeRecordSlots *semaphore.Weighted
+	readMemory       *semaphore.Weighted
+	counters         ingestCounters
+
+	cursorPins *cursorPins
+	sampler    sampler
+}
+
+// newService returns a service whose ingest transactions run until ctx ends.
+func newService(ctx, running context.Context, cluster *client.Client, index *linkindex.Index, floor client.Timestamp, limits ingestLimits, logger *slog.Logger) *service {
+	s := &service{
+		cluster:          cluster,
+		index:            index,
+		logger:           logger,
+		cursorPins:       newCursorPins(ctx, cluster),
+		running:          running,
+		batcher:          newBatcher(ctx, index, cluster.CountStores, limits),
+		readMemory:       semaphore.NewWeighted(limits.maxReservedBytes),
+		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
+		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
+	}
+	s.bulk = newBulkWindow(ctx, func(ctx context.Context) (client.Timestamp, error) {
+		progress, err := observer.GetProgress(ctx, cluster, index.Observer())
+		return progress.ProcessedExceptQuarantined, err
+	})
+	s.floor.raise(floor)
+	s.sampler.readStatus, s.sampler.observer = s.readStatus, linkindex.ObserverName
+	return s
+}

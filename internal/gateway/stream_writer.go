@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// streamWriter sends each write at once and in one piece. It is safe for concurrent use.
+type streamWriter struct {
+	mutex  sync.Mutex
+	writer http.ResponseWriter
+	format api.ExportFormat
+}
+
+func (w *streamWriter) Write(content []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	// The deadline keeps a client that stops reading from holding the pin forever.
+	controller := http.NewResponseController(w.writer)
+	if err := controller.SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil {
+		return 0, err
+	}
+	byteCount, err := w.writer.Write(content)
+	if err != nil {
+		return byteCount, err
+	}
+	return byteCount, controller.Flush()
+}
+
+// abortStream sends failure as the last line and closes the connection without
+// the final chunk, which every HTTP/1.1 client reports as an error. It does not
+// return.
+func (w *streamWriter) abortStream(failure *api.Error) {
+	if line, err := json.Marshal(api.ErrorResponse{Error: failure}); err == nil {
+		if w.format == api.FormatParquet {
+			line = append([]byte{'\n'}, line...)
+		}
+		_, _ = w.Write(append(line, '\n'))
+	}
+	panic(http.ErrAbortHandler)
+}
