@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
-	"fmt"
 	"io"
 	"time"
 
@@ -29,13 +28,9 @@ var (
 )
 
 func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error) {
-	snapshot, err := s.cluster.NewSnapshot(ctx)
+	snapshot, release, err := s.openPinnedSnapshot(ctx, api.ReadOptions{})
 	if err != nil {
 		return nil, err
-	}
-	release, err := snapshot.Pin(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("pin snapshot %s: %w", snapshot.Timestamp(), err)
 	}
 	// The requests for chunks take the pin over, on whichever gateway they arrive.
 	s.releaseAfter(cursorPinTimeout, release)

@@ -147,11 +147,7 @@ func (c *changeStream) keepCheckpoint(timestamp client.Timestamp) {
 // pinCheckpoint moves the checkpoint and its pin to timestamp.
 func (c *changeStream) pinCheckpoint(ctx context.Context, timestamp client.Timestamp) error {
 	c.checkpoint = timestamp
-	snapshot, err := c.cluster.NewSnapshotAt(ctx, timestamp)
-	if err != nil {
-		return err
-	}
-	release, err := snapshot.Pin(ctx)
+	release, err := pinTimestamp(ctx, c.cluster, timestamp)
 	if err != nil {
 		return err
 	}
@@ -167,14 +163,6 @@ func (c *changeStream) explainError(err error) error {
 	return newError(api.CodeSnapshotTooOld,
 		"the changes since %s (%s) are past the retention period, which --gc-retention sets; %s",
 		c.checkpoint, c.checkpoint.Time().UTC().Format(time.RFC3339), restartAdvice)
-}
-
-// releaseAfter calls release after delay, or when the gateway stops.
-func (s *service) releaseAfter(delay time.Duration, release func()) {
-	go func() {
-		_ = rpc.Sleep(s.running, delay)
-		release()
-	}()
 }
 
 func (s *service) getChangeOptions(incoming *request) (options api.ChangeOptions, err error) {

@@ -32,11 +32,7 @@ type cursorPins struct {
 func newCursorPins(ctx context.Context, cluster *client.Client) *cursorPins {
 	return &cursorPins{ctx: ctx, expiryBySnapshot: map[client.Timestamp]time.Time{},
 		pin: func(ctx context.Context, timestamp client.Timestamp) (func(), error) {
-			snapshot, err := cluster.NewSnapshotAt(ctx, timestamp)
-			if err != nil {
-				return nil, err
-			}
-			return snapshot.Pin(ctx)
+			return pinTimestamp(ctx, cluster, timestamp)
 		},
 	}
 }

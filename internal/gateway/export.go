@@ -75,13 +75,9 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := s.openSnapshot(ctx, options)
+	snapshot, release, err := s.openPinnedSnapshot(ctx, options)
 	if err != nil {
 		return nil, err
-	}
-	release, err := snapshot.Pin(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("pin snapshot %s: %w", snapshot.Timestamp(), err)
 	}
 	startTime, releaseDelay := time.Now(), time.Duration(0)
 	defer func() { s.releaseAfter(releaseDelay, release) }()

@@ -30,11 +30,17 @@ func (s *service) handleCount(ctx context.Context, incoming *request) (any, erro
 	return api.CountResponse{Target: target, Count: counts[0], Snapshot: snapshot}, nil
 }
 
-func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, error) {
-	query, err := incoming.getListQuery(api.ViewInlinks)
-	if err == nil {
-		err = s.reserveMemory(incoming, int64(query.limit)*listItemBytes)
+// admitListQuery parses a request for one page of view, and reserves the memory of its items.
+func (s *service) admitListQuery(incoming *request, view string) (listQuery, error) {
+	query, err := incoming.getListQuery(view)
+	if err != nil {
+		return query, err
 	}
+	return query, s.reserveMemory(incoming, int64(query.limit)*listItemBytes)
+}
+
+func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, error) {
+	query, err := s.admitListQuery(incoming, api.ViewInlinks)
 	if err != nil {
 		return nil, err
 	}
@@ -80,10 +86,7 @@ func paginateInlinks(list *api.InlinkList, query listQuery, snapshot client.Time
 }
 
 func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any, error) {
-	query, err := incoming.getListQuery(api.ViewDuplicates)
-	if err == nil {
-		err = s.reserveMemory(incoming, int64(query.limit)*listItemBytes)
-	}
+	query, err := s.admitListQuery(incoming, api.ViewDuplicates)
 	if err != nil {
 		return nil, err
 	}

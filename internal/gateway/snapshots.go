@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -119,4 +120,31 @@ func (s *service) readViewsOnce(ctx context.Context, options api.ReadOptions, re
 	}
 	timestamp, err := s.cluster.View(ctx, max(options.Minimum, s.floor.load()), read)
 	return describeSnapshot(timestamp), err
+}
+
+func pinTimestamp(ctx context.Context, cluster *client.Client, timestamp client.Timestamp) (release func(), err error) {
+	snapshot, err := cluster.NewSnapshotAt(ctx, timestamp)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Pin(ctx)
+}
+
+// openPinnedSnapshot is openSnapshot with a pin, which release ends.
+func (s *service) openPinnedSnapshot(ctx context.Context, options api.ReadOptions) (snapshot *client.Snapshot, release func(), err error) {
+	if snapshot, err = s.openSnapshot(ctx, options); err != nil {
+		return nil, nil, err
+	}
+	if release, err = snapshot.Pin(ctx); err != nil {
+		return nil, nil, fmt.Errorf("pin snapshot %s: %w", snapshot.Timestamp(), err)
+	}
+	return snapshot, release, nil
+}
+
+// releaseAfter calls release after delay, or when the gateway stops.
+func (s *service) releaseAfter(delay time.Duration, release func()) {
+	go func() {
+		_ = rpc.Sleep(s.running, delay)
+		release()
+	}()
 }
