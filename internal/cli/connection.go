@@ -216,15 +216,3 @@ func (c *connection) printResult(result any, addRows func(table)) error {
 	addRows(rows)
 	return rows.flush()
 }
-
-// addDefaultScheme prefixes endpoint with a scheme unless it has one: https if
-// credentials has a CA file or a token, and otherwise http.
-func addDefaultScheme(endpoint string, credentials api.Credentials) string {
-	if strings.Contains(endpoint, "://") {
-		return endpoint
-	}
-	if credentials != (api.Credentials{}) {
-		return "https://" + endpoint
-	}
-	return "http://" + endpoint
-}

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -92,35 +90,6 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	return result, publishExport(stagingDirectory, directory, fileNames)
 }
 
-// lockOutputDirectory creates path, and locks it until the result is closed.
-func lockOutputDirectory(path, commandName string) (*os.File, error) {
-	if err := os.MkdirAll(path, 0o777); err != nil {
-		return nil, err
-	}
-	directory, err := os.Open(path)
-	if err == nil && !tryLockFile(directory) {
-		return nil, errors.Join(fmt.Errorf("another %s is writing to this directory", commandName), directory.Close())
-	}
-	return directory, err
-}
-
-// tryLockFile locks file until it is closed. It returns false only if another holder
-// has the lock, since some filesystems cannot lock.
-func tryLockFile(file *os.File) bool {
-	return !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
-}
-
-func writeSyncedFile(path string, content io.Reader) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	if _, err = io.Copy(file, content); err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
-}
-
 // publishExport moves the staged files into directory. It removes the earlier
 // export first, so a crash leaves files missing but never a mix of two snapshots.
 func publishExport(stagingDirectory string, directory *os.File, fileNames []string) error {
@@ -138,16 +107,4 @@ func publishExport(stagingDirectory string, directory *os.File, fileNames []stri
 		}
 	}
 	return directory.Sync()
-}
-
-// countingReader adds the number of bytes that it reads to byteCount.
-type countingReader struct {
-	reader    io.Reader
-	byteCount *atomic.Int64
-}
-
-func (r countingReader) Read(buffer []byte) (int, error) {
-	readCount, err := r.reader.Read(buffer)
-	r.byteCount.Add(int64(readCount))
-	return readCount, err
 }

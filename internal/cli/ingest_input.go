@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,14 +26,6 @@ const (
 	// maxParallelFiles bounds the memory of the records that are being read.
 	maxParallelFiles = 8
 )
-
-// limitIngestMemory makes Go's collector work harder once records of many MiB are in
-// memory, unless GOMEMLIMIT is set. The limit includes the ballast of tuneCollector.
-func limitIngestMemory() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(512 << 20)
-	}
-}
 
 // inputReader adds the records of files to a pipeline.
 type inputReader struct {

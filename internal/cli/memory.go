@@ -72,3 +72,11 @@ func limitRuntimeMemory(budget memory.Budget, ballastBytes int) {
 		debug.SetMemoryLimit(budget.GetBytes()/100*85 - executableBytes + int64(ballastBytes))
 	}
 }
+
+// limitIngestMemory makes Go's collector work harder once records of many MiB are in
+// memory, unless GOMEMLIMIT is set. The limit includes the ballast of tuneCollector.
+func limitIngestMemory() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(512 << 20)
+	}
+}

@@ -1,30 +1,25 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
 )
 
 const (
-	caFileVariable = "CUTWATER_CA_FILE"
-	tokenVariable  = "CUTWATER_TOKEN"
-	localTLSUsage  = "use TLS and tokens, which are created in the subdirectory tls of the data directory"
+	localTLSUsage = "use TLS and tokens, which are created in the subdirectory tls of the data directory"
 	// expiryWarningPeriod is how long before its certificate expires a starting node warns.
 	expiryWarningPeriod = 30 * 24 * time.Hour
 )
@@ -125,26 +120,4 @@ func reportExpiry(options nodeOptions, certificateName string, config *tls.Confi
 	options.monitor.AddSource(func(scrape monitor.Scrape) {
 		scrape.AddGauge("certificate_expiry_timestamp_seconds", "When a certificate of the node expires.", float64(expiry.Unix()), "certificate", certificateName)
 	})
-}
-
-// credentialFlags holds the flags with which a command reaches a gateway that has TLS.
-type credentialFlags struct{ caFile, tokenFile string }
-
-func (f *credentialFlags) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.caFile, "ca-file", "", "`file` with the authority of the gateway's certificate (default $"+caFileVariable+", or the system's)")
-	command.Flags().StringVar(&f.tokenFile, "token-file", "", "`file` with a token for the gateway (default: the token in $"+tokenVariable+")")
-}
-
-// loadCredentials returns what the flags name, or else what the environment has.
-func (f *credentialFlags) loadCredentials() (credentials api.Credentials, err error) {
-	credentials.CAFile = cmp.Or(f.caFile, os.Getenv(caFileVariable))
-	if f.tokenFile != "" {
-		if credentials.Token, err = security.ReadTokenFile(f.tokenFile); errors.Is(err, fs.ErrNotExist) {
-			// The value is not repeated, since it may be a token given by mistake.
-			err = errors.New("--token-file names no existing file")
-		}
-	} else if text := os.Getenv(tokenVariable); text != "" {
-		credentials.Token, err = security.ParseToken(text, tokenVariable)
-	}
-	return credentials, err
 }

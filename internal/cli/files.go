@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+	"syscall"
+)
+
+// lockOutputDirectory creates path, and locks it until the result is closed.
+func lockOutputDirectory(path, commandName string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o777); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err == nil && !tryLockFile(directory) {
+		return nil, errors.Join(fmt.Errorf("another %s is writing to this directory", commandName), directory.Close())
+	}
+	return directory, err
+}
+
+// tryLockFile locks file until it is closed. It returns false only if another holder
+// has the lock, since some filesystems cannot lock.
+func tryLockFile(file *os.File) bool {
+	return !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+}
+
+func writeSyncedFile(path string, content io.Reader) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(file, content); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// countingReader adds the number of bytes that it reads to byteCount.
+type countingReader struct {
+	reader    io.Reader
+	byteCount *atomic.Int64
+}
+
+func (r countingReader) Read(buffer []byte) (int, error) {
+	readCount, err := r.reader.Read(buffer)
+	r.byteCount.Add(int64(readCount))
+	return readCount, err
+}
