@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -33,7 +32,7 @@ func (c *connection) printBackupResult(verb string, manifest *backup.Manifest) e
 	return c.printResult(result, func(rows table) {
 		rows.addRow(verb, fmt.Sprintf("%s in %s", humanize.IBytes(uint64(result.ByteCount)), formatCount(result.FileCount, "file")))
 		rows.addRow("backup", result.ID)
-		rows.addRow("snapshot", fmt.Sprintf("%s (%s)", result.Snapshot, result.Snapshot.Time().UTC().Format(time.RFC3339)))
+		rows.addRow("snapshot", formatTimestamp(result.Snapshot))
 	})
 }
 

@@ -69,7 +69,7 @@ type connection struct {
 type clientAction func(ctx context.Context, connection *connection, arguments []string) error
 
 // newClientCommand adds the connection flags to command and makes it run action.
-// The caller may add a --timeout flag for the returned options.
+// The caller may call addTimeoutFlag of the returned options.
 func newClientCommand(command *cobra.Command, action clientAction) (*cobra.Command, *connectionOptions) {
 	options := &connectionOptions{connectTimeout: defaultConnectTimeout, retryTimeout: defaultRetryTimeout}
 	command.Flags().StringVar(&options.endpoint, "endpoint", "", "`URL` of the gateway (default $"+endpointVariable+", or "+defaultEndpoint+")")
@@ -93,6 +93,15 @@ func newClientCommand(command *cobra.Command, action clientAction) (*cobra.Comma
 		return action(command.Context(), connection, arguments)
 	}
 	return command, options
+}
+
+// addTimeoutFlag adds --timeout, whose default is defaultTimeout. Zero means never.
+func (o *connectionOptions) addTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) {
+	usage := "fail after this long; 0 means never"
+	if o.timeout = defaultTimeout; defaultTimeout == 0 {
+		usage = "fail after this long (default: never)"
+	}
+	addDurationFlag(command, &o.timeout, "timeout", usage)
 }
 
 // openConnection returns once the gateway has responded, ready or not.
@@ -195,6 +204,12 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 	}
 }
 
+// sendRequest is callGateway for a request that has no result.
+func (c *connection) sendRequest(ctx context.Context, attempt func(context.Context) error) error {
+	_, err := callGateway(ctx, c, func(ctx context.Context) (struct{}, error) { return struct{}{}, attempt(ctx) })
+	return err
+}
+
 func (c *connection) reportRetry(now time.Time, cause error) {
 	last := c.lastNoticeTime.Load()
 	if now.Sub(time.Unix(0, last)) >= retryNoticeInterval && c.lastNoticeTime.CompareAndSwap(last, now.UnixNano()) {
@@ -207,12 +222,6 @@ func hasErrorCode(err error, code string) bool {
 	return ok && failure.Code == code
 }
 
-// printResult prints result as JSON with --json, and otherwise the rows that addRows adds.
 func (c *connection) printResult(result any, addRows func(table)) error {
-	if c.isJSON {
-		return writeJSONLine(c.stdout, result)
-	}
-	rows := newTable(c.stdout)
-	addRows(rows)
-	return rows.flush()
+	return writeResult(c.stdout, c.isJSON, result, addRows)
 }

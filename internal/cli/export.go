@@ -52,7 +52,7 @@ after all five are complete.`,
 	})
 	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the files; created if missing")
 	addChoiceFlag(command, &format, "format", "format of the files", api.FormatJSONLines, api.FormatParquet)
-	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
+	options.addTimeoutFlag(command, 0)
 	addSnapshotFlags(command, &readOptions)
 	return command
 }

@@ -16,8 +16,7 @@ func newObserversCommand() *cobra.Command {
 		Short: "List the registered observers with their lag and backlog",
 		Args:  requireNoArguments,
 	}, printObservers)
-	options.timeout = defaultQueryTimeout
-	addDurationFlag(command, &options.timeout, "timeout", "fail after this long; 0 means never")
+	options.addTimeoutFlag(command, defaultQueryTimeout)
 	return command
 }
 
@@ -56,14 +55,12 @@ a worker stops ingest once its backlog is at the limit.`,
 		Args:    requireOneArgument("NAME"),
 	}, func(ctx context.Context, connection *connection, arguments []string) error {
 		name := arguments[0]
-		_, err := callGateway(ctx, connection, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, connection.gateway.RemoveObserver(ctx, name)
-		})
+		err := connection.sendRequest(ctx, func(ctx context.Context) error { return connection.gateway.RemoveObserver(ctx, name) })
 		if err != nil {
 			return fmt.Errorf("remove-observer: %w", err)
 		}
 		return connection.printResult(map[string]string{"observer": name, "state": "removed"}, func(rows table) { rows.addRow(name + " is removed") })
 	})
-	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
+	options.addTimeoutFlag(command, 0)
 	return command
 }

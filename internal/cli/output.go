@@ -15,6 +15,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/cutwater/cutwater/client"
 )
 
 // isTerminalControl reports whether character can move the cursor, start an escape
@@ -90,6 +92,16 @@ func writeJSONLine(output io.Writer, value any) error {
 	return err
 }
 
+// writeResult writes result as JSON if isJSON is set, and otherwise the rows that addRows adds.
+func writeResult(output io.Writer, isJSON bool, result any, addRows func(table)) error {
+	if isJSON {
+		return writeJSONLine(output, result)
+	}
+	rows := newTable(output)
+	addRows(rows)
+	return rows.flush()
+}
+
 // formatRow returns cells as one line of escaped, tab-separated values.
 func formatRow(cells ...any) string {
 	texts := make([]string, len(cells))
@@ -146,4 +158,9 @@ func formatDuration(duration time.Duration) string {
 		return fmt.Sprintf("%.1f s", duration.Seconds())
 	}
 	return duration.Round(time.Second).String()
+}
+
+// formatTimestamp returns timestamp, followed by its time in parentheses.
+func formatTimestamp(timestamp client.Timestamp) string {
+	return fmt.Sprintf("%s (%s)", timestamp, timestamp.Time().UTC().Format(time.RFC3339))
 }

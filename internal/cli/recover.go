@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"time"
 
@@ -74,7 +75,7 @@ It talks to the coordinators and the stores, so it needs no gateway.`,
 		if err != nil {
 			return fmt.Errorf("recover-shards: %w", err)
 		}
-		if err := printRecoveredRanges(&connection{connectionOptions: connectionOptions{isJSON: isJSON}, stdout: command.OutOrStdout()}, ranges); err != nil {
+		if err := printRecoveredRanges(command.OutOrStdout(), isJSON, ranges); err != nil {
 			return err
 		}
 		if !acceptsDataLoss {
@@ -86,12 +87,12 @@ It talks to the coordinators and the stores, so it needs no gateway.`,
 	return command
 }
 
-func printRecoveredRanges(output *connection, ranges []salvage.Range) error {
+func printRecoveredRanges(output io.Writer, isJSON bool, ranges []salvage.Range) error {
 	results := make([]recoveredRange, len(ranges))
 	for index, r := range ranges {
 		results[index] = recoveredRange{r.ShardID, pb.FormatRowKey(r.Start), pb.FormatRowKey(r.End), r.SourceStore, client.Timestamp(r.LastTimestamp)}
 	}
-	return output.printResult(map[string]any{"ranges": results}, func(rows table) {
+	return writeResult(output, isJSON, map[string]any{"ranges": results}, func(rows table) {
 		rows.addRow("SHARD", "START", "END", "SURVIVING COPY", "LAST COMMIT APPLIED")
 		for _, r := range results {
 			lastCommit := "-"

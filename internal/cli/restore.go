@@ -50,7 +50,7 @@ func (r *restoreRun) restoreBackup(ctx context.Context) error {
 	if err := r.visitChunks(ctx, "checked", func(context.Context, []byte) error { return nil }); err != nil {
 		return err
 	}
-	err := r.sendRequest(ctx, func(ctx context.Context) error {
+	err := r.connection.sendRequest(ctx, func(ctx context.Context) error {
 		return gateway.BeginRestore(ctx, manifest.ID, manifest.Snapshot, manifest.SchemaVersion)
 	})
 	if err != nil {
@@ -60,7 +60,7 @@ func (r *restoreRun) restoreBackup(ctx context.Context) error {
 		err = r.visitChunks(ctx, "restored", func(ctx context.Context, chunk []byte) error { return r.importChunk(ctx, chunk, false) })
 	}
 	if err == nil {
-		err = r.sendRequest(ctx, func(ctx context.Context) error { return gateway.FinishRestore(ctx, manifest.ID, manifest.Observers) })
+		err = r.connection.sendRequest(ctx, func(ctx context.Context) error { return gateway.FinishRestore(ctx, manifest.ID, manifest.Observers) })
 	}
 	if err != nil {
 		r.connection.stderr.printLine("the restore is incomplete, and the cluster will not serve until it is run again")
@@ -68,13 +68,8 @@ func (r *restoreRun) restoreBackup(ctx context.Context) error {
 	return err
 }
 
-func (r *restoreRun) sendRequest(ctx context.Context, send func(context.Context) error) error {
-	_, err := callGateway(ctx, r.connection, func(ctx context.Context) (struct{}, error) { return struct{}{}, send(ctx) })
-	return err
-}
-
 func (r *restoreRun) importChunk(ctx context.Context, chunk []byte, startsShard bool) error {
-	return r.sendRequest(ctx, func(ctx context.Context) error {
+	return r.connection.sendRequest(ctx, func(ctx context.Context) error {
 		return r.connection.gateway.ImportBackupChunk(ctx, r.reader.ID, chunk, startsShard)
 	})
 }

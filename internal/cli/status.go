@@ -40,8 +40,7 @@ the status could be read, healthy or not.`,
 			addBlockedRows(rows, status.Index)
 		})
 	})
-	options.timeout = defaultQueryTimeout
-	addDurationFlag(command, &options.timeout, "timeout", "fail after this long; 0 means never")
+	options.addTimeoutFlag(command, defaultQueryTimeout)
 	command.Flags().BoolVar(&listsAllShards, "shards", false, "list every shard")
 	return command
 }
@@ -66,7 +65,7 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 	rows.addRow("shards", fmt.Sprintf("%d of %d available, %s, %s",
 		len(status.Cluster.Shards)-unavailableCount, len(status.Cluster.Shards), humanize.IBytes(uint64(max(sizeBytes, 0))), formatCount(lockCount, "lock")))
 	if safePoint := status.Cluster.SafePoint; safePoint != 0 {
-		rows.addRow("safe point", fmt.Sprintf("%s (%s)", safePoint, safePoint.Time().UTC().Format(time.RFC3339)))
+		rows.addRow("safe point", formatTimestamp(safePoint))
 	}
 	rows.addRow("gateway", fmt.Sprintf("%s committed, %s rejected, %s refused since its start",
 		formatCount(status.Ingest.Committed, "change"), humanize.Comma(status.Ingest.Rejected), formatCount(status.Ingest.RefusedRequests, "request")))

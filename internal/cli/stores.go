@@ -38,15 +38,13 @@ func newStoreOperationCommand(command *cobra.Command, state string, operation fu
 	command, options := newClientCommand(command, func(ctx context.Context, connection *connection, arguments []string) error {
 		storeName := arguments[0]
 		stopProgress := connection.stderr.showElapsed("waiting until " + escapeText(storeName) + " is " + state)
-		_, err := callGateway(ctx, connection, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, operation(connection.gateway, ctx, storeName)
-		})
+		err := connection.sendRequest(ctx, func(ctx context.Context) error { return operation(connection.gateway, ctx, storeName) })
 		stopProgress()
 		if err != nil {
 			return fmt.Errorf("%s: %w", command.Name(), err)
 		}
 		return connection.printResult(map[string]string{"store": storeName, "state": state}, func(rows table) { rows.addRow(storeName + " is " + state) })
 	})
-	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
+	options.addTimeoutFlag(command, 0)
 	return command
 }

@@ -36,7 +36,7 @@ under load, and is safe to interrupt or to run twice at once.`,
 	})
 	command.Flags().BoolVar(&verifyOptions.CompareReplicas, "replicas", false, "also compare the replicas of every shard")
 	command.Flags().BoolVar(&verifyOptions.Repair, "repair", false, "correct the rows that differ")
-	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
+	options.addTimeoutFlag(command, 0)
 	return command
 }
 

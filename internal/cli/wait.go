@@ -25,7 +25,7 @@ Fail, naming them, if quarantined pages prevent that.`,
 		}
 		return connection.printResult(response, func(rows table) { rows.addRow("up to date at snapshot " + response.Timestamp.String()) })
 	})
-	addDurationFlag(command, &options.timeout, "timeout", "fail after this long (default: never)")
+	options.addTimeoutFlag(command, 0)
 	return command
 }
 
