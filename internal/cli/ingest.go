@@ -99,6 +99,9 @@ func selectInputFiles(connection *connection, arguments []string, selected parti
 
 func ingestFiles(ctx context.Context, connection *connection, arguments []string, stdin io.Reader, options ingestOptions) (err error) {
 	defer runtime.KeepAlive(tuneCollector("ingest"))
+	if isWholeProcess(ctx) {
+		limitIngestMemory()
+	}
 	startTime := time.Now()
 	files, ignoredCount := selectInputFiles(connection, arguments, options.partition)
 	var progressLog *checkpoint

@@ -90,7 +90,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version, "memory", options.budget.String())
 		ballast := tuneCollector(command.Name())
 		defer runtime.KeepAlive(ballast)
-		if ctx.Value(wholeProcessKey{}) != nil {
+		if isWholeProcess(ctx) {
 			// The default logger receives the records of gRPC and of package log.
 			slog.SetDefault(options.logger)
 			limitRuntimeMemory(options.budget, ballast.Cap())

@@ -44,6 +44,8 @@ func newUsageError(format string, arguments ...any) error {
 // may change global settings.
 type wholeProcessKey struct{}
 
+func isWholeProcess(ctx context.Context) bool { return ctx.Value(wholeProcessKey{}) != nil }
+
 // Main runs the command in os.Args and returns its exit code. The first SIGINT,
 // SIGTERM or SIGHUP stops the command in order; a second one ends the process.
 func Main() int {
@@ -55,9 +57,6 @@ func Main() int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	grpclog.SetLoggerV2(monitor.LibraryLogger{Library: "grpc"})
-	if len(os.Args) > 1 && os.Args[1] == "ingest" {
-		limitIngestMemory()
-	}
 	return Run(context.WithValue(ctx, wholeProcessKey{}, true), os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
