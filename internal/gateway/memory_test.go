@@ -32,6 +32,7 @@ func TestLargeReadsReserveMemory(t *testing.T) {
 		{http.MethodGet, "/v1/inlinks?url=https://example.com/1&limit=2000"},
 		{http.MethodGet, "/v1/duplicates?url=https://example.com/1&limit=2000"},
 		{http.MethodGet, "/v1/export/inlinks.jsonl"},
+		{http.MethodGet, "/v1/scan?table=pg"},
 		{http.MethodPost, "/v1/lookup", `{"urls":` + formatURLs(1000, 200) + `}`},
 		{http.MethodPost, "/v1/lookup", `{"views":["inlinks"],"urls":` + formatURLs(20, 1) + `}`},
 	} {

@@ -62,7 +62,7 @@ func listRoutes() []route {
 		{get, "/v1/status", read, (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
 		{get, "/v1/overview", read, (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
 		{get, "/v1/shards", read, (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},
-		{get, "/v1/scan", admin, (*service).handleScan, reading("table", "kind", "start", "end", "prefix", "column", "limit", "cursor"), queryTimeout, newConcurrencyLimit("scans", 16)},
+		{get, "/v1/scan", admin, (*service).handleScan, reading("table", "kind", "start", "end", "prefix", "column", "limit", "cursor"), queryTimeout, newBufferingLimit("scans", 16, 3*maxScanPageBytes)},
 		{get, "/v1/observers", read, (*service).handleObservers, nil, queryTimeout, newConcurrencyLimit("observer lists", 16)},
 		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, waits},
 		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store"}, 0, waits},
