@@ -4,7 +4,7 @@ All figures are from a 32-core VM that other work kept at a load average of 60 t
 
 ## Pending notifications
 
-Notifications are not versioned, so a backup at T cannot read those that were pending at T: a worker may clear one before the backup arrives (hazard N9). The hazard's own rule, to notify every cell newer than its ack, does not work here. The link observer is weak and has no ack, a deleted cell has no row in a backup, and a `Notify` has no cell at all.
+Notifications are not versioned, so a backup at T cannot read those that were pending at T: a worker may clear one before the backup arrives. The usual rule, to notify every cell newer than its ack, does not work here. The link observer is weak and has no ack, a deleted cell has no row in a backup, and a `Notify` has no cell at all.
 
 Options, compared on paper:
 

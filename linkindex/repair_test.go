@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -175,14 +176,18 @@ func TestConcurrentAndCanceledRepairsUnderLoadCorrectManyRows(t *testing.T) {
 	})
 	// One repair is canceled once it has committed. These limits give it several files.
 	canceledContext, cancelRepair := context.WithCancel(t.Context())
+	var hasReturned atomic.Bool
 	repairs.Go(func() error {
+		defer hasReturned.Store(true)
 		_, _ = f.index.repairWithLimit(canceledContext, 2000)
 		return nil
 	})
 	for token := (client.Cell{}); !token.Exists; {
+		isFinal := hasReturned.Load()
 		var err error
 		token, err = f.takeSnapshot().Get(t.Context(), repairTokenKey)
 		require.NoError(t, err)
+		require.True(t, token.Exists || !isFinal, "the repair returned without a commit")
 	}
 	cancelRepair()
 	// The smaller limit makes more partitions than one scan keeps.

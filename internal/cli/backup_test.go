@@ -28,49 +28,6 @@ import (
 
 const backupTarget = "https://target.example/"
 
-// testSystem is a cluster with a gateway and a client.
-type testSystem struct {
-	testGateway
-	cluster *clustertest.Cluster
-	client  *client.Client
-}
-
-func startSystem(t *testing.T, options clustertest.Options) testSystem {
-	cluster := clustertest.Start(t, options)
-	return testSystem{startGatewayFor(t, strings.Join(cluster.Coordinators(), ",")), cluster, cluster.NewClient()}
-}
-
-func (s testSystem) writeCells(t *testing.T, write func(client.ReadWriter)) client.Timestamp {
-	t.Helper()
-	timestamp, err := s.client.Update(t.Context(), func(transaction client.ReadWriter) error {
-		write(transaction)
-		return nil
-	})
-	require.NoError(t, err)
-	return timestamp
-}
-
-func (s testSystem) takeSnapshot(t *testing.T) *client.Snapshot {
-	t.Helper()
-	snapshot, err := s.client.NewSnapshot(t.Context())
-	require.NoError(t, err)
-	return snapshot
-}
-
-// runObservers returns once the observers have processed every change so far.
-func (s testSystem) runObservers(t *testing.T, observers ...observer.Observer) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var worker sync.WaitGroup
-	defer worker.Wait()
-	defer cancel()
-	worker.Go(func() { _ = observer.Run(ctx, s.client, observer.Options{}, observers...) })
-	require.NoError(t, observer.Register(ctx, s.client, observers...))
-	for _, o := range observers {
-		_, err := observer.Wait(ctx, s.client, o, s.takeSnapshot(t).Timestamp())
-		require.NoError(t, err)
-	}
-}
-
 func (g testGateway) writeBackup(t *testing.T) (directory string, result backupResult) {
 	t.Helper()
 	directory = filepath.Join(t.TempDir(), "backup")
@@ -174,7 +131,7 @@ func newCountingObserver(name string, isWeak bool) observer.Observer {
 }
 
 // The observers clear every notification after the snapshot and before the backup reads
-// its rows, which is hazard N9.
+// its rows.
 func TestRestoreKeepsNotificationsThatWerePendingAtTheSnapshot(t *testing.T) {
 	t.Parallel()
 	source := startSystem(t, clustertest.Options{})
@@ -272,7 +229,7 @@ func TestBackupFollowsRegistrationsThatChangeAfterItsSnapshot(t *testing.T) {
 	require.Equal(t, map[string]string{"counter " + client.Key{Table: "runs", Row: "row", Column: "replaced"}.String(): "[1]"}, readTable(t, target.takeSnapshot(t), "runs"))
 }
 
-// The backup outlasts the retention while a counter is rolled up, which is hazard T15.
+// The backup outlasts the retention while a counter is rolled up.
 func TestBackupUnderLoadSurvivesSplitsFailoversAndGarbageCollection(t *testing.T) {
 	t.Parallel()
 	source := startSystem(t, clustertest.Options{StoreCount: 3, CoordinatorCount: 3, Retention: time.Second})

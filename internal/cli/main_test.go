@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(runMainVariable) != "" && !slices.Contains(os.Args, "-test.fuzzworker") {
 		os.Exit(Main())
 	}
-	for name, value := range map[string]string{runMainVariable: "1", endpointVariable: "", coordinatorsVariable: ""} {
+	for name, value := range map[string]string{runMainVariable: "1", endpointVariable: "", coordinatorsVariable: "", caFileVariable: "", tokenVariable: ""} {
 		if err := os.Setenv(name, value); err != nil {
 			panic(err)
 		}

@@ -8,32 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/observer"
 )
 
-func (g testGateway) openClient(t *testing.T) *client.Client {
-	cluster, err := client.Open(client.Config{Coordinators: strings.Split(g.coordinators, ",")})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = cluster.Close() })
-	return cluster
-}
-
-func commitWrites(t *testing.T, cluster *client.Client, write func(client.ReadWriter)) client.Timestamp {
-	committed, err := cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
-		write(transaction)
-		return nil
-	})
-	require.NoError(t, err)
-	return committed
-}
-
 func TestScanPrintsEscapedEntries(t *testing.T) {
 	t.Parallel()
-	gateway := startGateway(t)
-	cluster := gateway.openClient(t)
-	require.NoError(t, observer.Register(t.Context(), cluster, observer.Observer{Name: "idle", Table: "raw", Column: "c"}))
-	committed := commitWrites(t, cluster, func(transaction client.ReadWriter) {
+	system := startSystem(t, clustertest.Options{})
+	require.NoError(t, observer.Register(t.Context(), system.client, observer.Observer{Name: "idle", Table: "raw", Column: "c"}))
+	committed := system.writeCells(t, func(transaction client.ReadWriter) {
 		transaction.Set(client.Key{Table: "raw", Row: "a\x00\"é", Column: "c"}, []byte("\x1b[2J\t\\x00\xff\u202e"))
 		transaction.Set(client.Key{Table: "raw", Row: "b", Column: "\xffack"}, nil)
 		transaction.Add(client.Key{Table: "raw", Row: "b", Column: "n"}, 3, -4)
@@ -50,7 +34,7 @@ func TestScanPrintsEscapedEntries(t *testing.T) {
 		{"--kind counters", format("b|n|3 -4;")},
 		{"--kind notifications", format(`a\x00"é|c|TIME|idle|ready|;`)},
 	} {
-		require.Equal(t, test.expected, gateway.requireSuccess(t, strings.Fields("scan raw "+test.flags)...).stdout, test.flags)
+		require.Equal(t, test.expected, system.requireSuccess(t, strings.Fields("scan raw "+test.flags)...).stdout, test.flags)
 	}
 	for arguments, message := range map[string]string{
 		"scan Raw":                        `table "Raw" is not`,
@@ -58,30 +42,29 @@ func TestScanPrintsEscapedEntries(t *testing.T) {
 		"scan raw --kind locks --fresh":   "no snapshot can be selected",
 		"scan raw --cursor AAAAAAAAAAAAA": "parameter cursor is not a next_cursor",
 	} {
-		require.Contains(t, gateway.runCommand(t, strings.Fields(arguments)...).requireExitCode(t, exitUsage).stderr, message)
+		require.Contains(t, system.runCommand(t, strings.Fields(arguments)...).requireExitCode(t, exitUsage).stderr, message)
 	}
 
-	proxy := gateway.respondWith(t, "/v1/scan", api.ScanResponse{Entries: []api.ScanEntry{{Row: "a", Column: "c", Timestamp: 7, Operation: "read", Primary: "raw:b"}}})
+	proxy := system.respondWith(t, "/v1/scan", api.ScanResponse{Entries: []api.ScanEntry{{Row: "a", Column: "c", Timestamp: 7, Operation: "read", Primary: "raw:b"}}})
 	require.Equal(t, format("a|c|7|read|raw:b;"), proxy.requireSuccess(t, "scan", "raw", "--kind", "locks").stdout)
 }
 
 func TestScanCursorContinuesInsideARowAtOneSnapshot(t *testing.T) {
 	t.Parallel()
-	gateway := startGateway(t)
-	cluster := gateway.openClient(t)
+	system := startSystem(t, clustertest.Options{})
 	setCells := func(value string) {
-		commitWrites(t, cluster, func(transaction client.ReadWriter) {
+		system.writeCells(t, func(transaction client.ReadWriter) {
 			for index := range 15 {
 				transaction.Set(client.Key{Table: "raw", Row: strings.Repeat("r", index/5), Column: fmt.Sprint(index % 5)}, []byte(value))
 			}
 		})
 	}
 	setCells("old")
-	expected := decodeResult[api.ScanResponse](t, gateway.requireSuccess(t, "scan", "raw", "--json")).Entries
+	expected := decodeResult[api.ScanResponse](t, system.requireSuccess(t, "scan", "raw", "--json")).Entries
 	require.Len(t, expected, 15)
 	var actual []api.ScanEntry
 	for cursor := ""; cursor != "" || actual == nil; setCells("new") {
-		page := decodeResult[api.ScanResponse](t, gateway.requireSuccess(t, "scan", "raw", "--json", "--limit", "2", "--cursor", cursor))
+		page := decodeResult[api.ScanResponse](t, system.requireSuccess(t, "scan", "raw", "--json", "--limit", "2", "--cursor", cursor))
 		actual, cursor = append(actual, page.Entries...), page.NextCursor
 	}
 	require.Equal(t, expected, actual)
@@ -89,16 +72,15 @@ func TestScanCursorContinuesInsideARowAtOneSnapshot(t *testing.T) {
 
 func TestObserversAreListedAndRemoved(t *testing.T) {
 	t.Parallel()
-	gateway := startGateway(t)
-	cluster := gateway.openClient(t)
-	commitWrites(t, cluster, func(transaction client.ReadWriter) { transaction.Set(client.Key{Table: "raw", Column: "c"}, nil) })
-	require.NoError(t, observer.Register(t.Context(), cluster, observer.Observer{Name: "abandoned\x1b", Table: "raw", Column: "c", Backfill: true}))
-	require.Regexp(t, `^OBSERVER .*\nabandoned\\x1b +raw +c +[01] +0 +0 +backfilling\nlinks +pg +s +0 +0 +0 +\d`, gateway.requireSuccess(t, "observers").stdout)
+	system := startSystem(t, clustertest.Options{})
+	system.writeCells(t, func(transaction client.ReadWriter) { transaction.Set(client.Key{Table: "raw", Column: "c"}, nil) })
+	require.NoError(t, observer.Register(t.Context(), system.client, observer.Observer{Name: "abandoned\x1b", Table: "raw", Column: "c", Backfill: true}))
+	require.Regexp(t, `^OBSERVER .*\nabandoned\\x1b +raw +c +[01] +0 +0 +backfilling\nlinks +pg +s +0 +0 +0 +\d`, system.requireSuccess(t, "observers").stdout)
 
-	gateway.requireSuccess(t, "remove-observer", `abandoned\x1b`)
-	require.Contains(t, gateway.runCommand(t, "remove-observer", "unknown").requireExitCode(t, exitFailure).stderr, "no registered observer")
-	require.Contains(t, gateway.runCommand(t, "remove-observer", "links").requireExitCode(t, exitFailure).stderr, "cannot be removed")
-	remaining := decodeResult[api.ObserversResponse](t, gateway.requireSuccess(t, "observers", "--json")).Observers
+	system.requireSuccess(t, "remove-observer", `abandoned\x1b`)
+	require.Contains(t, system.runCommand(t, "remove-observer", "unknown").requireExitCode(t, exitFailure).stderr, "no registered observer")
+	require.Contains(t, system.runCommand(t, "remove-observer", "links").requireExitCode(t, exitFailure).stderr, "cannot be removed")
+	remaining := decodeResult[api.ObserversResponse](t, system.requireSuccess(t, "observers", "--json")).Observers
 	require.Len(t, remaining, 1)
 	require.Equal(t, "links", remaining[0].Name)
 }
