@@ -62,7 +62,8 @@ linters:
         - name: var-naming
           arguments: [[], [], [{skipPackageNameCollisionWithGoStd: true}]]
 
-    # Imports point down this list. Test files and clustertest are exempt.
+    # Imports point down this list. Test files, test/, bench/ and clustertest are exempt.
+    # A package that has no rule of its own is in the layer above proto.
     #
     #   cmd
     #   internal/cli
@@ -72,32 +73,32 @@ linters:
     #   linkindex, combine
     #   observer
     #   client
-    #   internal/coordinator, internal/store, internal/security
-    #   internal/routing, internal/node
+    #   internal/salvage
+    #   internal/coordinator, internal/store
+    #   internal/routing, internal/node, internal/security
     #   internal/mvcc, internal/multiraft
-    #   internal/rpc, internal/queue, internal/shardmap, internal/lsm, internal/monitor, internal/memory
+    #   internal/rpc
+    #   internal/queue, internal/shardmap, internal/lsm, internal/monitor, internal/memory
     #   proto
     depguard:
       rules:
-        cli:
-          files: ["${config-path}/internal/cli/**", "!$test"]
+        product:
+          files: ["${config-path}/cmd/**", "${config-path}/internal/**", "!$test"]
           deny:
-            - {pkg: github.com/cutwater/cutwater/cmd, desc: imports point down the layer list}
-        bench-salvage:
-          files: ["${config-path}/internal/bench/**", "${config-path}/internal/salvage/**", "!$test"]
+            - {pkg: github.com/cutwater/cutwater/clustertest, desc: only tests import test code}
+            - {pkg: github.com/cutwater/cutwater/test, desc: only tests import test code}
+        bench:
+          files: ["${config-path}/internal/bench/**", "!$test"]
           deny:
-            - {pkg: github.com/cutwater/cutwater/cmd, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}
-        launcher:
+        launcher-backup:
           files: ["${config-path}/internal/launcher/**", "${config-path}/internal/backup/**", "!$test"]
           deny:
-            - {pkg: github.com/cutwater/cutwater/cmd, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/bench, desc: imports point down the layer list}
         gateway:
           files: ["${config-path}/internal/gateway/**", "!$test"]
           deny:
-            - {pkg: github.com/cutwater/cutwater/cmd, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/bench, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/launcher, desc: imports point down the layer list}
@@ -128,11 +129,11 @@ linters:
             - github.com/cutwater/cutwater/client
             - github.com/cutwater/cutwater/internal/coordinator
             - github.com/cutwater/cutwater/internal/store
+            - github.com/cutwater/cutwater/internal/security
             - github.com/cutwater/cutwater/internal/routing
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
-            - github.com/cutwater/cutwater/internal/security
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -149,11 +150,31 @@ linters:
             - github.com/cutwater/cutwater/client
             - github.com/cutwater/cutwater/internal/coordinator
             - github.com/cutwater/cutwater/internal/store
+            - github.com/cutwater/cutwater/internal/security
             - github.com/cutwater/cutwater/internal/routing
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/rpc
+            - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/shardmap
+            - github.com/cutwater/cutwater/internal/lsm
+            - github.com/cutwater/cutwater/internal/monitor
+            - github.com/cutwater/cutwater/internal/memory
+            - github.com/cutwater/cutwater/proto
+          deny:
+            - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
+        salvage:
+          files: ["${config-path}/internal/salvage/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/cutwater/cutwater/internal/coordinator
+            - github.com/cutwater/cutwater/internal/store
             - github.com/cutwater/cutwater/internal/security
+            - github.com/cutwater/cutwater/internal/routing
+            - github.com/cutwater/cutwater/internal/node
+            - github.com/cutwater/cutwater/internal/mvcc
+            - github.com/cutwater/cutwater/internal/multiraft
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -164,16 +185,16 @@ linters:
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
         coordinator-store:
-          files: ["${config-path}/internal/coordinator/**", "${config-path}/internal/store/**", "${config-path}/internal/security/**", "!$test"]
+          files: ["${config-path}/internal/coordinator/**", "${config-path}/internal/store/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/internal/coordinator
             - github.com/cutwater/cutwater/internal/store
+            - github.com/cutwater/cutwater/internal/security
             - github.com/cutwater/cutwater/internal/routing
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
-            - github.com/cutwater/cutwater/internal/security
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -198,6 +219,13 @@ linters:
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/proto
+          deny:
+            - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
+        security:
+          files: ["${config-path}/internal/security/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/cutwater/cutwater/internal/rpc
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
         mvcc-multiraft:
@@ -242,3 +270,14 @@ linters:
             - github.com/cutwater/cutwater/crawl
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: crawl imports no storage code}
+        others:
+          files:
+            - $all
+            - "!$test"
+            - "!${config-path}/{cmd,test,bench,examples,clustertest,linkindex,combine,observer,client,proto,crawl}/**"
+            - "!${config-path}/internal/{cli,bench,launcher,backup,gateway,salvage,coordinator,store,routing,node,security,mvcc,multiraft,rpc}/**"
+          list-mode: lax
+          allow:
+            - github.com/cutwater/cutwater/proto
+          deny:
+            - {pkg: github.com/cutwater/cutwater/, desc: give this package a layer in .golangci.yml}
