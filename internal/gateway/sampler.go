@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -29,7 +30,6 @@ const (
 // request takes a sample, and concurrent requests share it.
 type sampler struct {
 	readStatus func(context.Context) (*api.StatusResponse, error)
-	observer   string
 
 	flight singleflight.Group
 	latest atomic.Pointer[clusterSample]
@@ -58,7 +58,7 @@ func (s *sampler) getSample(ctx context.Context) (*clusterSample, error) {
 		if err != nil {
 			return nil, err
 		}
-		sample := newClusterSample(status, startTime, previous, s.observer)
+		sample := newClusterSample(status, startTime, previous)
 		s.latest.Store(sample)
 		return sample, nil
 	})
@@ -72,11 +72,11 @@ func (s *sampler) getSample(ctx context.Context) (*clusterSample, error) {
 }
 
 // newClusterSample summarizes status, read at startTime. previous may be nil.
-func newClusterSample(status *api.StatusResponse, startTime time.Time, previous *clusterSample, observer string) *clusterSample {
+func newClusterSample(status *api.StatusResponse, startTime time.Time, previous *clusterSample) *clusterSample {
 	interval := max(minSampleInterval, time.Duration(len(status.Cluster.Shards))*sampleIntervalPerShard)
 	sample := &clusterSample{expiry: startTime.Add(interval)}
 	sample.overview, sample.shards = summarizeStatus(status)
-	sample.overview.Workers = slices.DeleteFunc(status.Cluster.Workers, func(worker client.WorkerStatus) bool { return worker.Observer != observer })
+	sample.overview.Workers = slices.DeleteFunc(status.Cluster.Workers, func(worker client.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
 	sample.overview.IntervalMilliseconds = interval.Milliseconds()
 
 	point := api.Sample{UnixMilliseconds: startTime.UnixMilli()}
@@ -88,7 +88,7 @@ func newClusterSample(status *api.StatusResponse, startTime time.Time, previous 
 		history = listSamplesAfter(previous.overview.Samples, startTime.Add(-historyLength).UnixMilli())
 		// After a pause, the mean over the pause would pass for the current rate.
 		if startTime.Sub(previous.expiry) < maxSampleDelay+2*interval {
-			point.PerSecond = computeRates(previous.overview.Stores, status.Cluster.Stores, observer)
+			point.PerSecond = computeRates(previous.overview.Stores, status.Cluster.Stores)
 		}
 	}
 	sample.overview.Samples = slices.Concat(history, []api.Sample{point})
@@ -105,7 +105,7 @@ func listSamplesAfter(samples []api.Sample, unixMilliseconds int64) []api.Sample
 // computeRates divides each store's events by its own uptime, so that the timing
 // of heartbeats and samples adds no noise. It returns nil if no store has sent a
 // heartbeat in between, or if one that is in touch has no earlier counts.
-func computeRates(previous []api.StoreOverview, current []client.StoreStatus, observer string) *api.Rates {
+func computeRates(previous []api.StoreOverview, current []client.StoreStatus) *api.Rates {
 	previousByID := make(map[string]client.StoreStatus, len(previous))
 	for _, store := range previous {
 		previousByID[store.ID] = store.StoreStatus
@@ -127,8 +127,8 @@ func computeRates(previous []api.StoreOverview, current []client.StoreStatus, ob
 		if rates == nil {
 			rates = &api.Rates{}
 		}
-		rates.Ingested += getRate(pb.FormatObserverEvent(pb.EventNotifiedChanges, observer))
-		rates.Indexed += getRate(pb.FormatObserverEvent(pb.EventProcessedChanges, observer))
+		rates.Ingested += getRate(pb.FormatObserverEvent(pb.EventNotifiedChanges, linkindex.ObserverName))
+		rates.Indexed += getRate(pb.FormatObserverEvent(pb.EventProcessedChanges, linkindex.ObserverName))
 		rates.Commits += getRate(pb.EventCommits)
 		rates.Conflicts += getRate(pb.EventConflicts)
 	}

@@ -41,7 +41,7 @@ func TestRatesFollowEachStoresOwnClock(t *testing.T) {
 		for _, store := range testCase.previous {
 			previous = append(previous, api.StoreOverview{StoreStatus: store})
 		}
-		require.Equal(t, testCase.expected, computeRates(previous, testCase.current, "links"), name)
+		require.Equal(t, testCase.expected, computeRates(previous, testCase.current), name)
 	}
 }
 
@@ -50,7 +50,7 @@ func TestSamplerReadsOnlyOnRequestAndOncePerInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, readCount, shardCount := time.Now(), 0, 10
 		var readErr error
-		sampler := sampler{observer: "links", readStatus: func(context.Context) (*api.StatusResponse, error) {
+		sampler := sampler{readStatus: func(context.Context) (*api.StatusResponse, error) {
 			readCount++
 			time.Sleep(10 * time.Millisecond)
 			uptime := time.Since(startTime).Milliseconds()

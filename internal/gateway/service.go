@@ -56,6 +56,6 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		return progress.ProcessedExceptQuarantined, err
 	})
 	s.floor.raise(floor)
-	s.sampler.readStatus, s.sampler.observer = s.readStatus, linkindex.ObserverName
+	s.sampler.readStatus = s.readStatus
 	return s
 }
