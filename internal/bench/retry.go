@@ -17,8 +17,8 @@ const (
 	stallTimeout = 10 * time.Minute
 )
 
-// retryRequest repeats attempt as "cutwater ingest" does, with jittered backoff
-// and Retry-After. It also returns the number of failed attempts.
+// retryRequest repeats attempt with jittered backoff, and waits for at least half of
+// Retry-After. It also returns the number of failed attempts.
 func retryRequest[Response any](ctx context.Context, attempt func(context.Context) (Response, error)) (Response, int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
