@@ -47,6 +47,8 @@ class Scenario:
     # Each client calls its function for the next request.
     clients: list[Callable[[], Request]]
     pauses_store: bool = False
+    # JSON Lines that are indexed before the load.
+    preload: bytes = b""
 
 
 def send_request(port: int, path: str, body: bytes | None = None) -> tuple[int, bytes]:
@@ -117,7 +119,7 @@ def build_scenarios(seed: int) -> dict[str, Scenario]:
         "large-pages": Scenario([ingest_large_page] * 16),
         "large-records": Scenario([lambda: ("/v1/ingest", large_records)] * 6),
         "lookups-and-exports": Scenario([ingest_batch] * 32 + reads),
-        "large-page-reads": Scenario([lambda: (f"/v1/page?url={LARGE_PAGE_URL}", None)] * 256),
+        "large-page-reads": Scenario([lambda: (f"/v1/page?url={LARGE_PAGE_URL}", None)] * 256, preload=format_large_page(0)),
     }
 
 
@@ -163,8 +165,8 @@ def main() -> None:
     for name in arguments.scenarios or scenarios:
         with run_cluster(arguments) as nodes:
             endpoint = f"--endpoint=http://127.0.0.1:{arguments.base_port}"
-            if name == "large-page-reads":
-                subprocess.run([BINARY_PATH, "ingest", "-", endpoint], input=format_large_page(0), check=True, capture_output=True)
+            if preload := scenarios[name].preload:
+                subprocess.run([BINARY_PATH, "ingest", "-", endpoint], input=preload, check=True, capture_output=True)
                 subprocess.run([BINARY_PATH, "wait", endpoint], check=True, capture_output=True)
             statuses = run_load(scenarios[name], nodes, arguments.base_port, arguments.seconds)
             for command in ("wait", "verify"):
