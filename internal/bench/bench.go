@@ -211,9 +211,9 @@ func (s *session) runOnNewCluster(ctx context.Context, scenario Scenario) (err e
 	} else if err != nil {
 		return err
 	}
-	s.Logf("Started a cluster at %s in %s", s.cluster.Endpoint(), s.Cluster.DataDirectory)
+	s.Logf("Started a cluster at %s in %s", s.cluster.GetEndpoint(), s.Cluster.DataDirectory)
 	s.Credentials, s.TLSDirectory = s.cluster.GetCredentials(), s.cluster.GetNodeTLSDirectory()
-	err = s.runOnEndpoint(ctx, scenario, s.cluster.Endpoint())
+	err = s.runOnEndpoint(ctx, scenario, s.cluster.GetEndpoint())
 	return errors.Join(err, s.cluster.Stop())
 }
 

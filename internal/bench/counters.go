@@ -50,7 +50,7 @@ type trackedProcess struct {
 func (s *session) readStatus(ctx context.Context) *api.StatusResponse {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	status, err := s.gateway.Status(ctx)
+	status, err := s.gateway.GetStatus(ctx)
 	if err != nil || status.Cluster == nil {
 		return nil
 	}

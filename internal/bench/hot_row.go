@@ -19,7 +19,7 @@ type hotRowQuery func(ctx context.Context, gateway *api.Client, pageURL string) 
 
 func runHotURL(ctx context.Context, s *session) error {
 	return runHotRow(ctx, s, func(ctx context.Context, gateway *api.Client, _ string) (int64, error) {
-		response, err := gateway.Count(ctx, synthetic.ViralURL, api.ReadOptions{})
+		response, err := gateway.CountInlinks(ctx, synthetic.ViralURL, api.ReadOptions{})
 		if err != nil {
 			return 0, err
 		}
@@ -29,7 +29,7 @@ func runHotURL(ctx context.Context, s *session) error {
 
 func runHotDomain(ctx context.Context, s *session) error {
 	return runHotRow(ctx, s, func(ctx context.Context, gateway *api.Client, pageURL string) (int64, error) {
-		response, err := gateway.Domain(ctx, pageURL, api.ReadOptions{})
+		response, err := gateway.GetDomain(ctx, pageURL, api.ReadOptions{})
 		if err != nil {
 			return 0, err
 		}
@@ -39,7 +39,7 @@ func runHotDomain(ctx context.Context, s *session) error {
 
 func runHotCluster(ctx context.Context, s *session) error {
 	return runHotRow(ctx, s, func(ctx context.Context, gateway *api.Client, pageURL string) (int64, error) {
-		response, err := gateway.Duplicates(ctx, pageURL, api.ListOptions{Limit: 1})
+		response, err := gateway.ListDuplicates(ctx, pageURL, api.ListOptions{Limit: 1})
 		if err != nil {
 			return 0, err
 		}

@@ -149,7 +149,7 @@ func (r *operationResult) getBusiestCoreCount(role launcher.Role) (coreCount flo
 
 // getClusterStatus fails if the gateway cannot describe the cluster.
 func (s *session) getClusterStatus(ctx context.Context) (*client.Status, error) {
-	status, _, err := retryRequest(ctx, s.gateway.Status)
+	status, _, err := retryRequest(ctx, s.gateway.GetStatus)
 	if err != nil {
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}

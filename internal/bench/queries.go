@@ -73,10 +73,10 @@ func (q *queryLoad) sendQuery(ctx context.Context, number int64, target string, 
 	var err error
 	results := &q.countLatencies
 	if number%2 == 0 {
-		_, err = q.gateway.Count(ctx, target, api.ReadOptions{})
+		_, err = q.gateway.CountInlinks(ctx, target, api.ReadOptions{})
 	} else {
 		results = &q.inlinkLatencies
-		_, err = q.gateway.Inlinks(ctx, target, api.ListOptions{Limit: 100})
+		_, err = q.gateway.ListInlinks(ctx, target, api.ListOptions{Limit: 100})
 	}
 	if err != nil {
 		q.failureCount.Add(1)

@@ -95,7 +95,7 @@ func (s *session) drawQueryTargets(ctx context.Context, changeCount int64) ([]qu
 func (s *session) measureQueries(ctx context.Context, load operationLoad, meter *usageMeter, prefix, label string, targets []queryTarget, check *answerCheck) error {
 	load.runOperation = func(ctx context.Context, _ int) error {
 		target := targets[rand.N(len(targets))]
-		response, err := s.gateway.Count(ctx, target.url, api.ReadOptions{})
+		response, err := s.gateway.CountInlinks(ctx, target.url, api.ReadOptions{})
 		if err == nil {
 			check.recordAnswer(response.Count == target.inlinkCount, "%s has count %d, expected %d", target.url, response.Count, target.inlinkCount)
 		}
@@ -108,7 +108,7 @@ func (s *session) measureQueries(ctx context.Context, load operationLoad, meter 
 	counts.addMetrics(s.report, prefix+"count_query", label+"Count queries")
 	load.runOperation = func(ctx context.Context, _ int) error {
 		target := targets[rand.N(len(targets))]
-		response, err := s.gateway.Inlinks(ctx, target.url, api.ListOptions{})
+		response, err := s.gateway.ListInlinks(ctx, target.url, api.ListOptions{})
 		if err == nil {
 			target.compareInlinks(response.InlinkList, check)
 		}

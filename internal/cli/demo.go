@@ -110,7 +110,7 @@ func (d *demo) runInDirectory(ctx context.Context, dataDirectory string) (err er
 		return err
 	}
 	defer func() { err = errors.Join(err, d.cluster.Stop()) }()
-	options := connectionOptions{endpoint: d.cluster.Endpoint(), connectTimeout: demoCallTimeout, retryTimeout: demoCallTimeout, timeout: demoCallTimeout}
+	options := connectionOptions{endpoint: d.cluster.GetEndpoint(), connectTimeout: demoCallTimeout, retryTimeout: demoCallTimeout, timeout: demoCallTimeout}
 	if d.connection, err = openConnection(ctx, options, d.stdout.output, d.stderr); err != nil {
 		return err
 	}
@@ -149,8 +149,8 @@ func (d *demo) startCluster(ctx context.Context, dataDirectory string) (err erro
 		return err
 	}
 	d.stderr.printLine("   3 coordinators, %d stores, %d workers and a gateway, each its own process", launcher.DefaultStoreCount, launcher.DefaultWorkerCount)
-	d.stderr.printLine("   serving at %s after %s; every commit is fsynced on a majority of 3 replicas", d.cluster.Endpoint(), formatDuration(time.Since(startTime)))
-	d.stderr.printLine("   watch it in the console at %s", d.stderr.applyStyle(styleCyan, d.cluster.Endpoint()+"/"))
+	d.stderr.printLine("   serving at %s after %s; every commit is fsynced on a majority of 3 replicas", d.cluster.GetEndpoint(), formatDuration(time.Since(startTime)))
+	d.stderr.printLine("   watch it in the console at %s", d.stderr.applyStyle(styleCyan, d.cluster.GetEndpoint()+"/"))
 	return nil
 }
 
@@ -201,7 +201,7 @@ func (d *demo) showSampleQueries(ctx context.Context, changeCount int64) error {
 	limit := "--limit=" + strconv.Itoa(listLimit)
 	for _, arguments := range [][]string{{"count", target}, {"inlinks", target, limit}, {"duplicates", duplicate, limit}, {"domain", host}} {
 		var output strings.Builder
-		if Run(ctx, append(arguments, "--endpoint", d.cluster.Endpoint()), nil, &output, &output) != exitSuccess {
+		if Run(ctx, append(arguments, "--endpoint", d.cluster.GetEndpoint()), nil, &output, &output) != exitSuccess {
 			return errors.Join(context.Cause(ctx), fmt.Errorf("sample query %s: %s", arguments[0], output.String()))
 		}
 		d.stdout.printLine("   %s", d.stdout.applyStyle(styleCyan, "$ cutwater "+strings.Join(arguments, " ")))

@@ -118,7 +118,7 @@ func (s *demoStream) sendBatch(ctx context.Context, firstIndex, endIndex int64, 
 func (s *demoStream) probeChange(ctx context.Context, change *crawl.Change, scheduledTime time.Time) error {
 	for {
 		page, err := callGateway(ctx, s.connection, func(ctx context.Context) (*api.PageResponse, error) {
-			return s.connection.gateway.Page(ctx, change.URL, api.ReadOptions{})
+			return s.connection.gateway.GetPage(ctx, change.URL, api.ReadOptions{})
 		})
 		if err != nil {
 			return fmt.Errorf("query page %s: %w", change.URL, err)

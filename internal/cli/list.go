@@ -131,7 +131,7 @@ func newInlinksCommand() *cobra.Command {
 }
 
 func fetchInlinks(ctx context.Context, gateway *api.Client, target string, options api.ListOptions) (listPage[api.Inlink], error) {
-	response, err := gateway.Inlinks(ctx, target, options)
+	response, err := gateway.ListInlinks(ctx, target, options)
 	if err != nil {
 		return listPage[api.Inlink]{}, err
 	}
@@ -157,7 +157,7 @@ func newDuplicatesCommand() *cobra.Command {
 }
 
 func fetchDuplicates(ctx context.Context, gateway *api.Client, pageURL string, options api.ListOptions) (listPage[string], error) {
-	response, err := gateway.Duplicates(ctx, pageURL, options)
+	response, err := gateway.ListDuplicates(ctx, pageURL, options)
 	if err != nil {
 		return listPage[string]{}, err
 	}

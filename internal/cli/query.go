@@ -47,7 +47,7 @@ func newCountCommand() *cobra.Command {
 
 func printCount(ctx context.Context, connection *connection, target string, options api.ReadOptions) error {
 	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.CountResponse, error) {
-		return connection.gateway.Count(ctx, target, options)
+		return connection.gateway.CountInlinks(ctx, target, options)
 	})
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func newDomainCommand() *cobra.Command {
 
 func printDomain(ctx context.Context, connection *connection, name string, options api.ReadOptions) error {
 	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.DomainResponse, error) {
-		return connection.gateway.Domain(ctx, name, options)
+		return connection.gateway.GetDomain(ctx, name, options)
 	})
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func newPageCommand() *cobra.Command {
 
 func printPage(ctx context.Context, connection *connection, pageURL string, options api.ReadOptions) error {
 	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.PageResponse, error) {
-		return connection.gateway.Page(ctx, pageURL, options)
+		return connection.gateway.GetPage(ctx, pageURL, options)
 	})
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ Workers and gateways have no state and are not listed. The exit code is 0 whenev
 the status could be read, healthy or not.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		status, err := callGateway(ctx, connection, connection.gateway.Status)
+		status, err := callGateway(ctx, connection, connection.gateway.GetStatus)
 		if err != nil {
 			return err
 		}

@@ -95,10 +95,10 @@ func printLocalCluster(output io.Writer, cluster *launcher.Cluster) error {
 	}
 	rows.addRow()
 	rows.addRow("Logs are in " + filepath.Dir(processes[0].LogFile) + ".")
-	rows.addRow("The console is at " + cluster.Endpoint() + "/")
-	rows.addRow("Serving at " + cluster.Endpoint() + "; Ctrl-C stops the cluster.")
-	if cluster.Endpoint() != defaultEndpoint {
-		rows.addRow("For client commands: export " + endpointVariable + "=" + cluster.Endpoint())
+	rows.addRow("The console is at " + cluster.GetEndpoint() + "/")
+	rows.addRow("Serving at " + cluster.GetEndpoint() + "; Ctrl-C stops the cluster.")
+	if cluster.GetEndpoint() != defaultEndpoint {
+		rows.addRow("For client commands: export " + endpointVariable + "=" + cluster.GetEndpoint())
 	}
 	if directory := cluster.GetManifest().TLSDirectory; directory != "" {
 		rows.addRow(fmt.Sprintf("For TLS: export %s=%s %s=$(cat %s)", caFileVariable, quoteShellWord(cluster.GetCredentials().CAFile),

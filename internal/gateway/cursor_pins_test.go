@@ -19,10 +19,10 @@ func TestCursorInUseOutlivesTheRetention(t *testing.T) {
 	startWorker(t, cluster)
 	gateway := startGateway(t, cluster, defaultIngestLimits)
 	gateway.indexLines(append(sampleLines, formatLine("http://c.org/", 1, linkToTarget))...)
-	first, err := gateway.Inlinks(t.Context(), targetURL, api.ListOptions{Limit: 1})
+	first, err := gateway.ListInlinks(t.Context(), targetURL, api.ListOptions{Limit: 1})
 	require.NoError(t, err)
 	requireSecondPage := func() {
-		second, err := gateway.Inlinks(t.Context(), targetURL, api.ListOptions{Limit: 1, Cursor: first.NextCursor})
+		second, err := gateway.ListInlinks(t.Context(), targetURL, api.ListOptions{Limit: 1, Cursor: first.NextCursor})
 		require.NoError(t, err)
 		require.Equal(t, "http://b.org/", second.Inlinks[0].Source)
 	}

@@ -128,14 +128,14 @@ func (g *testGateway) indexLines(lines ...string) *api.WaitResponse {
 
 func (g *testGateway) getCount(target string, options api.ReadOptions) *api.CountResponse {
 	g.t.Helper()
-	response, err := g.Count(g.t.Context(), target, options)
+	response, err := g.CountInlinks(g.t.Context(), target, options)
 	require.NoError(g.t, err)
 	return response
 }
 
 func (g *testGateway) getStatus() *api.StatusResponse {
 	g.t.Helper()
-	response, err := g.Status(g.t.Context())
+	response, err := g.GetStatus(g.t.Context())
 	require.NoError(g.t, err)
 	return response
 }

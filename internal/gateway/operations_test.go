@@ -122,7 +122,7 @@ func TestStatusAndWaitWithoutWorker(t *testing.T) {
 	status := gateway.getStatus()
 	require.NotNil(t, status.Cluster)
 	require.Less(t, status.Index.Processed, ingested.CommitTimestamp)
-	page, err := gateway.Page(t.Context(), "http://b.org/", api.ReadOptions{Fresh: true})
+	page, err := gateway.GetPage(t.Context(), "http://b.org/", api.ReadOptions{Fresh: true})
 	require.NoError(t, err)
 	require.Equal(t, api.PageSummary{State: api.StateAbsent, Pending: true}, page.PageSummary)
 	require.Contains(t, gateway.requireRefusal(api.CodeTimeout, http.MethodPost, "/v1/wait?timeout=50ms", "").Message, "50ms")

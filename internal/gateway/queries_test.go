@@ -75,7 +75,7 @@ func TestRestartedGatewayReadsAboveEveryEarlierTimestamp(t *testing.T) {
 	earlier := gateway.getCount(targetURL, api.ReadOptions{Fresh: true}).Timestamp
 	gateway.Close()
 	gateway.stop()
-	_, err := gateway.Count(t.Context(), targetURL, api.ReadOptions{})
+	_, err := gateway.CountInlinks(t.Context(), targetURL, api.ReadOptions{})
 	require.ErrorAs(t, err, new(*api.ConnectionError))
 
 	response := startGateway(t, cluster, defaultIngestLimits).getCount(targetURL, api.ReadOptions{})
@@ -100,7 +100,7 @@ func TestSnapshotOptions(t *testing.T) {
 
 	const future = client.Timestamp(math.MaxInt64)
 	for _, options := range []api.ReadOptions{{Exact: future}, {Minimum: future}, {IndexedThrough: future}, {Exact: first, Fresh: true}} {
-		_, err := gateway.Count(t.Context(), targetURL, options)
+		_, err := gateway.CountInlinks(t.Context(), targetURL, options)
 		requireErrorCode(t, api.CodeInvalidRequest, err)
 		require.False(t, api.IsRetryable(err))
 	}
@@ -119,9 +119,9 @@ func TestPaginationStaysOnOneSnapshot(t *testing.T) {
 	}
 	const fields = `"content_hash":"h",` + linkToTarget
 	gateway.indexLines(formatLines(sources, 1, fields)...)
-	firstInlinks, err := gateway.Inlinks(t.Context(), targetURL, api.ListOptions{Limit: 4})
+	firstInlinks, err := gateway.ListInlinks(t.Context(), targetURL, api.ListOptions{Limit: 4})
 	require.NoError(t, err)
-	firstDuplicates, err := gateway.Duplicates(t.Context(), sources[3], api.ListOptions{Limit: 5})
+	firstDuplicates, err := gateway.ListDuplicates(t.Context(), sources[3], api.ListOptions{Limit: 5})
 	require.NoError(t, err)
 	gateway.indexLines(slices.Concat(formatLines(sources, 2, `"deleted":true`), formatLines(buildURLs("z.com", 3), 1, fields))...)
 
@@ -134,7 +134,7 @@ func TestPaginationStaysOnOneSnapshot(t *testing.T) {
 		if page.NextCursor == "" {
 			break
 		}
-		page, err = gateway.Inlinks(t.Context(), targetURL, api.ListOptions{Limit: 4, Cursor: page.NextCursor})
+		page, err = gateway.ListInlinks(t.Context(), targetURL, api.ListOptions{Limit: 4, Cursor: page.NextCursor})
 		require.NoError(t, err)
 	}
 	require.ElementsMatch(t, sources, listed)
@@ -145,7 +145,7 @@ func TestPaginationStaysOnOneSnapshot(t *testing.T) {
 		if listed = append(listed, page.Members...); page.NextCursor == "" {
 			break
 		}
-		page, err = gateway.Duplicates(t.Context(), sources[3], api.ListOptions{Limit: 5, Cursor: page.NextCursor})
+		page, err = gateway.ListDuplicates(t.Context(), sources[3], api.ListOptions{Limit: 5, Cursor: page.NextCursor})
 		require.NoError(t, err)
 	}
 	require.Equal(t, sources, listed)
@@ -176,10 +176,10 @@ func TestLookupReturnsSeveralViewsAtOneSnapshot(t *testing.T) {
 	require.Equal(t, api.PageSummary{State: api.StateLive, FetchedAt: time.Unix(1, 0).UTC(), ContentHash: "h", LinkCount: 1}, *page.Page)
 	require.Equal(t, []string{"http://b.org/"}, page.Duplicates.Members)
 
-	inlinks, err := gateway.Inlinks(t.Context(), targetURL, api.ListOptions{Cursor: target.Inlinks.NextCursor})
+	inlinks, err := gateway.ListInlinks(t.Context(), targetURL, api.ListOptions{Cursor: target.Inlinks.NextCursor})
 	require.NoError(t, err)
 	require.Equal(t, []any{response.Timestamp, "http://b.org/"}, []any{inlinks.Timestamp, inlinks.Inlinks[0].Source})
-	duplicates, err := gateway.Duplicates(t.Context(), page.URL, api.ListOptions{Cursor: page.Duplicates.NextCursor})
+	duplicates, err := gateway.ListDuplicates(t.Context(), page.URL, api.ListOptions{Cursor: page.Duplicates.NextCursor})
 	require.NoError(t, err)
 	require.Equal(t, []string{"http://www.a.com/"}, duplicates.Members)
 
@@ -288,11 +288,11 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 
 func TestCollectedSnapshotGives410(t *testing.T) {
 	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{Retention: 2 * time.Second}), defaultIngestLimits)
-	count, err := gateway.Count(t.Context(), targetURL, api.ReadOptions{Fresh: true})
+	count, err := gateway.CountInlinks(t.Context(), targetURL, api.ReadOptions{Fresh: true})
 	require.NoError(t, err)
 	options := api.ReadOptions{Exact: count.Timestamp}
 	waitUntil(t, func() bool {
-		_, err = gateway.Count(t.Context(), targetURL, options)
+		_, err = gateway.CountInlinks(t.Context(), targetURL, options)
 		return err != nil
 	})
 	requireErrorCode(t, api.CodeSnapshotTooOld, err)

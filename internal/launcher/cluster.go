@@ -114,16 +114,16 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 	return err
 }
 
-// Endpoint returns the base URL of the gateway.
-func (c *Cluster) Endpoint() string {
+// GetEndpoint returns the base URL of the gateway.
+func (c *Cluster) GetEndpoint() string {
 	if c.config.EnableTLS {
 		return "https://" + formatAddress(c.config.BasePort)
 	}
 	return "http://" + formatAddress(c.config.BasePort)
 }
 
-// Coordinators returns the addresses of the coordinators.
-func (c *Cluster) Coordinators() []string {
+// ListCoordinators returns the addresses of the coordinators.
+func (c *Cluster) ListCoordinators() []string {
 	return listCoordinatorAddresses(&c.config)
 }
 
@@ -224,5 +224,5 @@ func (c *Cluster) GetManifest() Manifest {
 }
 
 func (c *Cluster) getManifestLocked() Manifest {
-	return Manifest{Endpoint: c.Endpoint(), Coordinators: c.Coordinators(), Processes: c.listProcessesLocked(), TLSDirectory: c.config.getTLSPath()}
+	return Manifest{Endpoint: c.GetEndpoint(), Coordinators: c.ListCoordinators(), Processes: c.listProcessesLocked(), TLSDirectory: c.config.getTLSPath()}
 }

@@ -118,11 +118,11 @@ func TestClusterServesStopsAndReopens(t *testing.T) {
 	})
 	cluster := startCluster(t, config)
 	processes := cluster.ListProcesses()
-	require.Equal(t, launcher.Manifest{Endpoint: fmt.Sprintf("http://127.0.0.1:%d", config.BasePort), Coordinators: cluster.Coordinators(), Processes: processes},
+	require.Equal(t, launcher.Manifest{Endpoint: fmt.Sprintf("http://127.0.0.1:%d", config.BasePort), Coordinators: cluster.ListCoordinators(), Processes: processes},
 		waitForManifest(t, config.DataDirectory, acceptAnyManifest))
 	require.Len(t, processes, 3+4+1+1)
 	require.Equal(t, filepath.Join(config.DataDirectory, "store-4"), findProcess(processes, "store-4").DataDirectory)
-	addInlink(t, cluster.Endpoint(), 1)
+	addInlink(t, cluster.GetEndpoint(), 1)
 	for _, process := range processes {
 		response, err := http.Get("http://" + process.MonitorAddress + "/debug/pprof/heap")
 		require.NoError(t, err)
@@ -145,9 +145,9 @@ func TestClusterServesStopsAndReopens(t *testing.T) {
 	}
 
 	reopened := startCluster(t, launcher.Config{DataDirectory: config.DataDirectory})
-	require.Equal(t, cluster.Endpoint(), reopened.Endpoint())
+	require.Equal(t, cluster.GetEndpoint(), reopened.GetEndpoint())
 	require.Len(t, reopened.ListProcesses(), 3+4+launcher.DefaultWorkerCount+1)
-	addInlink(t, reopened.Endpoint(), 2)
+	addInlink(t, reopened.GetEndpoint(), 2)
 }
 
 // newConfigIn returns a Config for dataDirectory on ports of its own.
@@ -163,14 +163,14 @@ func TestReopenedClusterKeepsTLS(t *testing.T) {
 	require.NoError(t, first.Stop())
 	config.EnableTLS = false
 	second := startCluster(t, config)
-	require.Equal(t, fmt.Sprintf("https://127.0.0.1:%d", config.BasePort), second.Endpoint())
+	require.Equal(t, fmt.Sprintf("https://127.0.0.1:%d", config.BasePort), second.GetEndpoint())
 	require.Equal(t, first.GetCredentials(), second.GetCredentials())
 }
 
 func TestKilledNodesAreRestarted(t *testing.T) {
 	config := newConfig(t, launcher.Config{WorkerCount: 1})
 	cluster := startCluster(t, config)
-	addInlink(t, cluster.Endpoint(), 1)
+	addInlink(t, cluster.GetEndpoint(), 1)
 	for index, name := range []string{"gateway-1", "worker-1", "coordinator-1", "store-1"} {
 		killed := findProcess(cluster.ListProcesses(), name)
 		require.NoError(t, cluster.KillProcess(name))
@@ -181,7 +181,7 @@ func TestKilledNodesAreRestarted(t *testing.T) {
 		require.True(t, restarted.Running)
 		require.Equal(t, 1, restarted.RestartCount)
 		require.False(t, isAlive(killed.PID))
-		addInlink(t, cluster.Endpoint(), index+2)
+		addInlink(t, cluster.GetEndpoint(), index+2)
 	}
 	require.ErrorContains(t, cluster.KillProcess("store-9"), `no node named "store-9"`)
 }
@@ -189,7 +189,7 @@ func TestKilledNodesAreRestarted(t *testing.T) {
 func TestStoreIsRestartedWithoutItsDirectory(t *testing.T) {
 	config := newConfig(t, launcher.Config{})
 	cluster := startCluster(t, config)
-	addInlink(t, cluster.Endpoint(), 1)
+	addInlink(t, cluster.GetEndpoint(), 1)
 	store := findProcess(cluster.ListProcesses(), "store-2")
 	require.NoError(t, syscall.Kill(store.PID, syscall.SIGSTOP))
 	require.NoError(t, os.Rename(store.DataDirectory, filepath.Join(t.TempDir(), "removed")))
@@ -198,7 +198,7 @@ func TestStoreIsRestartedWithoutItsDirectory(t *testing.T) {
 		entries, _ := os.ReadDir(store.DataDirectory)
 		return len(entries) > 0
 	}, conditionTimeout, pollInterval)
-	addInlink(t, cluster.Endpoint(), 2)
+	addInlink(t, cluster.GetEndpoint(), 2)
 }
 
 func TestStartFailsIfAPortIsBusy(t *testing.T) {

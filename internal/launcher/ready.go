@@ -8,7 +8,7 @@ import (
 
 // checkServing returns nil if the gateway has opened the index.
 func (c *Cluster) checkServing(ctx context.Context) error {
-	gateway, err := api.NewClientWithCredentials(c.Endpoint(), c.credentials)
+	gateway, err := api.NewClientWithCredentials(c.GetEndpoint(), c.credentials)
 	if err != nil {
 		return err
 	}

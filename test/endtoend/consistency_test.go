@@ -29,27 +29,27 @@ func TestQueryAfterWaitShowsChange(t *testing.T) {
 
 		queries := []func(){
 			func() {
-				response, err := c.gateway.Count(t.Context(), target, api.ReadOptions{})
+				response, err := c.gateway.CountInlinks(t.Context(), target, api.ReadOptions{})
 				require.NoError(t, err)
 				require.Equal(t, expectedCount, response.Count)
 			},
 			func() {
-				response, err := c.gateway.Inlinks(t.Context(), target, api.ListOptions{})
+				response, err := c.gateway.ListInlinks(t.Context(), target, api.ListOptions{})
 				require.NoError(t, err)
 				require.Contains(t, response.Inlinks, api.Inlink{Source: source, Rel: []string{}})
 			},
 			func() {
-				response, err := c.gateway.Duplicates(t.Context(), source, api.ListOptions{})
+				response, err := c.gateway.ListDuplicates(t.Context(), source, api.ListOptions{})
 				require.NoError(t, err)
 				require.Equal(t, expectedCount, response.Size)
 			},
 			func() {
-				response, err := c.gateway.Domain(t.Context(), target, api.ReadOptions{})
+				response, err := c.gateway.GetDomain(t.Context(), target, api.ReadOptions{})
 				require.NoError(t, err)
 				require.Equal(t, expectedCount, response.ExternalInlinks)
 			},
 			func() {
-				response, err := c.gateway.Page(t.Context(), source, api.ReadOptions{})
+				response, err := c.gateway.GetPage(t.Context(), source, api.ReadOptions{})
 				require.NoError(t, err)
 				require.Equal(t, api.StateLive, response.State)
 			},

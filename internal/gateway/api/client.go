@@ -115,28 +115,28 @@ func (c *Client) Wait(ctx context.Context, through client.Timestamp) (*WaitRespo
 	return call[WaitResponse](ctx, c, http.MethodPost, "/v1/wait", query, nil)
 }
 
-// Count returns the number of links to target.
-func (c *Client) Count(ctx context.Context, target string, options ReadOptions) (*CountResponse, error) {
+// CountInlinks returns the number of links to target.
+func (c *Client) CountInlinks(ctx context.Context, target string, options ReadOptions) (*CountResponse, error) {
 	return call[CountResponse](ctx, c, http.MethodGet, "/v1/count", options.encodeQuery(url.Values{"url": {target}}), nil)
 }
 
-// Inlinks returns one page of the links to target.
-func (c *Client) Inlinks(ctx context.Context, target string, options ListOptions) (*InlinksResponse, error) {
+// ListInlinks returns one page of the links to target.
+func (c *Client) ListInlinks(ctx context.Context, target string, options ListOptions) (*InlinksResponse, error) {
 	return call[InlinksResponse](ctx, c, http.MethodGet, "/v1/inlinks", options.encodeQuery(url.Values{"url": {target}}), nil)
 }
 
-// Duplicates returns the cluster of pageURL with one page of its members.
-func (c *Client) Duplicates(ctx context.Context, pageURL string, options ListOptions) (*DuplicatesResponse, error) {
+// ListDuplicates returns the cluster of pageURL with one page of its members.
+func (c *Client) ListDuplicates(ctx context.Context, pageURL string, options ListOptions) (*DuplicatesResponse, error) {
 	return call[DuplicatesResponse](ctx, c, http.MethodGet, "/v1/duplicates", options.encodeQuery(url.Values{"url": {pageURL}}), nil)
 }
 
-// Domain returns the summary of the registrable domain of name, a host or URL.
-func (c *Client) Domain(ctx context.Context, name string, options ReadOptions) (*DomainResponse, error) {
+// GetDomain returns the summary of the registrable domain of name, a host or URL.
+func (c *Client) GetDomain(ctx context.Context, name string, options ReadOptions) (*DomainResponse, error) {
 	return call[DomainResponse](ctx, c, http.MethodGet, "/v1/domain", options.encodeQuery(url.Values{"name": {name}}), nil)
 }
 
-// Page returns the indexed version of pageURL.
-func (c *Client) Page(ctx context.Context, pageURL string, options ReadOptions) (*PageResponse, error) {
+// GetPage returns the indexed version of pageURL.
+func (c *Client) GetPage(ctx context.Context, pageURL string, options ReadOptions) (*PageResponse, error) {
 	return call[PageResponse](ctx, c, http.MethodGet, "/v1/page", options.encodeQuery(url.Values{"url": {pageURL}}), nil)
 }
 
@@ -160,8 +160,8 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResp
 	return call[VerifyResponse](ctx, c, http.MethodPost, path, query, nil)
 }
 
-// Status describes the cluster, the index and the gateway.
-func (c *Client) Status(ctx context.Context) (*StatusResponse, error) {
+// GetStatus describes the cluster, the index and the gateway.
+func (c *Client) GetStatus(ctx context.Context) (*StatusResponse, error) {
 	return call[StatusResponse](ctx, c, http.MethodGet, "/v1/status", nil, nil)
 }
 

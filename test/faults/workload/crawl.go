@@ -171,7 +171,7 @@ func (c *Crawl) runProbe(ctx context.Context) error {
 		return err
 	}
 	return c.retryRequest(ctx, "count", func(ctx context.Context) error {
-		response, err := c.Gateway.Count(ctx, target, api.ReadOptions{})
+		response, err := c.Gateway.CountInlinks(ctx, target, api.ReadOptions{})
 		if err == nil {
 			subject := fmt.Sprintf("count of %s at snapshot %s", target, response.Timestamp)
 			c.recordComparison(CheckQueryAfterWait, subject, strconv.Itoa(sourceCount), strconv.FormatInt(response.Count, 10))
