@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"strings"
 	"unsafe"
+
+	"github.com/cockroachdb/crlib/crbytes"
 )
 
 // MetadataTable has the schema version and the suffix list. It is all that Open writes.
@@ -190,4 +192,9 @@ func (a *stringArena) copyString(text string) string {
 // aliasString returns a string that is valid until content is modified.
 func aliasString(content []byte) string {
 	return unsafe.String(unsafe.SliceData(content), len(content))
+}
+
+// countSharedBytes returns the length of the longest common prefix. It copies neither string.
+func countSharedBytes(a, b string) int {
+	return crbytes.CommonPrefix(unsafe.Slice(unsafe.StringData(a), len(a)), unsafe.Slice(unsafe.StringData(b), len(b)))
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
 	"strings"
 	"sync"
 	"time"
@@ -72,19 +71,6 @@ func appendPage(value []byte, change *crawl.Change) []byte {
 
 func appendString(value []byte, text string) []byte {
 	return append(binary.AppendUvarint(value, uint64(len(text))), text...)
-}
-
-func countSharedBytes(a, b string) int {
-	limit, count := min(len(a), len(b)), 0
-	for ; count+8 <= limit; count += 8 {
-		if difference := binary.LittleEndian.Uint64([]byte(a[count:count+8])) ^ binary.LittleEndian.Uint64([]byte(b[count:count+8])); difference != 0 {
-			return count + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for count < limit && a[count] == b[count] {
-		count++
-	}
-	return count
 }
 
 // pageDecoder reads an encoded page link by link without allocating. Its slices

@@ -5,8 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
+
+	"github.com/cockroachdb/crlib/crbytes"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minlz"
@@ -58,7 +59,7 @@ func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *
 
 // Add appends an entry. It fails unless key is above all earlier keys.
 func (w *FileWriter) Add(key, value []byte) error {
-	sharedLength := CountSharedBytes(w.lastKey, key)
+	sharedLength := crbytes.CommonPrefix(w.lastKey, key)
 	if sharedLength == len(key) || (sharedLength < len(w.lastKey) && key[sharedLength] < w.lastKey[sharedLength]) {
 		return fmt.Errorf("key %q is not above key %q", key, w.lastKey)
 	}
@@ -84,20 +85,6 @@ func (w *FileWriter) Add(key, value []byte) error {
 		w.summary.recordUncollected(key, value, isDeletion)
 	}
 	return w.err
-}
-
-// CountSharedBytes returns the length of the longest common prefix.
-func CountSharedBytes(first, second []byte) (count int) {
-	length := min(len(first), len(second))
-	for ; count+8 <= length; count += 8 {
-		if difference := binary.LittleEndian.Uint64(first[count:]) ^ binary.LittleEndian.Uint64(second[count:]); difference != 0 {
-			return count + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for count < length && first[count] == second[count] {
-		count++
-	}
-	return count
 }
 
 func (w *FileWriter) endBlock() {

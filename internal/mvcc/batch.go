@@ -9,7 +9,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cockroachdb/crlib/crbytes"
 )
 
 // Operation is the kind of a mutation. The values are part of the stored format.
@@ -120,7 +120,7 @@ type Batch []byte
 // Append returns the batch with one more row, which must be its greatest.
 // previousRow is the batch's last row, or nil.
 func (b Batch) Append(previousRow, row []byte, mutations Mutations) Batch {
-	sharedLength := lsm.CountSharedBytes(previousRow, row)
+	sharedLength := crbytes.CommonPrefix(previousRow, row)
 	return appendField(appendField(binary.AppendUvarint(b, uint64(sharedLength)), row[sharedLength:]), mutations)
 }
 
