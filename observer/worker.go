@@ -142,7 +142,8 @@ func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct
 		if len(storeIDs) != len(report.Stores) {
 			g.logger.Info("assignment changed", "observer", g.observer.Name, "store_count", len(storeIDs))
 		}
-		if g.setStores(storeIDs); len(storeIDs) > 0 && activated != nil {
+		g.setStores(storeIDs)
+		if len(storeIDs) > 0 && activated != nil {
 			close(activated)
 			activated = nil
 		}

@@ -95,9 +95,10 @@ func (r *Router) UpdateDirectory(update *pb.Directory) {
 // GetRestoreTimestamp returns the greatest restore timestamp in any response so far.
 func (r *Router) GetRestoreTimestamp() uint64 { return r.restoreTimestamp.Load() }
 
-func (r *Router) recordRestoreTimestamp(timestamp uint64) {
-	for known := r.restoreTimestamp.Load(); known < timestamp; known = r.restoreTimestamp.Load() {
-		r.restoreTimestamp.CompareAndSwap(known, timestamp)
+// raiseTimestamp stores timestamp in maximum, if it is greater.
+func raiseTimestamp(maximum *atomic.Uint64, timestamp uint64) {
+	for known := maximum.Load(); known < timestamp; known = maximum.Load() {
+		maximum.CompareAndSwap(known, timestamp)
 	}
 }
 

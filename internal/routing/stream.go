@@ -149,7 +149,7 @@ func (c *storeClient) runStream(stream *storeStream) error {
 		// The callers that this wakes need the mutex for their next requests.
 		for index, e := range answered {
 			if e != nil {
-				c.router.recordRestoreTimestamp(batch.Responses[index].RestoreTimestamp)
+				raiseTimestamp(&c.router.restoreTimestamp, batch.Responses[index].RestoreTimestamp)
 				e.finish(batch.Responses[index], nil)
 			}
 		}

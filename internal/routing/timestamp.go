@@ -93,10 +93,7 @@ func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
 			return
 		}
 	}
-	last := response.First + uint64(len(waiters)) - 1
-	for known := r.lastTimestamp.Load(); known < last && !r.lastTimestamp.CompareAndSwap(known, last); {
-		known = r.lastTimestamp.Load()
-	}
+	raiseTimestamp(&r.lastTimestamp, response.First+uint64(len(waiters))-1)
 	for index, waiter := range waiters {
 		waiter.result <- response.First + uint64(index)
 	}
