@@ -17,6 +17,16 @@ func TestStoppingStoreHandsOverItsShards(t *testing.T) {
 	f.workload.verifyReplicas()
 	f.transferLeader(leftRow, stopping)
 	f.transferLeader(rightRow, stopping)
+	// A store that is not ready refuses to lead, so the runbook stops a node only once the others are.
+	for _, node := range f.StoreNodes[1:] {
+		for _, row := range []string{leftRow, rightRow} {
+			offer := &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: &pb.HandOverClaimsRequest{ShardStart: encodeRow(row)}}}
+			f.retryUntilSuccess(node.Name+" accepts the shard of row "+row, func() error {
+				_, err := f.callStore(f.getStoreID(node), offer)
+				return err
+			})
+		}
+	}
 	transferCount := f.countMessages(func(m message) bool { return m.from == stopping.Name && m.hasType(raftpb.MsgTimeoutNow) })
 	stopping.Shutdown()
 	f.workload.commitTransactions(3)
