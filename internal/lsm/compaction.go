@@ -83,6 +83,7 @@ func (t *Tree) PlanCollection(timestamp uint64, filter Filter) *Compaction {
 // keys fewer than the inputs that run has.
 func (c *Compaction) Write(ctx context.Context, lower, upper []byte) (droppedCount int64, err error) {
 	writer, inputs := c.tree.directory.CreateFile(ctx, c.collectedTimestamp), c.inputs.Runs.summarize()
+	writer.isCompaction = true
 	if c.output, err = c.inputs.writeRun(writer, lower, upper, c.filter); c.output != nil && c.filter == nil {
 		c.output[0].Summary.Uncollected = inputs.Uncollected
 	}

@@ -38,6 +38,8 @@ type Directory struct {
 	lastNumber atomic.Uint64
 	// heapBytes is the memory of all memtables.
 	heapBytes atomic.Int64
+	// compactionSyncMutex is held by a compaction during a sync and the pause after it.
+	compactionSyncMutex sync.Mutex
 
 	mutex sync.Mutex
 	// files is nil once the directory is closed.

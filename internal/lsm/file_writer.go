@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/crlib/crbytes"
 
@@ -17,6 +18,11 @@ import (
 // queue behind everything that has been written and not synced.
 const maxUnsyncedBytes = 4 << 20
 
+// compactionPauseFactor is how many times as long as each sync a compaction then pauses.
+// The compactions of a directory take turns, so together they keep the disk busy for a
+// third of the time at most, however slow it is.
+const compactionPauseFactor = 2
+
 // FileWriter writes one run. Call Finish or Abort.
 type FileWriter struct {
 	ctx           context.Context
@@ -26,6 +32,7 @@ type FileWriter struct {
 	unsyncedBytes int
 	err           error
 
+	isCompaction bool
 	isCompressed bool
 	blockBytes   int
 	// Keys at or below collectedTimestamp do not count as uncollected.
@@ -133,8 +140,23 @@ func (w *FileWriter) write(data []byte) {
 		_, w.err = w.output.Write(data)
 	}
 	if w.unsyncedBytes += len(data); w.err == nil && w.unsyncedBytes >= maxUnsyncedBytes {
-		w.unsyncedBytes, w.err = 0, w.output.SyncData()
+		w.unsyncedBytes, w.err = 0, w.syncOutput()
 	}
+}
+
+func (w *FileWriter) syncOutput() error {
+	if !w.isCompaction {
+		return w.output.SyncData()
+	}
+	w.directory.compactionSyncMutex.Lock()
+	defer w.directory.compactionSyncMutex.Unlock()
+	startTime := time.Now()
+	err := w.output.SyncData()
+	select {
+	case <-time.After(compactionPauseFactor * time.Since(startTime)):
+	case <-w.ctx.Done():
+	}
+	return err
 }
 
 // Finish makes the file durable. It returns no run if nothing was added, and
