@@ -63,7 +63,7 @@ func runCrawl(ctx context.Context, s *session) error {
 // the compactions that the load causes and none of the preload's.
 func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	meter := r.newUsageMeter()
-	firstIndex, err := r.prepareIndex(ctx, meter)
+	firstIndex, err := r.prepareIndex(ctx)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 		return err
 	}
 	drained := meter.takeSnapshot()
-	if r.settleTime, err = meter.waitUntilSettled(ctx); err != nil {
+	if r.settleTime, err = r.waitUntilSettled(ctx); err != nil {
 		return err
 	}
 	first, last := endWindow()
@@ -96,7 +96,7 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 
 // prepareIndex preloads an empty index unless Options.StartIndex is set, lets the
 // cluster settle, and returns the length of the prefix of the stream that it has.
-func (s *session) prepareIndex(ctx context.Context, meter *usageMeter) (changeCount int64, err error) {
+func (s *session) prepareIndex(ctx context.Context) (changeCount int64, err error) {
 	if changeCount = s.StartIndex; changeCount > 0 {
 		s.report.addMetric(metricPreloadedPages, "Preloaded live pages, at least", float64(s.PreloadPages), "")
 	} else {
@@ -109,7 +109,7 @@ func (s *session) prepareIndex(ctx context.Context, meter *usageMeter) (changeCo
 		}
 	}
 	if err == nil && s.Partition.isFirst() {
-		_, err = meter.waitUntilSettled(ctx)
+		_, err = s.waitUntilSettled(ctx)
 	}
 	if err != nil {
 		return 0, err

@@ -58,7 +58,7 @@ func runManyInlinks(ctx context.Context, s *session) error {
 	}
 	sourceCount := int64(s.InlinkCount)
 	stream := inlinkStream{sourceCount: sourceCount, deletedCount: sourceCount - sourceCount/keptInlinkDivisor}
-	changeCount, meter := stream.sourceCount+stream.deletedCount, s.newUsageMeter()
+	changeCount := stream.sourceCount + stream.deletedCount
 	var check answerCheck
 	measureStage := func(prefix, label string, deletedCount int64) error {
 		load := operationLoad{clientCount: popularQueryClientCount, duration: s.Duration / 6}
@@ -84,7 +84,7 @@ func runManyInlinks(ctx context.Context, s *session) error {
 		s.Logf("Waiting for garbage collection")
 		err := sleepUntil(ctx, time.Now().Add(s.Cluster.Retention))
 		if err == nil {
-			_, err = meter.waitUntilSettled(ctx)
+			_, err = s.waitUntilSettled(ctx)
 		}
 		if err == nil {
 			s.readStatus(ctx)

@@ -22,7 +22,7 @@ func (s *session) prepareReadOnlyIndex(ctx context.Context, meter *usageMeter) (
 	if s.PreloadPages == 0 {
 		return 0, fmt.Errorf("%w: scenario %s needs preloaded pages", ErrInvalidOptions, s.Scenario)
 	}
-	return s.prepareIndex(ctx, meter)
+	return s.prepareIndex(ctx)
 }
 
 func runQueries(ctx context.Context, s *session) error {

@@ -17,8 +17,7 @@ const (
 	// Status asks every shard, so a meter that depends on it samples less often.
 	reportedUsageSampleInterval = 5 * time.Second
 	// A cluster has settled once it writes less than settledBytesPerSecond for every three
-	// stores for one second: no flush, compaction or garbage collection is running. An idle
-	// cluster writes about 0.5 MiB/s.
+	// stores for one second: no flush, compaction or garbage collection is running.
 	settledBytesPerSecond = 4 << 20
 	maxSettleTime         = 2 * time.Minute
 )
@@ -27,12 +26,11 @@ const (
 type processUsage struct {
 	role    launcher.Role
 	cpuTime time.Duration
-	// diskBytesWritten is overstated if it comes from the kernel, which counts whole folios.
-	diskBytesWritten int64
 	// residentBytes is the current value, or the peak if the node reported it.
 	residentBytes int64
-	// sentMessageCount and sentBytes are known only if the node reported them.
-	sentMessageCount, sentBytes int64
+	// These are known only if the node reported them. The kernel's count of disk writes is
+	// no substitute: it charges a whole folio for each small write.
+	diskBytesWritten, sentMessageCount, sentBytes int64
 }
 
 // socketUsage holds the totals of one end of a TCP connection since it opened.
@@ -125,23 +123,25 @@ func (m *usageMeter) startWindow(ctx context.Context) (endWindow func() (first, 
 }
 
 // waitUntilSettled returns how long the nodes kept writing, at most about maxSettleTime.
-func (m *usageMeter) waitUntilSettled(ctx context.Context) (time.Duration, error) {
-	startTime, previousBytes := time.Now(), m.takeSnapshot().sumDiskBytes()
+func (s *session) waitUntilSettled(ctx context.Context) (time.Duration, error) {
+	s.readStatus(ctx)
+	startTime, previous := time.Now(), s.counters.getUsage()
 	for {
 		elapsed := time.Since(startTime)
 		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
 			return 0, err
 		}
-		last := m.takeSnapshot()
-		currentBytes := last.sumDiskBytes()
-		if currentBytes-previousBytes < settledBytesPerSecond*max(last.countProcesses(launcher.RoleStore)/3, 1) {
+		s.readStatus(ctx)
+		current := s.counters.getUsage()
+		writtenBytes := current.sumDiskBytes() - previous.sumDiskBytes()
+		if writtenBytes < settledBytesPerSecond*max(current.countProcesses(launcher.RoleStore)/3, 1) {
 			return elapsed.Round(time.Second), nil
 		}
 		if elapsed >= maxSettleTime {
-			m.session.Logf("The cluster has not settled within %s: it still writes %d bytes a second", maxSettleTime, currentBytes-previousBytes)
+			s.Logf("The cluster has not settled within %s: it still writes %d bytes a second", maxSettleTime, writtenBytes)
 			return elapsed.Round(time.Second), nil
 		}
-		previousBytes = currentBytes
+		previous = current
 	}
 }
 

@@ -16,13 +16,8 @@ func readProcessUsage(pid int) (processUsage, error) {
 	if err != nil {
 		return processUsage{}, err
 	}
-	transfers, err := process.IO()
-	if err != nil {
-		return processUsage{}, err
-	}
 	return processUsage{
-		cpuTime:          time.Duration(stat.CPUTime() * float64(time.Second)),
-		diskBytesWritten: int64(transfers.WriteBytes),
-		residentBytes:    int64(stat.ResidentMemory()),
+		cpuTime:       time.Duration(stat.CPUTime() * float64(time.Second)),
+		residentBytes: int64(stat.ResidentMemory()),
 	}, nil
 }
