@@ -22,7 +22,7 @@ It turned up through `TestRandomFaultsKeepOneHistory`, which runs one group on a
 | The release of held vote requests | 5 |
 | The round ID of probe replies, which `TestReplyToEarlierProbeConfirmsNothing` covers | 0 |
 
-**Not fixed.** A rebuilt coordinator group has no terms. A candidate that was cut off through the whole rebuild can then register a term below the last one won, which makes an earlier winner look like the last. To lose a commit it takes that, a rolled-back disk, a cut-off follower and a silent leader, all before the shard's next election. It was found by reading and not reproduced.
+A rebuilt coordinator group has no terms. A candidate that was cut off through the whole rebuild can then register a term below the last one won, which makes an earlier winner look like the last. To lose a commit it takes that, a rolled-back disk, a cut-off follower and a silent leader, all before the shard's next election. It was found by reading and not reproduced. A rebuilt group now keeps no term for the shards that are older than it.
 
 ## raft v3.7.0
 

@@ -22,7 +22,7 @@ The rule is about the *winner* of the last registered term, not a present leader
 
 - An election or transfer takes one more round trip and one coordinator log write. A store's registrations share one call. Pre-vote keeps an isolated replica from registering terms.
 - No shard elects a leader while the coordinators have none. A new leader already served no read or prewrite before its first timestamp, so what is lost is the commit of transactions that already had theirs.
-- The coordinators keep one integer for each shard. A rebuilt group has none, and an unknown term means the old rule until the shard's next election.
+- The coordinators keep one integer for each shard. A rebuilt group keeps none for the shards that are older than it, and an unknown term means the old rule. Trusting the next election was wrong: its candidate may have missed later terms.
 
 ## What still waits
 

@@ -29,10 +29,17 @@ func (r *replica) applyShardTerms(terms map[uint64]uint64) {
 		r.state.ShardTerms = map[uint64]uint64{}
 	}
 	for shardID, term := range terms {
-		if term > r.state.ShardTerms[shardID] {
+		if term > r.state.ShardTerms[shardID] && !predatesRebuild(shardID, r.state.Rebuild) {
 			r.state.ShardTerms[shardID] = term
 		}
 	}
+}
+
+// predatesRebuild reports whether a former group may have had a term for the shard. Any
+// term registered since may be below that one, so the registry keeps none, and a restarted
+// replica of the shard waits for all its peers.
+func predatesRebuild(shardID uint64, rebuild *pb.Rebuild) bool {
+	return rebuild != nil && (rebuild.Generation == 0 || shardID <= rebuild.Generation)
 }
 
 // forgetMergedShards drops the terms of the shards whose first row successor has taken.

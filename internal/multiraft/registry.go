@@ -7,7 +7,8 @@ import (
 )
 
 // A TermRegistry durably raises the term that it holds for each group in terms, outside
-// those groups, and returns the terms that it then holds. It fails only when the node stops.
+// those groups, and returns the terms that it then holds. It returns zero for a group whose
+// earlier terms it has lost. It fails only when the node stops.
 //
 // A candidate registers its term before it asks for a vote. So no replica has voted in a
 // term above the registered one, whatever its disk says, and the winner of that term has
@@ -38,7 +39,7 @@ func (h *Host) runRegistrar() {
 			return
 		}
 		for _, r := range registrations {
-			r.group.post(func() { r.onDone(registered[r.group.id.Group]) })
+			r.group.post(func() { r.onDone(max(r.term, registered[r.group.id.Group])) })
 		}
 	}
 }
