@@ -34,13 +34,16 @@ CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist check-deploy check-install test test-race fuzz check-links check-parquet check-crawlers check-console check-model format-fixtures lint format check-format vet generate check-generated tools clean help
+.PHONY: build dist profile check-deploy check-install test test-race fuzz check-links check-parquet check-crawlers check-console check-model format-fixtures lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
 
 dist: ## Build static release archives and their checksums in dist/.
 	GO="$(GO)" tools/dist.sh $(DIST_ARCHITECTURES)
+
+profile: ## Renew the profile with which the compiler optimizes the binary.
+	GO="$(GO)" tools/profile.sh
 
 test: ## Run the Go tests.
 	$(GO) test -timeout 20m $(TEST_FLAGS) $(PACKAGES)

@@ -56,7 +56,8 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	binary := filepath.Join(binaryDirectory, "cutwater")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, moduleRoot+"/cmd/cutwater").CombinedOutput(); err != nil {
+	// With the profile, every dependency would be compiled a second time.
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-o", binary, moduleRoot+"/cmd/cutwater").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return binary, nil
