@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 )
@@ -39,21 +40,30 @@ type Gaps struct {
 	// gaps is in the order of addition. Those of one selector are disjoint. The slice
 	// is replaced, never modified.
 	gaps []gap
+	// generation counts the calls of Clear.
+	generation atomic.Uint64
 }
 
-// CopyFrom replaces the gaps by those of other.
+// GetGeneration returns the value for ScanOptions.GapGeneration.
+func (g *Gaps) GetGeneration() uint64 { return g.generation.Load() }
+
+// CopyFrom replaces the gaps by those of other, unless Clear has been called.
 func (g *Gaps) CopyFrom(other *Gaps) {
 	gaps := other.listAll()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.gaps = gaps
+	if g.GetGeneration() == 0 {
+		g.gaps = gaps
+	}
 }
 
-// Clear forgets all gaps.
+// Clear forgets all gaps, including those that running scans have yet to add. Call it
+// after keys below a stable timestamp have become readable.
 func (g *Gaps) Clear() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.gaps = nil
+	g.generation.Add(1)
 }
 
 func (g *Gaps) listAll() []gap {
@@ -63,9 +73,12 @@ func (g *Gaps) listAll() []gap {
 }
 
 // add joins the pages of a long scan, so that a span of any length is one gap.
-func (g *Gaps) add(added gap) {
+func (g *Gaps) add(added gap, generation uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if generation != g.GetGeneration() {
+		return
+	}
 	kept := make([]gap, 0, len(g.gaps)+2)
 	for _, old := range g.gaps {
 		if !old.overlaps(added.selector, added.lower, added.upper) {
@@ -201,13 +214,14 @@ func (s *gapScan) endEmptyRows(upper []byte) {
 		bytes.Compare(lower, s.entered.lower) <= 0 && bytes.Compare(upper, s.entered.upper) >= 0
 	if s.emptySteps >= minGapSteps || isRenewal {
 		found := gap{string(s.selector), bytes.Clone(lower), bytes.Clone(upper), s.deletionTimestamp, lastTimestamp}
-		s.reader.foundGaps = append(s.reader.foundGaps, foundGap{s.options.Gaps, found})
+		s.reader.foundGaps = append(s.reader.foundGaps, foundGap{s.options.Gaps, s.options.GapGeneration, found})
 	}
 }
 
 // foundGap waits for Reader.Close: a failed read also looks empty.
 type foundGap struct {
-	gaps *Gaps
+	gaps       *Gaps
+	generation uint64
 	gap
 }
 

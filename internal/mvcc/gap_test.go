@@ -74,13 +74,13 @@ func TestPagesOfAnySpanBecomeOneGap(t *testing.T) {
 	gaps, getBound := &Gaps{}, func(page int) []byte { return fmt.Appendf(nil, "%05d", page) }
 	for page := range pageCount {
 		for _, timestamp := range []uint64{30, 20, 40} {
-			gaps.add(gap{"c", getBound(page), getBound(page + 1), deletionTimestamp, timestamp})
+			gaps.add(gap{"c", getBound(page), getBound(page + 1), deletionTimestamp, timestamp}, 0)
 		}
 	}
 	expected := []gap{{"c", getBound(0), getBound(pageCount), deletionTimestamp, 20}}
 	require.Equal(t, expected, gaps.gaps)
 
-	gaps.add(gap{"c", getBound(1), getBound(2), 1, deletionTimestamp - 1})
+	gaps.add(gap{"c", getBound(1), getBound(2), 1, deletionTimestamp - 1}, 0)
 	require.Equal(t, expected, gaps.gaps, "a scan from before the deletions displaced the gap")
 }
 
@@ -161,4 +161,17 @@ func TestFailedReadIsReportedAndRecordsNoGap(t *testing.T) {
 	for readIndex := range countReads(&Gaps{gaps: slices.Clone(gaps.gaps)}) {
 		requireFailure(1 + readIndex)
 	}
+}
+
+func TestClearDiscardsGapsThatAreAddedOrCopiedLate(t *testing.T) {
+	gaps, parent, found := &Gaps{}, &Gaps{}, gap{"c", []byte("a"), []byte("b"), 1, 2}
+	generation := gaps.GetGeneration()
+	parent.add(found, parent.GetGeneration())
+	gaps.Clear()
+	gaps.add(found, generation)
+	require.Empty(t, gaps.gaps)
+	gaps.CopyFrom(parent)
+	require.Empty(t, gaps.gaps)
+	gaps.add(found, gaps.GetGeneration())
+	require.Len(t, gaps.gaps, 1)
 }

@@ -68,7 +68,7 @@ func (r *Reader) Close() error {
 	}
 	if err = cmp.Or(err, r.err); err == nil {
 		for _, found := range r.foundGaps {
-			found.gaps.add(found.gap)
+			found.gaps.add(found.gap, found.generation)
 		}
 	}
 	return err
@@ -126,6 +126,8 @@ type ScanOptions struct {
 	Timestamp        uint64
 	// The scan stops at the first row boundary after it reaches either limit.
 	MaxCells, MaxBytes int
+	// GapGeneration is Gaps.GetGeneration from before the view was opened.
+	GapGeneration uint64
 	// Gaps, if set, lets the scan skip deleted cells. It adds to them unless
 	// StableTimestamp, at or below which nothing more can commit, is zero.
 	Gaps            *Gaps

@@ -19,6 +19,8 @@ type applier struct {
 	// leaderUpdates wait for the publication: a lock must not leave the leader's index
 	// before its data can be read.
 	leaderUpdates []func(*leader)
+	// hasFinishedRestore is set from the last step of a restore until the publication.
+	hasFinishedRestore bool
 }
 
 // Apply implements multiraft.StateMachine.
@@ -62,6 +64,12 @@ func (a *applier) begin() {
 // publish makes the writes so far readable, together with the state.
 func (a *applier) publish() {
 	a.tree.Publish()
+	if a.hasFinishedRestore {
+		// The imported keys may be below the stable timestamp. A scan in the new generation
+		// must see them, and one that the new state admits must find no earlier gap.
+		a.gaps.Clear()
+		a.hasFinishedRestore = false
+	}
 	a.replica.state.Store(a.state)
 	queue.Signal(a.store.storageSignal)
 	if l := a.leader.Load(); l != nil && len(a.leaderUpdates) > 0 {

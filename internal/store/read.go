@@ -68,14 +68,20 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 	isLongSum := false
 	l.store.readSlots <- struct{}{}
 	defer func() { <-l.store.readSlots }()
+	gapGeneration := l.replica.gaps.GetGeneration()
 	err := l.readEngine(c.Start, c.End, cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
 		reader.OnLongSum = func(row, column []byte) {
 			isLongSum = true
 			l.requestRollup(row, column)
 		}
-		l.fillResponse(reader, request, response, stable)
+		l.fillResponse(reader, request, response, stable, gapGeneration)
 	})
-	if err == nil && isStableSum && isLongSum {
+	isPartial := isRestoring(l.replica.state.Load())
+	if l.replica.gaps.GetGeneration() != gapGeneration {
+		// A restore has finished, and the view may have had only part of the backup.
+		return nil, errPending
+	}
+	if err == nil && isStableSum && isLongSum && !isPartial {
 		l.storeStableSum(request.Keys[0], stable, response.Cells[0])
 	}
 	return response, err
@@ -118,7 +124,7 @@ func validateRead(c call, request *pb.ReadRequest) error {
 	}
 }
 
-func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, stableTimestamp uint64) {
+func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, stableTimestamp, gapGeneration uint64) {
 	if request.SinceTimestamp != 0 {
 		response.Changes, response.ResumeRow, response.SplitRows = reader.ScanChanges(mvcc.ChangeOptions{
 			Column: request.Column, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
@@ -129,7 +135,7 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 	if len(request.Keys) == 0 {
 		response.Cells, response.ResumeRow = reader.Scan(mvcc.ScanOptions{
 			Family: family, Column: request.Column, Timestamp: response.Timestamp, MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
-			Gaps: &l.replica.gaps, StableTimestamp: stableTimestamp, IncludesReserved: request.IncludesReserved,
+			Gaps: &l.replica.gaps, GapGeneration: gapGeneration, StableTimestamp: stableTimestamp, IncludesReserved: request.IncludesReserved,
 		})
 		return
 	}

@@ -94,8 +94,7 @@ func (a *applier) applyRestoreStep(step *pb.RestoreState) error {
 		a.state.Restore = step
 	case isSameBackup && step.Phase == pb.RestoreState_FINISHED && current.Phase == pb.RestoreState_IMPORTING:
 		a.state.Restore = &pb.RestoreState{Phase: step.Phase, BackupId: step.BackupId, Timestamp: current.Timestamp}
-		// The imported keys may be below the stable timestamp.
-		a.gaps.Clear()
+		a.hasFinishedRestore = true
 		a.restoreObservedColumns(step.ObservedColumns, current.Timestamp)
 		// No shard has an older lock, so the safe point need not wait for the fence.
 		a.state.Fence, a.state.SafePoint = max(a.state.Fence, current.Timestamp), max(a.state.SafePoint, current.Timestamp)

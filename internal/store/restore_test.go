@@ -28,26 +28,48 @@ func TestLockThatFollowsTheStartOfARestoreInTheLogHasNoEffect(t *testing.T) {
 func TestScanAfterRestoreFindsImportedRowAmongDeletedOnes(t *testing.T) {
 	const deletedRowCount = 3000
 	f := startFixture(t)
-	applyStep := func(phase pb.RestoreState_Phase) {
-		f.applyCommand("a", &pb.Command{Effect: &pb.Command_Restore{Restore: &pb.RestoreState{Phase: phase, BackupId: "backup", Timestamp: f.lastTimestamp + 1}}})
-	}
 	r := f.getReplica("a")
-	scanCells := func() (cells []*pb.Cell) {
-		stable := f.lastTimestamp + 2
+	scanCells := func(pause func()) (cells []*pb.Cell) {
+		stable, generation := f.lastTimestamp+2, r.gaps.GetGeneration()
 		require.NoError(t, newLeader(r, 1).readEngine(nil, mvcc.MaxRow, stable, func(reader *mvcc.Reader) {
-			cells, _ = reader.Scan(mvcc.ScanOptions{Family: mvcc.FamilyCell, Timestamp: stable, MaxCells: 10, MaxBytes: maxResponseBytes, Gaps: &r.gaps, StableTimestamp: stable})
+			cells, _ = reader.Scan(mvcc.ScanOptions{
+				Family: mvcc.FamilyCell, Timestamp: stable, MaxCells: 10, MaxBytes: maxResponseBytes, Gaps: &r.gaps, GapGeneration: generation, StableTimestamp: stable,
+			})
+			pause()
 		}))
 		return cells
 	}
 	for index := range deletedRowCount {
 		f.applyCommand("a", f.newCommit(fmt.Sprintf("%04d", index), mvcc.OperationDelete, ""))
 	}
-	applyStep(pb.RestoreState_CLOSED)
-	applyStep(pb.RestoreState_IMPORTING)
-	require.Empty(t, scanCells())
+	f.applyRestorePhases(pb.RestoreState_CLOSED, pb.RestoreState_IMPORTING)
+	require.Empty(t, scanCells(func() {
+		// The outer scan adds its gap after the restore, and this one before.
+		require.Empty(t, scanCells(func() {}))
+		f.importRow("1500")
+		f.applyRestorePhases(pb.RestoreState_FINISHED)
+	}))
+	require.Len(t, scanCells(func() {}), 1)
+}
 
-	imported := mvcc.Batch{}.Append(nil, []byte("1500"), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(testColumn), Value: []byte("x")}))
-	f.applyCommand("a", &pb.Command{Effect: &pb.Command_Import{Import: &pb.ImportCommand{BackupId: "backup", Chunk: &pb.BackupChunk{Cells: imported}}}})
-	applyStep(pb.RestoreState_FINISHED)
-	require.Len(t, scanCells(), 1)
+func TestReadAdmittedBeforeRestoreIsRepeated(t *testing.T) {
+	f := startFixture(t)
+	r := f.getReplica("a")
+	l, admitted := newLeader(r, 1), r.state.Load().Restore
+	l.stableTimestamp = f.lastTimestamp + 2
+	f.applyRestorePhases(pb.RestoreState_CLOSED, pb.RestoreState_IMPORTING)
+	f.importRow("a")
+	_, err := l.readWithinBudget(call{Request: &pb.Request{End: mvcc.MaxRow}}, &pb.ReadRequest{}, admitted)
+	require.Equal(t, errPending, err)
+}
+
+func (f *fixture) applyRestorePhases(phases ...pb.RestoreState_Phase) {
+	for _, phase := range phases {
+		f.applyCommand("a", &pb.Command{Effect: &pb.Command_Restore{Restore: &pb.RestoreState{Phase: phase, BackupId: "backup", Timestamp: f.lastTimestamp + 1}}})
+	}
+}
+
+func (f *fixture) importRow(row string) {
+	cells := mvcc.Batch{}.Append(nil, []byte(row), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(testColumn), Value: []byte("x")}))
+	f.applyCommand(row, &pb.Command{Effect: &pb.Command_Import{Import: &pb.ImportCommand{BackupId: "backup", Chunk: &pb.BackupChunk{Cells: cells}}}})
 }

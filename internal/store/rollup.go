@@ -29,6 +29,10 @@ func (l *leader) writeRollups() {
 	stable := l.stableTimestamp
 	l.rollups = map[counterAddress]struct{}{}
 	l.readMutex.Unlock()
+	// A sum of part of a backup would hide the rest. If a restore begins later, it imports above stable.
+	if isRestoring(l.replica.state.Load()) {
+		return
+	}
 	command := &pb.MaintenanceCommand{ReadTimestamp: stable}
 	err := l.readEngine(l.shard.Start, l.shard.End, stable, func(reader *mvcc.Reader) {
 		for _, counter := range requested {
