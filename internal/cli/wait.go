@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
+
+var numberPattern = regexp.MustCompile(`[0-9]+`)
 
 func newWaitCommand() *cobra.Command {
 	command, options := newClientCommand(&cobra.Command{
@@ -38,10 +41,29 @@ func waitForIndex(ctx context.Context, connection *connection) (*api.WaitRespons
 		return response, nil
 	}
 	if failure, ok := errors.AsType[*api.Error](err); ok && len(failure.BlockedRows) > 0 {
-		err = errors.New("these pages hold the watermark back")
-		for _, row := range failure.BlockedRows {
-			err = fmt.Errorf("%w\n  %s: %s", err, escapeText(row.URL), escapeText(row.Cause))
-		}
+		err = errors.New("these pages hold the watermark back" + describeBlockedRows(failure.BlockedRows))
 	}
 	return nil, fmt.Errorf("the index is not up to date: %w", err)
+}
+
+// describeBlockedRows has a line for each quarantined page. Of the others, which need no
+// action of their own, it names the first of each cause. Causes that differ only in
+// numbers, such as shard IDs, count as one.
+func describeBlockedRows(rows []api.BlockedRow) (text string) {
+	omittedCount, isCauseListed := 0, map[string]bool{}
+	for _, row := range rows {
+		if !row.Quarantined {
+			cause := numberPattern.ReplaceAllString(row.Cause, "0")
+			if isCauseListed[cause] {
+				omittedCount++
+				continue
+			}
+			isCauseListed[cause] = true
+		}
+		text += fmt.Sprintf("\n  %s: %s", escapeText(row.URL), escapeText(row.Cause))
+	}
+	if omittedCount > 0 {
+		text += fmt.Sprintf("\n  and %d more with the same causes", omittedCount)
+	}
+	return text
 }
