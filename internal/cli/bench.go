@@ -112,6 +112,11 @@ func describeScenarios() string {
 }
 
 func runBenchmark(command *cobra.Command, options bench.Options, outputFile string, isJSON bool) error {
+	if outputFile != "" {
+		if err := checkFileWritable(outputFile); err != nil {
+			return newUsageError("--output: %w", err)
+		}
+	}
 	defer runtime.KeepAlive(tuneCollector(command.Name()))
 	options.Logf = newConsole(command.ErrOrStderr()).printLine
 	options.Cluster.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))

@@ -82,8 +82,10 @@ func newClientCommand(command *cobra.Command, action clientAction) (*cobra.Comma
 		command.ValidArgsFunction = cobra.NoFileCompletions
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if options.credentials, err = credentials.loadCredentials(); err != nil {
-			return usageError{err}
+		if command.Context().Value(withoutCredentialsKey{}) == nil {
+			if options.credentials, err = credentials.loadCredentials(); err != nil {
+				return usageError{err}
+			}
 		}
 		connection, err := openConnection(command.Context(), *options, command.OutOrStdout(), newConsole(command.ErrOrStderr()))
 		if err != nil {

@@ -18,6 +18,10 @@ const (
 	tokenVariable  = "CUTWATER_TOKEN"
 )
 
+// withoutCredentialsKey marks the context of a command whose gateway is not the one
+// that the environment describes.
+type withoutCredentialsKey struct{}
+
 // credentialFlags holds the flags with which a command reaches a gateway that has TLS.
 type credentialFlags struct{ caFile, tokenFile string }
 

@@ -198,6 +198,7 @@ func (d *demo) showSampleQueries(ctx context.Context, changeCount int64) error {
 	d.printHeading(d.stdout, "4. Querying")
 	target, duplicate := d.selectSampleURLs(changeCount)
 	host := strings.Split(target+"//", "/")[2]
+	ctx = context.WithValue(ctx, withoutCredentialsKey{}, true)
 	limit := "--limit=" + strconv.Itoa(listLimit)
 	for _, arguments := range [][]string{{"count", target}, {"inlinks", target, limit}, {"duplicates", duplicate, limit}, {"domain", host}} {
 		var output strings.Builder

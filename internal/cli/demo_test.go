@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,8 @@ import (
 func TestDemoVerifiesAfterKillsAndRemovesItsData(t *testing.T) {
 	temporaryDirectory := t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
+	t.Setenv(caFileVariable, filepath.Join(temporaryDirectory, "missing.crt"))
+	t.Setenv(tokenVariable, "token of another cluster")
 	result := runCommand(t, "demo", "--duration", "4s", "--rate", "50").requireExitCode(t, exitSuccess)
 	for _, expected := range []string{"console at http://127.0.0.1:", "kill -9 worker-1", "kill -9 store-2"} {
 		require.Contains(t, result.stderr, expected)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -48,4 +49,22 @@ func (r countingReader) Read(buffer []byte) (int, error) {
 	readCount, err := r.reader.Read(buffer)
 	r.byteCount.Add(int64(readCount))
 	return readCount, err
+}
+
+// checkFileWritable fails if path cannot be written. It leaves path as it was.
+func checkFileWritable(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err == nil {
+		return errors.Join(file.Close(), os.Remove(path))
+	} else if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// Closing a named pipe would end its reader's input.
+	if info, err := os.Stat(path); err == nil && info.Mode()&fs.ModeNamedPipe != 0 {
+		return nil
+	}
+	if file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644); err != nil {
+		return err
+	}
+	return file.Close()
 }
