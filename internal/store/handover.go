@@ -3,10 +3,14 @@ package store
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
+
+const offerRetryInterval = 100 * time.Millisecond
 
 // handOverShards moves the leadership of every shard to another store.
 func (s *store) handOverShards(ctx context.Context) {
@@ -14,14 +18,28 @@ func (s *store) handOverShards(ctx context.Context) {
 	for range 2 {
 		var group sync.WaitGroup
 		for _, r := range s.listReplicas() {
-			group.Go(func() {
-				r.group.HandOverLeadership(ctx, func(nodeID uint64) bool {
-					l := r.leader.Load()
-					return l == nil || l.offerLeadership(nodeID)
-				})
-			})
+			group.Go(func() { r.handOverLeadership(ctx) })
 		}
 		group.Wait()
+	}
+}
+
+// handOverLeadership repeats the offers for as long as a peer refuses only because it is catching up.
+func (r *replica) handOverLeadership(ctx context.Context) {
+	for {
+		isPeerCatchingUp := false
+		r.group.HandOverLeadership(ctx, func(nodeID uint64) bool {
+			l := r.leader.Load()
+			if l == nil {
+				return true
+			}
+			code, isRefused := routing.GetFailureCode(l.handOverClaims(nodeID))
+			isPeerCatchingUp = isPeerCatchingUp || code == pb.Failure_OVERLOADED
+			return !isRefused
+		})
+		if !isPeerCatchingUp || r.group.GetLeaderNodeID() != r.store.GetID() || rpc.Sleep(ctx, offerRetryInterval) != nil {
+			return
+		}
 	}
 }
 
@@ -32,13 +50,13 @@ func (l *leader) offerLeadership(nodeID uint64) bool {
 }
 
 // checkLeadershipOffer refuses to lead the shard of row while the store is stopping, or
-// while it is starting and the shard's requests would wait for its replica.
+// with OVERLOADED while it is starting and the shard's requests would wait for its replica.
 func (s *store) checkLeadershipOffer(row []byte) error {
 	if s.IsStopping() {
 		return pb.NewFailure(pb.Failure_INVALID, "store %q is stopping", s.Name)
 	}
 	if r := s.findReplica(row); s.CheckReadiness() != nil && r != nil && !r.group.HasKeptUp() {
-		return pb.NewFailure(pb.Failure_INVALID, "store %q is catching up on shard %d", s.Name, r.id.Group)
+		return pb.NewFailure(pb.Failure_OVERLOADED, "store %q is catching up on shard %d", s.Name, r.id.Group)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,16 +18,6 @@ func TestStoppingStoreHandsOverItsShards(t *testing.T) {
 	f.workload.verifyReplicas()
 	f.transferLeader(leftRow, stopping)
 	f.transferLeader(rightRow, stopping)
-	// A store that is not ready refuses to lead, so the runbook stops a node only once the others are.
-	for _, node := range f.StoreNodes[1:] {
-		for _, row := range []string{leftRow, rightRow} {
-			offer := &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: &pb.HandOverClaimsRequest{ShardStart: encodeRow(row)}}}
-			f.retryUntilSuccess(node.Name+" accepts the shard of row "+row, func() error {
-				_, err := f.callStore(f.getStoreID(node), offer)
-				return err
-			})
-		}
-	}
 	transferCount := f.countMessages(func(m message) bool { return m.from == stopping.Name && m.hasType(raftpb.MsgTimeoutNow) })
 	stopping.Shutdown()
 	f.workload.commitTransactions(3)
@@ -64,4 +55,40 @@ func TestStoreThatIsCatchingUpRefusesLeadership(t *testing.T) {
 	require.ErrorContains(t, err, "is catching up")
 	resumeEntries()
 	f.transferLeader(leftRow, restarted)
+}
+
+func TestStoppingStoreWaitsForPeerThatIsCatchingUp(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	stopping, peers := f.StoreNodes[0], f.StoreNodes[1:]
+	f.transferLeader(leftRow, stopping)
+	f.workload.commitTransactions(3)
+	f.workload.verifyReplicas()
+	peers[0].Stop()
+	f.workload.commitTransactions(3)
+	// The restarted peer accepts one entry, so that Raft counts it as a successor, and then no other.
+	var hasAccepted atomic.Bool
+	resumeAppends := f.addFilter(func(m message) bool {
+		if !m.isInGroup(firstShardID) {
+			return false
+		}
+		if m.from == peers[0].Name && m.hasType(raftpb.MsgAppResp) && !m.raft.Reject {
+			hasAccepted.Store(true)
+		}
+		if m.to != peers[0].Name || !m.hasType(raftpb.MsgApp) {
+			return false
+		}
+		m.raft.Entries = m.raft.Entries[:min(len(m.raft.Entries), 1)]
+		return hasAccepted.Load()
+	})
+	peers[0].Start()
+	f.waitUntil("the restarted peer accepts an entry", hasAccepted.Load)
+	peers[1].Stop()
+	offerCount := f.countMessages(func(m message) bool { return m.to == peers[0].Name && m.request.GetHandOverClaims() != nil })
+	transferCount := f.countMessages(func(m message) bool { return m.to == peers[0].Name && m.hasType(raftpb.MsgTimeoutNow) })
+	stopped := startCall(func() error { stopping.Shutdown(); return nil })
+	f.waitUntil("the offer is repeated, or the store has stopped", func() bool { return offerCount.Load() > 3 || len(stopped) > 0 })
+	require.Greater(t, offerCount.Load(), int64(3))
+	resumeAppends()
+	require.NoError(t, <-stopped)
+	require.Positive(t, transferCount.Load())
 }
