@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,7 @@ const (
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Second
 	// Retries are reported once they have lasted retryNoticeDelay, and then at most
-	// once per retryNoticeInterval.
+	// once per retryNoticeInterval, if their cause has changed.
 	retryNoticeDelay    = 2 * time.Second
 	retryNoticeInterval = 10 * time.Second
 )
@@ -167,6 +168,7 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 		defer cancel()
 	}
 	var lastErr error
+	var reportedCause string
 	var firstRetryTime, firstFailureTime time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		response, err := attempt(callContext)
@@ -198,8 +200,8 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 		if !firstFailureTime.IsZero() && now.Sub(firstFailureTime) >= c.retryTimeout {
 			return response, fmt.Errorf("still failing after --retry-timeout %s: %w", c.retryTimeout, err)
 		}
-		if now.Sub(firstRetryTime) >= retryNoticeDelay {
-			c.reportRetry(now, err)
+		if cause := maskNumbers(err.Error()); now.Sub(firstRetryTime) >= retryNoticeDelay && cause != reportedCause && c.reportRetry(now, err) {
+			reportedCause = cause
 		}
 		// The next attempt reports the end of callContext.
 		_ = rpc.Sleep(callContext, max(delay/2, api.GetRetryAfter(err))+rand.N(delay))
@@ -212,12 +214,19 @@ func (c *connection) sendRequest(ctx context.Context, attempt func(context.Conte
 	return err
 }
 
-func (c *connection) reportRetry(now time.Time, cause error) {
+func (c *connection) reportRetry(now time.Time, cause error) (isReported bool) {
 	last := c.lastNoticeTime.Load()
 	if now.Sub(time.Unix(0, last)) >= retryNoticeInterval && c.lastNoticeTime.CompareAndSwap(last, now.UnixNano()) {
 		c.stderr.printLine("retrying: %s", escapeText(cause.Error()))
+		return true
 	}
+	return false
 }
+
+var numberPattern = regexp.MustCompile(`[0-9]+`)
+
+// maskNumbers makes causes equal that differ only in timestamps, counts or shard IDs.
+func maskNumbers(cause string) string { return numberPattern.ReplaceAllString(cause, "0") }
 
 func hasErrorCode(err error, code string) bool {
 	failure, ok := errors.AsType[*api.Error](err)

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
-
-var numberPattern = regexp.MustCompile(`[0-9]+`)
 
 func newWaitCommand() *cobra.Command {
 	command, options := newClientCommand(&cobra.Command{
@@ -47,13 +44,12 @@ func waitForIndex(ctx context.Context, connection *connection) (*api.WaitRespons
 }
 
 // describeBlockedRows has a line for each quarantined page. Of the others, which need no
-// action of their own, it names the first of each cause. Causes that differ only in
-// numbers, such as shard IDs, count as one.
+// action of their own, it names the first of each cause.
 func describeBlockedRows(rows []api.BlockedRow) (text string) {
 	omittedCount, isCauseListed := 0, map[string]bool{}
 	for _, row := range rows {
 		if !row.Quarantined {
-			cause := numberPattern.ReplaceAllString(row.Cause, "0")
+			cause := maskNumbers(row.Cause)
 			if isCauseListed[cause] {
 				omittedCount++
 				continue
