@@ -1,6 +1,6 @@
 # CPU per page change
 
-The target is 1,500 changes per CPU-second, or 667 µs a change for the whole cluster. [docs/performance.md](../docs/performance.md) has the present figures. All but the last section describe the store on Pebble, which [storage-engine.md](storage-engine.md) then replaced.
+The target is 1,500 changes per CPU-second, or 667 µs a change for the whole cluster. [docs/performance.md](../docs/performance.md) has the present figures. All but the last two sections describe the store on Pebble, which [storage-engine.md](storage-engine.md) then replaced.
 
 ## What a change is
 
@@ -85,3 +85,50 @@ Three profiles of 40 s at 10,000 changes a second (`a303d9f`), in µs a change o
 The gateway, workers and coordinators add about 180 µs, of which about 60 are for the queries. No part is above a fifth of the whole.
 
 Twice PostgreSQL is about 295 µs a change in the peer run, against 466 measured. By estimate, files that only the leader builds would save 85 µs, and counts derived from the link rows 65. That gives a limit of about 315 µs, or 1.9 times PostgreSQL, with both. Neither was built.
+
+## After the profile became flat
+
+`ingest` of 300,000 changes into an empty cluster on an idle 32-core VM, with five builds in turn, three times. Each build adds to the one above it. Figures are µs a change, without `verify`; the first run of all also paid for the VM's untouched memory.
+
+| Build | Stores | Workers | Kept |
+|---|---|---|---|
+| Parent | 345, 241, 224 | 63, 53, 49 | |
+| Transparent huge pages for the heap, by `madvise` | 224, 230, 221 | 47, 51, 50 | No |
+| Keys escaped eight bytes at a time (`7294e29`) | 211, 219, 217 | 47, 48, 48 | Yes |
+| gRPC buffers that are not cleared (`f196a03`) | 209, 204, 208 | 45, 46, 46 | Yes |
+| Profile-guided optimization | 217, 217, 213 | 52, 49, 48 | Yes, for the next table |
+
+`bench --rate 10000 --duration 25s --preload 50000 --skip-checks`, two runs each, in changes per CPU-second:
+
+| Parent | The first three changes | With the profile | The same, `GOMAXPROCS=8` |
+|---|---|---|---|
+| 2,035, 1,904 | 1,996, 1,993 | 2,133, 2,172 | 1,985, 2,137 |
+
+So the profile gains 7% at a paced rate, where wake-ups and small messages matter, and costs about 4% in a saturated load. It makes a cold build about a minute longer on two cores, by estimate.
+
+Huge pages cut the stores' page faults to a quarter, and halved a random read of 1 GiB in a test program. In the cluster the gain was within the noise, and resident memory could pass the budget, so they were dropped. `O_DIRECT` for the log was not built: `dd` spent 0.35 ns of CPU a byte with it, and 0.25 ns overwriting a cached file, which is what a recycled segment is.
+
+The stores' profile on 3 million pages, over the whole 3 minutes of one run at 1,522 changes per CPU-second:
+
+| Part | µs a change |
+|---|---|
+| Reads, queries included; 56% of it seeks in files | 85 |
+| Apply | 64 |
+| gRPC's readers and writers | 68 |
+| Flushes | 50 |
+| Collections and merges | 32 |
+| Raft log; Raft loop | 26; 22 |
+| Prewrites | 17 |
+| Go's collector | 10 |
+| The scheduler and the rest | 62 |
+
+What is left to gain, all by estimate, in µs a change:
+
+| Design | Gain | Why it was not built |
+|---|---|---|
+| Counts derived from the link rows | 50 to 65 | A count becomes a sum over every shard of its target, and the feed, backup and repair all read the counters |
+| Files that only the leader builds | 30 | The earlier estimate of 85 left out sending the files |
+| Followers keep a batch encoded until its flush | 15 | A second kind of memory run, which a new leader must decode |
+| Links in a column of their own, not rewritten by a text-only change | 15 to 30 | Two more keys and a second read for every other change |
+
+[gateway-and-worker.md](gateway-and-worker.md) has the costs outside the stores.

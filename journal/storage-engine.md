@@ -55,11 +55,48 @@ One run each of `bench --preload 600000 --split-bytes 2GiB --rate 10000`:
 
 That is too noisy to rank them. The periodic `fdatasync` stays because it bounds what a log fsync can queue behind. Deletion with `discard` was the other suspect, and is not the only cause.
 
-With both changes, three runs on 3 million pages made 1,307, 1,394 and 1,400 changes per CPU-second, at a p99 freshness of 1.9, 3.7 and 2.6 s. The slow seconds come in bursts of 10 to 30 s, which fits three replicas collecting the same shards at once. Not tried: making a compaction pause in proportion to its last `fdatasync`.
+With both changes, three runs on 3 million pages made 1,307, 1,394 and 1,400 changes per CPU-second, at a p99 freshness of 1.9, 3.7 and 2.6 s. The slow seconds come in bursts of 10 to 30 s, which fits three replicas collecting the same shards at once.
 
 [deleted-cells.md](deleted-cells.md) has the scans that stayed slow after 10 million deletions.
 
-One of six runs of `bench --saturate --duration 15s --preload 20000` (`384b0a5`, seed 1623) had not ended after about 5 minutes, mostly idle. Its output was not kept, and the cause is unknown.
+### Pausing compactions
+
+The stalls depend on the host. A program that imitates three stores (log writes with `fdatasync`, flushes, up to nine compactions, and the deletion of about 10 GB at once) wrote up to 1.15 GB/s on another VM of the same kind, and its slowest log write took 115 ms. So on that host deletions cause no stall. A run on 3 million pages on such a host had a p99 freshness of 0.38 s with no change to the compactions.
+
+To have a slow disk on demand, a cgroup capped the writes of the whole cluster at 500 MB/s. `bench --preload 1000000 --duration 80s --rate 10000 --skip-checks`, alternating, two runs each with different seeds:
+
+| | Without pauses | **A pause of twice each sync** (kept) |
+|---|---|---|
+| Freshness p99, s | 2.3, 4.7 | 0.96, 0.96 |
+| Worst freshness, s | 3.2, 10.1 | 1.2, 1.2 |
+| Time in log writes of over 250 ms, s a store | 0.8, 6.1 | 0, 0 |
+| Changes per CPU-second | 1,763, 1,450 | 1,458, 1,741 |
+| Disk writes a change, KB | 38, 47 | 46, 36 |
+
+The CPU follows the bytes that collections wrote during the run, and not the pauses.
+
+### Followers merge later
+
+In a run on 1.2 million pages, one store flushed 16.9 GB, merged 5.6 GB and collected 7.5 GB. Merges serve only reads, so a follower now waits for 48 runs instead of 16 (`d490936`). On 3 million pages, merges then took 5 s of the stores' 776 s of CPU. One unverified run before and one after, on different hosts and with other changes between them, cost 549 and 473 µs a change in the stores. A new leader has up to 48 runs to probe until it has merged them.
+
+### Compression
+
+MinLZ 1.3.3 on the blocks of real collections, as a share of their size and in ns a byte:
+
+| Level | Pages | Encode, decode | Links | Encode, decode |
+|---|---|---|---|---|
+| Fastest, in the version that Pebble pinned | 0.67 | 1.2, 0.45 | 0.51 | 1.6, 0.66 |
+| **Fastest** (kept) | 0.64 | 1.2 to 1.4, 0.55 | 0.50 | 1.6, 0.7 |
+| SuperFast | 0.86 | 0.3, 0.1 | 0.58 | 0.9, 0.45 |
+| FastestSIMD | 0.52 | 3.7, 1.0 | 0.43 | 3.3, 0.9 |
+
+SuperFast would save an estimated 36 µs a change, or under two cores at 50,000 changes a second, for a quarter more disk: 15 TB at the design size.
+
+## A run that did not end
+
+One of six runs of `bench --saturate --duration 15s --preload 20000` (`384b0a5`, seed 1623) had not ended after about 5 minutes, mostly idle. Its output was not kept. Eight reruns from that seed on took 33 to 43 s.
+
+The likely cause is in the benchmark, and is not confirmed. It waits up to 2 minutes, twice, until the nodes write less than 4 MiB a second. It used the kernel's count, which charges a whole folio for each small write: an idle cluster whose log had recycled its files showed 4 to 4.5 MiB in every other second. The benchmark now uses the nodes' own counts, and says when it gives up.
 
 ## Wrong guesses
 
