@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 )
 
 // FindFreeBasePort draws from this range, which lies below the ephemeral ports of
@@ -15,8 +16,14 @@ const (
 	maxFreePort = 32000
 )
 
+// reservations keeps the sockets of reservePorts open until the process exits.
+var reservations struct {
+	sync.Mutex
+	sockets []net.PacketConn
+}
+
 // FindFreeBasePort returns a BasePort from which all the loopback ports that
-// config needs are free at the time of the call.
+// config needs are free. No other call returns them, in any process, until this one exits.
 func FindFreeBasePort(config Config) (int, error) {
 	const attemptCount = 100
 	config.applyDefaults(layout{})
@@ -27,11 +34,35 @@ func FindFreeBasePort(config Config) (int, error) {
 	var err error
 	for range attemptCount {
 		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-portCount)
-		if err = checkPortsFree(basePort, portCount); err == nil {
+		if err = reservePorts(basePort, portCount); err == nil {
 			return basePort, nil
 		}
 	}
 	return 0, fmt.Errorf("no %d consecutive free ports in %d attempts: %w", portCount, attemptCount, err)
+}
+
+// reservePorts binds the UDP ports of the same numbers, which leaves the TCP ports to the nodes.
+func reservePorts(basePort, portCount int) (err error) {
+	var sockets []net.PacketConn
+	for port := basePort; port < basePort+portCount && err == nil; port++ {
+		var socket net.PacketConn
+		if socket, err = net.ListenPacket("udp", formatAddress(port)); err == nil {
+			sockets = append(sockets, socket)
+		}
+	}
+	if err == nil {
+		err = checkPortsFree(basePort, portCount)
+	}
+	if err != nil {
+		for _, socket := range sockets {
+			socket.Close()
+		}
+		return err
+	}
+	reservations.Lock()
+	defer reservations.Unlock()
+	reservations.sockets = append(reservations.sockets, sockets...)
+	return nil
 }
 
 func checkPortsFree(basePort, portCount int) error {
