@@ -31,6 +31,8 @@ Acknowledging the old leader in the second loses commits with only one damaged d
 
 The fault harness then found three ways for recovery to wait for ever; see [fault-testing.md](fault-testing.md). A fourth, found by the replication tests, affects one-replica clusters: the removed voter of two destroyed itself, and the other lost the unsynced commit index. Two-voter groups now sync that index before sending it.
 
+A fifth came from fault seed 1153. Of four voters in the middle of a move, only the leader and the removed one learned that the removal was committed; that one destroyed itself, and the leader's disk was lost. The other two had the entry, but needed three votes. A tombstone already answered with the committed membership, but only a two-voter group could use it, since with more voters an equal entry of an older term may be uncommitted. A membership now names the term that proposed it, so any replica can find the entry and commit it.
+
 ## Merges
 
 Letting the frozen right shard drive the merge needs it to find out, after a crash, whether the left committed, and the left may have split or moved since. So the left shard records its intent, blocks its other changes, and decides, like the primary of a transaction. An abort always advances the right's epoch, which refuses a freeze that is still on its way.

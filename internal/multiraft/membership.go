@@ -71,7 +71,7 @@ func isVoter(member *pb.Member) bool { return member != nil && !member.IsLearner
 // first go to successorNodeID.
 func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNodeID uint64, err error) {
 	next := g.membership.CloneVT()
-	next.Version++
+	next.Version, next.Term = next.Version+1, g.leadership.term
 	newChange := func(changeType raftpb.ConfChangeType, member *pb.Member) (*raftpb.ConfChange, uint64, error) {
 		return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: &member.ReplicaId, Context: pb.MustMarshal(next)}, 0, nil
 	}
@@ -105,21 +105,25 @@ func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNod
 	return newChange(raftpb.ConfChangeRemoveNode, removed)
 }
 
-// commitRemoval lets one of two voters learn that the other committed its own removal
-// before destroying itself, which leaves no quorum to commit that again. It took this
-// replica's acknowledgement, so the entry is in its log.
+// commitRemoval lets a replica learn from a removed one, which has destroyed itself and no
+// longer votes, that the removal is committed. If the leader is lost too, the old membership
+// has no quorum to commit it again.
+//
+// A membership names its term, in which only one leader has appended. So the first entry
+// that proposes it is the committed one or precedes that in the same log.
 func (g *Group) commitRemoval(removedReplicaID uint64, committed *pb.Membership) {
-	if committed.GetVersion() != g.membership.Version+1 || committed.FindReplica(removedReplicaID) != nil || g.membership.CountVoters() != 2 ||
-		!isVoter(g.membership.FindReplica(removedReplicaID)) || !isVoter(g.membership.FindReplica(g.id.Replica)) || g.leadership != nil {
+	if committed.GetVersion() <= g.membership.Version || committed.FindReplica(removedReplicaID) != nil || g.leadership != nil {
 		return
 	}
-	for index, last := g.node.BasicStatus().GetCommit()+1, g.getLogState().Last.Index; index <= last; index++ {
+	for index, last := g.appliedIndex+1, g.getLogState().Last.Index; index <= last; index++ {
 		entries, err := g.host.config.Log.GetEntries(g.id, index, index+1, math.MaxUint64)
-		if err != nil || entries[0].GetType() != raftpb.EntryConfChange {
+		if err != nil || entries[0].GetType() != raftpb.EntryConfChange || entries[0].GetTerm() != committed.Term {
 			continue
 		}
 		if _, next, err := decodeMembershipChange(entries[0].Data); err == nil && next.EqualVT(committed) {
-			g.commitThrough(index, removedReplicaID)
+			if index > g.node.BasicStatus().GetCommit() {
+				g.commitThrough(index, removedReplicaID)
+			}
 			return
 		}
 	}

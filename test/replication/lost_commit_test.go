@@ -81,3 +81,31 @@ func TestSoleVoterLearnsThatItsPeerCommittedItsOwnRemoval(t *testing.T) {
 	f.enableBalancer()
 	require.Equal(t, "value", f.getCell(leftRow))
 }
+
+// Of four voters, only the leader and the one that it removes learn that the removal is
+// committed. That one destroys itself, and the leader is lost. The other two are a quorum
+// only of the new membership.
+func TestSurvivorsLearnOfRemovalThatLostLeaderCommitted(t *testing.T) {
+	f := startFixture(t, clustertest.Options{})
+	leader, removed := f.StoreNodes[0], f.StoreNodes[1]
+	f.addVoter(f.AddStore())
+	f.transferLeader(leftRow, leader)
+	f.setCell(leftRow, "value")
+	var removalIndex atomic.Uint64
+	f.addFilter(func(m message) bool {
+		if m.from != leader.Name || !m.isInGroup(firstShardID) {
+			return false
+		}
+		for _, entry := range m.raft.Entries {
+			if entry.Type != 0 {
+				removalIndex.CompareAndSwap(0, entry.Index)
+			}
+		}
+		return removalIndex.Load() != 0 && m.to != removed.Name && m.raft.Commit >= removalIndex.Load()
+	})
+	leaderID, request := f.getStoreID(leader), newMove(firstShardID, f.getStoreID(removed), 0)
+	f.startTask(func(context.Context) { _, _ = f.callStore(leaderID, request) })
+	f.waitUntil("the replica is destroyed", func() bool { return f.getLocalShard(removed, leftRow) == nil })
+	leader.Stop()
+	require.Equal(t, "value", f.getCell(leftRow))
+}
