@@ -141,3 +141,27 @@ The first attempt put all nine nodes and the load generator under 3 GiB, and the
 | `TestKillScenariosPass` | Accepts any worker as the victim. | Right: the scenario now kills the active one. |
 | `TestCollectionKeepsEveryAnswerAfterEachCommand` and two more | Removed. | Collection has no commands any more. It installs one file atomically, which `internal/store/compaction_test.go` covers. |
 | Tests of the write buffer and of Pebble's comparer | Removed with that code. | |
+
+## After the change feed, backups and TLS
+
+An author of none of the code repeated the checks. The harness's limits and seeds were unchanged, and it ran three seeds at once on each of 25 8-core VMs. That keeps a VM about 86% busy, at a load average of 16 to 36.
+
+**The first campaign (03af4a5) passed 199 of 200.** Seed 1153 failed in the step that repairs the stores: one lost disk had left a shard without a leader for good.
+
+1. A move had given the shard four voters, with replica IDs 2, 7, 8 and 9.
+2. Leader 2 committed the removal of 7, which applied it and destroyed itself.
+3. Messages were being lost, and the commit index had reached neither 8 nor 9 when the disk of 2 was lost, 10 ms later.
+4. Both had the entry, but needed three of four votes. They sent pre-votes until the run ended.
+
+The tombstone of 7 answers a pre-vote with the committed membership, but only a group of two voters acted on that. 9c5ca8b extends it to any group; [replication.md](replication.md) has the reasoning. The window is milliseconds wide, and earlier campaigns had passed this seed. So the evidence for the fix is `TestSurvivorsLearnOfRemovalThatLostLeaderCommitted`, and not that the seed passes now.
+
+**The second campaign (9c5ca8b) passed all 200**, in under five minutes. The slowest seed took 105 s. Its totals are in [docs/fault-testing.md](../docs/fault-testing.md#results).
+
+**Separate machines**, now with TLS and tokens, passed on both commits with the same 15 faults. On 03af4a5, 44 requests got 503 and the longest time between acknowledgements was 10.4 s; on 9c5ca8b, 47 and 11.5 s. To show that the checks can fail, a copy of the first record was given a wrong count, an old page version and a low commit timestamp, and an export lost three pages. Each was reported.
+
+**A million changes** passed on both commits, in 308 and 400 s, and in 338 and 396 s. The VMs lack the Go modules, so the tests ran the profile-optimized binary instead of building their own.
+
+**Benchmarks on the same VMs** (03af4a5) had two results that concern the method:
+
+- None of 76 saturated runs stalled. The longest took 148 s from start to exit. One other run never started: these VMs have ephemeral ports from 16384 to 32767, which overlap the range that `bench` draws its ports from, and a store found its ports in use.
+- The order of runs matters there. With clear text first, TLS used 5 to 11% *less* CPU in all three pairs; with TLS first, 14 to 18% more. Touching 20 GiB took 68 s, and 31 s directly afterwards, so the likely cause is that the host takes back a VM's free memory. My first guess, that only a fresh VM's first run is slow, was wrong: a later repeat was as slow. Alternating is not enough on such a machine; the order has to be reversed too.
