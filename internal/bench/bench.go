@@ -19,6 +19,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 // ErrInvalidOptions is wrapped by the errors of Run that a field of Options causes.
@@ -213,7 +214,17 @@ func (s *session) runOnNewCluster(ctx context.Context, scenario Scenario) (err e
 	}
 	s.Logf("Started a cluster at %s in %s", s.cluster.GetEndpoint(), s.Cluster.DataDirectory)
 	s.Credentials, s.TLSDirectory = s.cluster.GetCredentials(), s.cluster.GetNodeTLSDirectory()
-	err = s.runOnEndpoint(ctx, scenario, s.cluster.GetEndpoint())
+	runContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go rpc.Repeat(runContext, crashCheckInterval, func() {
+		if err := s.checkNoCrashLoop(); err != nil {
+			cancel(err)
+		}
+	})
+	err = s.runOnEndpoint(runContext, scenario, s.cluster.GetEndpoint())
+	if ctx.Err() == nil {
+		err = cmp.Or(context.Cause(runContext), err)
+	}
 	return errors.Join(err, s.cluster.Stop())
 }
 

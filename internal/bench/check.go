@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/launcher"
 )
 
 const metricVerifySeconds = "verify_s"
@@ -199,4 +200,21 @@ func (s *session) checkNoRestart() {
 		detail = fmt.Sprintf("exited: %v", exitedNames)
 	}
 	s.report.addCheck("no node exited", len(exitedNames) == 0, detail)
+}
+
+const (
+	crashCheckInterval = time.Second
+	// maxStoreRestartCount is the most that a scenario causes.
+	maxStoreRestartCount = 2
+)
+
+// checkNoCrashLoop fails if a store keeps exiting, as on a full disk. The requests of the
+// run would otherwise be retried until stallTimeout.
+func (s *session) checkNoCrashLoop() error {
+	for _, process := range s.cluster.ListProcesses() {
+		if process.Role == launcher.RoleStore && process.RestartCount > maxStoreRestartCount {
+			return fmt.Errorf("%s has exited %d times; check that the disk is not full, and the end of %s", process.Name, process.RestartCount, process.LogFile)
+		}
+	}
+	return nil
 }

@@ -1,7 +1,11 @@
 package bench_test
 
 import (
+	"context"
+	"encoding/json"
 	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -9,6 +13,8 @@ import (
 
 	"github.com/cutwater/cutwater/internal/bench"
 	"github.com/cutwater/cutwater/internal/cli"
+	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 // runMainVariable makes a child of the test binary act as the cutwater binary.
@@ -62,4 +68,27 @@ func TestKillScenariosPass(t *testing.T) {
 			require.Contains(t, report.Metrics, "unlock_s")
 		})
 	}
+}
+
+// Failure: with stores that exit on a full disk, the run retries for ten minutes and
+// then reports only a timeout.
+func TestRunEndsWhenStoreKeepsExiting(t *testing.T) {
+	t.Parallel()
+	options := newLocalOptions(t, "crawl")
+	options.Duration = time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	go rpc.Repeat(ctx, 100*time.Millisecond, func() {
+		// Until the cluster serves there is no manifest, and so no process to kill.
+		data, _ := os.ReadFile(filepath.Join(options.Cluster.DataDirectory, "cluster.json"))
+		var manifest launcher.Manifest
+		_ = json.Unmarshal(data, &manifest)
+		for _, process := range manifest.Processes {
+			if process.Name == "store-1" && process.Running {
+				_ = syscall.Kill(process.PID, syscall.SIGKILL)
+			}
+		}
+	})
+	_, err := bench.Run(ctx, options)
+	require.ErrorContains(t, err, "store-1 has exited")
 }
