@@ -92,11 +92,22 @@ MinLZ 1.3.3 on the blocks of real collections, as a share of their size and in n
 
 SuperFast would save an estimated 36 µs a change, or under two cores at 50,000 changes a second, for a quarter more disk: 15 TB at the design size.
 
-## A run that did not end
+## Two runs that did not end
 
 One of six runs of `bench --saturate --duration 15s --preload 20000` (`384b0a5`, seed 1623) had not ended after about 5 minutes, mostly idle. Its output was not kept. Eight reruns from that seed on took 33 to 43 s.
 
-The likely cause is in the benchmark, and is not confirmed. It waits up to 2 minutes, twice, until the nodes write less than 4 MiB a second. It used the kernel's count, which charges a whole folio for each small write: an idle cluster whose log had recycled its files showed 4 to 4.5 MiB in every other second. The benchmark now uses the nodes' own counts, and says when it gives up.
+Later one of two runs of `bench --sustained` (`1c9319a`, seed 861502) retried a request for ten minutes, soon after its preload, and failed with `200 of 200 page changes are not confirmed as committed`. Its logs were lost too.
+
+Both were most likely a full disk, which is not confirmed:
+
+- With the data on a small file system, all three stores exit in a loop, the benchmark retries, and an ingest of 200 pages gets the same message.
+- The preload of that seed had taken 43 GB at 1.75 million of its 3 million pages, and such VMs have 53 to 80 GB free. Pausing compactions delays compression, so it probably raised the peak.
+- The first run shared its disk with up to five failed `bench watch` runs, each of which keeps its directory.
+- None of 90 later saturated runs stalled.
+
+The benchmark now ends as soon as a store keeps exiting.
+
+The first guess was the benchmark's wait for the nodes to write less than 4 MiB a second, for up to 2 minutes. It used the kernel's count, which charges a whole folio for each small write: an idle cluster showed 4 to 4.5 MiB in every other second. It now uses the nodes' own counts.
 
 ## Wrong guesses
 
