@@ -131,4 +131,8 @@ What is left to gain, all by estimate, in µs a change:
 | Followers keep a batch encoded until its flush | 15 | A second kind of memory run, which a new leader must decode |
 | Links in a column of their own, not rewritten by a text-only change | 15 to 30 | Two more keys and a second read for every other change |
 
+The peer run now costs 383 µs a change in the median, and twice PostgreSQL on the same VM is 279. All four designs together would save 110 to 140 µs if their gains added up, which they do not fully, since they remove some of the same keys. So the limit of this design is about twice PostgreSQL, with no margin.
+
+Against `baseline`, alternating at 10,000 changes a second, `9c5ca8b` made 1,645, 1,625 and 1,628 changes per CPU-second, and the baseline 217, 225 and 219.
+
 [gateway-and-worker.md](gateway-and-worker.md) has the costs outside the stores.

@@ -106,3 +106,5 @@ the prefix. The bucket count and the compaction interval were not varied.
 The first run on 32 idle cores, after the engine was tuned, was on Pebble. Cutwater with three replicas rose from 534 to 810 changes per CPU-second and still loses to PostgreSQL by 2 times. Work after `wait` was 27% of its CPU; a profile of that phase showed compactions and flushes at about half, and the collector's scans and deletions at about a fifth. [crawl-efficiency.md](crawl-efficiency.md) has the cause of the rest.
 
 With [sorted runs](storage-engine.md), and a clean shutdown that now flushes and is counted, it made 2,193, 2,148 and 2,102 against PostgreSQL's 1,756, 1,688 and 1,518.
+
+At `3343774`, on a faster VM, it made 2,613 (2,039 to 2,944) against 1,789 (1,743 to 1,871). Its worst run was the first on that VM, whose memory had not been touched.
