@@ -101,7 +101,7 @@ Later one of two runs of `bench --sustained` (`1c9319a`, seed 861502) retried a 
 Both were most likely a full disk, which is not confirmed:
 
 - With the data on a small file system, all three stores exit in a loop, the benchmark retries, and an ingest of 200 pages gets the same message.
-- The preload of that seed had taken 43 GB at 1.75 million of its 3 million pages, and such VMs have 53 to 80 GB free. Pausing compactions delays compression, so it probably raised the peak.
+- A rerun of that seed passed, and took 76 GB of the 81 that were free. Such VMs often have less. Pausing compactions delays compression, so it probably raised the peak.
 - The first run shared its disk with up to five failed `bench watch` runs, each of which keeps its directory.
 - None of 90 later saturated runs stalled.
 
