@@ -25,9 +25,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"math"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/routing"
@@ -59,8 +60,9 @@ type Config struct {
 // process needs only one: concurrent calls share messages.
 type Client struct {
 	router *routing.Router
-	// cleanups is held for reading while a finished transaction unlocks its rows.
-	cleanups sync.RWMutex
+	// cleanups has one unit acquired for each finished transaction that is unlocking its
+	// rows. It is not a mutex, because a wait for one stops the clock of testing/synctest.
+	cleanups *semaphore.Weighted
 	polls    sharedPolls
 }
 
@@ -74,15 +76,15 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{router: router}, nil
+	return &Client{router: router, cleanups: semaphore.NewWeighted(math.MaxInt64)}, nil
 }
 
 // Close ends all calls. Committed transactions stay committed.
 func (c *Client) Close() error {
 	timer := time.AfterFunc(closeTimeout, c.router.Close)
 	defer timer.Stop()
-	c.cleanups.Lock()
-	defer c.cleanups.Unlock()
+	_ = c.cleanups.Acquire(context.Background(), math.MaxInt64)
+	defer c.cleanups.Release(math.MaxInt64)
 	c.router.Close()
 	return nil
 }

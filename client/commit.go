@@ -136,9 +136,9 @@ func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64)
 // startCleanup unlocks rows in the background, whatever becomes of the caller's context.
 func (c *commit) startCleanup(cleanUp func(context.Context)) {
 	ownsBuffer := c.ownsBuffer.Swap(false)
-	c.client.cleanups.RLock()
+	_ = c.client.cleanups.Acquire(context.Background(), 1)
 	go func() {
-		defer c.client.cleanups.RUnlock()
+		defer c.client.cleanups.Release(1)
 		ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 		defer cancel()
 		cleanUp(ctx)

@@ -33,8 +33,11 @@ type Router struct {
 	lastTimestamp    atomic.Uint64
 	restoreTimestamp atomic.Uint64
 	relays           relaySelector
-	// timestampRetryMutex lets one batch at a time poll coordinators that have no leader.
-	timestampRetryMutex sync.Mutex
+	// timestampResults has open, empty channels for timestampWaiter.result. It is not
+	// global, because a channel belongs to the testing/synctest bubble that created it.
+	timestampResults sync.Pool
+	// timestampRetrySemaphore lets one batch at a time poll coordinators that have no leader.
+	timestampRetrySemaphore chan struct{}
 	// unansweredCount follows the requests to all stores, a message at a time.
 	unansweredCount atomic.Int64
 	lookups         singleflight.Group
@@ -58,6 +61,8 @@ func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router,
 		return nil, err
 	}
 	r := &Router{dialOptions: dialOptions, coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[string]*storeClient{}}
+	r.timestampResults.New = func() any { return make(chan uint64, 1) }
+	r.timestampRetrySemaphore = make(chan struct{}, 1)
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	r.directory.Store(&Directory{})
 	go r.runTimestampBatcher()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,14 +33,11 @@ type timestampWaiter struct {
 	result chan uint64
 }
 
-// resultPool has open, empty channels for timestampWaiter.result.
-var resultPool = sync.Pool{New: func() any { return make(chan uint64, 1) }}
-
 // AllocateTimestamp returns a timestamp above every one whose allocation
 // finished before this call began. Concurrent calls share one request, which is
 // sent after all of them have begun: nothing is prefetched.
 func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
-	waiter := timestampWaiter{ctx: ctx, result: resultPool.Get().(chan uint64)}
+	waiter := timestampWaiter{ctx: ctx, result: r.timestampResults.Get().(chan uint64)}
 	r.timestampWaiters.Push(waiter)
 	// The batcher closes the result of every waiter that was pushed before the router
 	// closed. Selecting on r.ctx would make all callers contend for one channel.
@@ -56,7 +52,7 @@ func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 			}
 			return 0, ErrClosed
 		}
-		resultPool.Put(waiter.result)
+		r.timestampResults.Put(waiter.result)
 		return timestamp, nil
 	case <-ctx.Done():
 		return 0, fmt.Errorf("allocate a timestamp from the coordinators: %w", context.Cause(ctx))
@@ -117,8 +113,8 @@ func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRe
 			return response, waiters
 		}
 		if attemptIndex == 0 {
-			r.timestampRetryMutex.Lock()
-			defer r.timestampRetryMutex.Unlock()
+			r.timestampRetrySemaphore <- struct{}{}
+			defer func() { <-r.timestampRetrySemaphore }()
 		} else if backoff.Wait(r.ctx) != nil {
 			break
 		}
