@@ -68,7 +68,7 @@ linters:
     #   cmd
     #   internal/cli
     #   internal/bench
-    #   internal/launcher, internal/backup
+    #   internal/launcher, internal/backup, internal/loader
     #   internal/gateway
     #   linkindex, combine
     #   observer
@@ -78,7 +78,7 @@ linters:
     #   internal/routing, internal/node, internal/security
     #   internal/mvcc, internal/multiraft
     #   internal/rpc
-    #   internal/queue, internal/shardmap, internal/lsm, internal/monitor, internal/memory
+    #   internal/queue, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
     #   proto
     depguard:
       rules:
@@ -92,7 +92,7 @@ linters:
           deny:
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}
         launcher-backup:
-          files: ["${config-path}/internal/launcher/**", "${config-path}/internal/backup/**", "!$test"]
+          files: ["${config-path}/internal/launcher/**", "${config-path}/internal/backup/**", "${config-path}/internal/loader/**", "!$test"]
           deny:
             - {pkg: github.com/cutwater/cutwater/internal/cli, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/bench, desc: imports point down the layer list}
@@ -103,6 +103,7 @@ linters:
             - {pkg: github.com/cutwater/cutwater/internal/bench, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/launcher, desc: imports point down the layer list}
             - {pkg: github.com/cutwater/cutwater/internal/backup, desc: imports point down the layer list}
+            - {pkg: github.com/cutwater/cutwater/internal/loader, desc: imports point down the layer list}
         linkindex:
           files: ["${config-path}/linkindex/**", "!$test"]
           list-mode: lax
@@ -275,7 +276,7 @@ linters:
             - $all
             - "!$test"
             - "!${config-path}/{cmd,test,bench,examples,clustertest,linkindex,combine,observer,client,proto,crawl}/**"
-            - "!${config-path}/internal/{cli,bench,launcher,backup,gateway,salvage,coordinator,store,routing,node,security,mvcc,multiraft,rpc}/**"
+            - "!${config-path}/internal/{cli,bench,launcher,backup,loader,gateway,salvage,coordinator,store,routing,node,security,mvcc,multiraft,rpc}/**"
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/proto

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -77,7 +78,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	result.Snapshot, err = callGateway(ctx, connection, func(ctx context.Context) (api.Snapshot, error) {
 		byteCount.Store(0)
 		return connection.gateway.ExportFiles(ctx, fileNames, options, func(fileName string, stream *api.ExportStream) error {
-			err := writeSyncedFile(filepath.Join(stagingDirectory, fileName), countingReader{stream, &byteCount})
+			err := writeSyncedFile(filepath.Join(stagingDirectory, fileName), fileio.NewCountingReader(stream, &byteCount))
 			resultMutex.Lock()
 			defer resultMutex.Unlock()
 			result.RowCounts[fileName] = stream.GetRowCount()

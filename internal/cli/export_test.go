@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/loader"
 )
 
 // readDirectory returns the content of every entry of directory, each of which must be a file.
@@ -50,7 +51,7 @@ func TestExportWritesAllFilesAndItsPagesCanBeIngested(t *testing.T) {
 	}
 	require.Equal(t, expected, lineCounts)
 
-	summary := decodeResult[ingestSummary](t, gateway.requireSuccess(t, "ingest", filepath.Join(directory, api.FilePages), "--json"))
+	summary := decodeResult[loader.Summary](t, gateway.requireSuccess(t, "ingest", filepath.Join(directory, api.FilePages), "--json"))
 	require.EqualValues(t, 3, summary.Unchanged)
 }
 

@@ -6,8 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"sync/atomic"
-	"syscall"
+
+	"github.com/cutwater/cutwater/internal/fileio"
 )
 
 // lockOutputDirectory creates path, and locks it until the result is closed.
@@ -16,16 +16,10 @@ func lockOutputDirectory(path, commandName string) (*os.File, error) {
 		return nil, err
 	}
 	directory, err := os.Open(path)
-	if err == nil && !tryLockFile(directory) {
+	if err == nil && !fileio.TryLock(directory) {
 		return nil, errors.Join(fmt.Errorf("another %s is writing to this directory", commandName), directory.Close())
 	}
 	return directory, err
-}
-
-// tryLockFile locks file until it is closed. It returns false only if another holder
-// has the lock, since some filesystems cannot lock.
-func tryLockFile(file *os.File) bool {
-	return !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
 func writeSyncedFile(path string, content io.Reader) error {
@@ -37,18 +31,6 @@ func writeSyncedFile(path string, content io.Reader) error {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
-}
-
-// countingReader adds the number of bytes that it reads to byteCount.
-type countingReader struct {
-	reader    io.Reader
-	byteCount *atomic.Int64
-}
-
-func (r countingReader) Read(buffer []byte) (int, error) {
-	readCount, err := r.reader.Read(buffer)
-	r.byteCount.Add(int64(readCount))
-	return readCount, err
 }
 
 // checkFileWritable fails if path cannot be written. It leaves path as it was.

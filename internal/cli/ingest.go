@@ -15,38 +15,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/loader"
 )
 
-// ingestSummary is the outcome of an ingest, and its JSON result.
-type ingestSummary struct {
-	// Committed counts the valid page changes; Unchanged, those that needed no write.
-	Committed        int64            `json:"committed"`
-	Unchanged        int64            `json:"unchanged"`
-	Skipped          int64            `json:"skipped"`
-	Rejected         int64            `json:"rejected"`
-	DroppedLinks     int64            `json:"dropped_links"`
-	SkippedByReason  map[string]int64 `json:"skipped_by_reason"`
-	RejectedByReason map[string]int64 `json:"rejected_by_reason"`
-	// UnreadableFiles counts the inputs that could not be read to their end.
-	UnreadableFiles int64 `json:"unreadable_files"`
-	// IgnoredFiles counts the entries of directories whose names are not those of crawl files.
-	IgnoredFiles int64 `json:"ignored_files"`
-	// ResumedRecords counts the records that the checkpoint showed to be settled, and
-	// RejectedEarlier the rejected ones among them. The other fields leave them out.
-	ResumedRecords  int64 `json:"resumed_records"`
-	RejectedEarlier int64 `json:"rejected_earlier"`
-	// Complete reports that every valid record of every input is committed.
-	Complete        bool             `json:"complete"`
-	CommitTimestamp client.Timestamp `json:"commit_timestamp"`
-	ElapsedSeconds  float64          `json:"elapsed_seconds"`
-}
+const (
+	defaultIngestConcurrency = 16
+	// ingestRequestTimeout bounds one attempt, so that a dead connection is replaced.
+	ingestRequestTimeout = 2 * time.Minute
+)
 
 type ingestOptions struct {
 	concurrency    int
 	priority       api.Priority
-	partition      partition
+	partition      loader.Partition
 	checkpointPath string
 }
 
@@ -69,9 +51,9 @@ ingest is always safe to repeat.`,
 			if len(arguments) == 0 {
 				return errors.New(`missing argument FILE; "-" reads stdin`)
 			}
-			if index := slices.Index(arguments, stdinArgument); index >= 0 && slices.Contains(arguments[index+1:], stdinArgument) {
+			if index := slices.Index(arguments, loader.StdinPath); index >= 0 && slices.Contains(arguments[index+1:], loader.StdinPath) {
 				return errors.New(`"-" is given twice`)
-			} else if index >= 0 && (options.partition != partition{} || options.checkpointPath != "") {
+			} else if index >= 0 && (options.partition != loader.Partition{} || options.checkpointPath != "") {
 				return errors.New("--partition and --checkpoint apply to files, not to stdin")
 			}
 			return nil
@@ -82,19 +64,25 @@ ingest is always safe to repeat.`,
 	})
 	addIntegerFlag(command, &options.concurrency, 1, "concurrency", "requests in flight, each of about 1 MiB")
 	addChoiceFlag(command, &options.priority, "priority", "bulk sends only as fast as pages are indexed, so that live ones stay fresh", api.PriorityLive, api.PriorityBulk)
-	command.Flags().Var(parsedValue[partition]{&options.partition, "I/N", parsePartition}, "partition", "ingest only part I of N, chosen by a hash of each file's base name")
+	command.Flags().Var(parsedValue[loader.Partition]{&options.partition, "I/N", loader.ParsePartition}, "partition", "ingest only part I of N, chosen by a hash of each file's base name")
 	command.Flags().StringVar(&options.checkpointPath, "checkpoint", "", "record progress in `FILE`, and resume from it")
 	return command
 }
 
-// selectInputFiles returns the files of the partition. A path that cannot be listed
-// belongs to every partition, since it may hide files of any.
-func selectInputFiles(connection *connection, arguments []string, selected partition) (files []*inputFile, ignoredCount int64) {
-	files, ignoredPaths := listInputFiles(arguments)
-	for _, path := range ignoredPaths {
-		connection.stderr.printLine("%s: ignored because of its extension; pass it as an argument to ingest it", escapeText(path))
-	}
-	return slices.DeleteFunc(files, func(file *inputFile) bool { return file.err == nil && !selected.containsPath(file.path) }), int64(len(ignoredPaths))
+// sendIngestRequest implements loader.Config.Send.
+func sendIngestRequest(ctx context.Context, connection *connection, body []byte, priority api.Priority) (*api.IngestResponse, int, error) {
+	attemptCount := 0
+	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestResponse, error) {
+		attemptCount++
+		requestContext, cancel := context.WithTimeout(ctx, ingestRequestTimeout)
+		defer cancel()
+		response, err := connection.gateway.IngestWithPriority(requestContext, body, priority)
+		if err != nil && requestContext.Err() != nil {
+			err = fmt.Errorf("%w within %s", errRequestTimeout, ingestRequestTimeout)
+		}
+		return response, err
+	})
+	return response, attemptCount, err
 }
 
 func ingestFiles(ctx context.Context, connection *connection, arguments []string, stdin io.Reader, options ingestOptions) (err error) {
@@ -102,62 +90,57 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 	if isWholeProcess(ctx) {
 		limitIngestMemory()
 	}
-	startTime := time.Now()
-	files, ignoredCount := selectInputFiles(connection, arguments, options.partition)
-	var progressLog *checkpoint
-	if options.checkpointPath != "" {
-		readiness, readyErr := callGateway(ctx, connection, connection.gateway.GetReadiness)
-		if readyErr != nil {
-			return readyErr
-		}
-		if progressLog, err = openCheckpoint(options.checkpointPath, readiness.IndexID); err == nil {
-			defer func() { err = errors.Join(err, progressLog.close()) }()
-			files, err = progressLog.restoreProgress(files)
-		}
-		if err != nil {
-			return fmt.Errorf("checkpoint %s: %w", options.checkpointPath, err)
-		}
-	}
-	var resumed fileProgress
-	for _, file := range files {
-		resumed.RecordCount += file.progress.RecordCount
-		resumed.RejectedCount += file.progress.RejectedCount
-	}
-	files = slices.DeleteFunc(files, func(file *inputFile) bool { return file.progress.IsComplete })
-	pipeline := newIngestPipeline(connection, options, progressLog)
-	reader := &inputReader{pipeline: pipeline, stdin: stdin, budget: input.NewBudget(0)}
-
-	totalBytes := sumInputBytes(files)
-	stopProgress := connection.stderr.showProgress(func() string {
-		return formatIngestProgress(pipeline.committedCount.Load(), pipeline.settledBytes.Load(), totalBytes, time.Since(startTime))
+	load, err := loader.Open(ctx, loader.Config{
+		Paths:          arguments,
+		Stdin:          stdin,
+		Partition:      options.partition,
+		Concurrency:    options.concurrency,
+		CheckpointPath: options.checkpointPath,
+		GetIndexID: func(ctx context.Context) (client.Timestamp, error) {
+			readiness, err := callGateway(ctx, connection, connection.gateway.GetReadiness)
+			if err != nil {
+				return 0, err
+			}
+			return readiness.IndexID, nil
+		},
+		Send: func(ctx context.Context, body []byte) (*api.IngestResponse, int, error) {
+			return sendIngestRequest(ctx, connection, body, options.priority)
+		},
+		Report: func(message string) { connection.stderr.printLine("%s", escapeText(message)) },
 	})
-	summary, err := pipeline.run(ctx, func(ctx context.Context) error { return reader.readFiles(ctx, files) })
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, load.Close()) }()
+
+	stopProgress := connection.stderr.showProgress(func() string {
+		progress := load.GetProgress()
+		return formatIngestProgress(progress.CommittedCount, progress.SettledBytes, progress.TotalBytes, progress.Elapsed)
+	})
+	summary, err := load.Run(ctx)
 	stopProgress()
 
-	summary.IgnoredFiles, summary.ResumedRecords, summary.RejectedEarlier = ignoredCount, resumed.RecordCount, resumed.RejectedCount
-	summary.Complete = err == nil && summary.UnreadableFiles == 0
-	summary.ElapsedSeconds = time.Since(startTime).Round(time.Millisecond).Seconds()
-	printErr := connection.printResult(summary, summary.addRows)
+	printErr := connection.printResult(summary, func(rows table) { addIngestRows(rows, summary) })
 	if err != nil {
 		if ctx.Err() != nil {
 			err = errInterrupted
 		}
 		return fmt.Errorf("ingest is incomplete and safe to repeat: %w", err)
 	}
-	return errors.Join(summary.describeFailures(), printErr)
+	return errors.Join(describeIngestFailures(summary), printErr)
 }
 
-// describeFailures returns an error if a record was rejected or a file unreadable.
-func (s *ingestSummary) describeFailures() error {
+// describeIngestFailures returns an error if a record was rejected or a file unreadable.
+func describeIngestFailures(summary *loader.Summary) error {
 	var failures []string
-	if s.Rejected > 0 {
-		failures = append(failures, formatCount(s.Rejected, "record")+" rejected")
+	if summary.Rejected > 0 {
+		failures = append(failures, formatCount(summary.Rejected, "record")+" rejected")
 	}
-	if s.RejectedEarlier > 0 {
-		failures = append(failures, formatCount(s.RejectedEarlier, "record")+" rejected in earlier runs")
+	if summary.RejectedEarlier > 0 {
+		failures = append(failures, formatCount(summary.RejectedEarlier, "record")+" rejected in earlier runs")
 	}
-	if s.UnreadableFiles > 0 {
-		failures = append(failures, formatCount(s.UnreadableFiles, "file")+" unreadable")
+	if summary.UnreadableFiles > 0 {
+		failures = append(failures, formatCount(summary.UnreadableFiles, "file")+" unreadable")
 	}
 	if len(failures) == 0 {
 		return nil
@@ -165,22 +148,22 @@ func (s *ingestSummary) describeFailures() error {
 	return errors.New(strings.Join(failures, ", "))
 }
 
-func (s *ingestSummary) addRows(rows table) {
-	detail := "in " + formatDuration(time.Duration(s.ElapsedSeconds*float64(time.Second)))
-	if s.ElapsedSeconds >= 1 {
-		detail += ", " + humanize.Comma(int64(float64(s.Committed)/s.ElapsedSeconds)) + "/s"
+func addIngestRows(rows table, summary *loader.Summary) {
+	detail := "in " + formatDuration(time.Duration(summary.ElapsedSeconds*float64(time.Second)))
+	if summary.ElapsedSeconds >= 1 {
+		detail += ", " + humanize.Comma(int64(float64(summary.Committed)/summary.ElapsedSeconds)) + "/s"
 	}
-	if s.Unchanged > 0 {
-		detail += "; " + humanize.Comma(s.Unchanged) + " already stored or superseded"
+	if summary.Unchanged > 0 {
+		detail += "; " + humanize.Comma(summary.Unchanged) + " already stored or superseded"
 	}
-	rows.addRow("committed", s.Committed, detail)
-	rows.addRow("skipped", s.Skipped, formatReasonCounts(s.SkippedByReason))
-	rows.addRow("rejected", s.Rejected, formatReasonCounts(s.RejectedByReason))
-	if s.ResumedRecords > 0 {
-		rows.addRow("resumed after", s.ResumedRecords, "records of earlier runs")
+	rows.addRow("committed", summary.Committed, detail)
+	rows.addRow("skipped", summary.Skipped, formatReasonCounts(summary.SkippedByReason))
+	rows.addRow("rejected", summary.Rejected, formatReasonCounts(summary.RejectedByReason))
+	if summary.ResumedRecords > 0 {
+		rows.addRow("resumed after", summary.ResumedRecords, "records of earlier runs")
 	}
-	if s.DroppedLinks > 0 {
-		rows.addRow("dropped links", s.DroppedLinks, "not a valid http or https URL, or past a limit")
+	if summary.DroppedLinks > 0 {
+		rows.addRow("dropped links", summary.DroppedLinks, "not a valid http or https URL, or past a limit")
 	}
 }
 

@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/loader"
 )
 
 // writeCrawlFiles writes a plain, a compressed and a WARC file, each with pageCount
@@ -49,11 +51,11 @@ func TestIngestResumesFromItsCheckpointAfterEachFailure(t *testing.T) {
 			forward.ServeHTTP(response, request)
 		}
 	})
-	runIngest := func(gateway testGateway) ingestSummary {
+	runIngest := func(gateway testGateway) loader.Summary {
 		result := gateway.runCommand(t, "ingest", directory, "--checkpoint", checkpointPath, "--concurrency", "1", "--priority", "bulk", "--json")
-		return decodeResult[ingestSummary](t, result.requireExitCode(t, exitFailure))
+		return decodeResult[loader.Summary](t, result.requireExitCode(t, exitFailure))
 	}
-	var summary, total ingestSummary
+	var summary, total loader.Summary
 	runCount := 0
 	for ; !summary.Complete; runCount++ {
 		summary = runIngest(proxy)
@@ -98,7 +100,7 @@ func TestIngestRefusesAnUnusableCheckpointAndLeavesItUnchanged(t *testing.T) {
 	holder, err := os.Open(checkpointPath)
 	require.NoError(t, err)
 	defer holder.Close()
-	require.True(t, tryLockFile(holder))
+	require.True(t, fileio.TryLock(holder))
 	requireRefusal(gateway, checkpointPath, "another ingest is using it")
 
 	gateway.runCommand(t, "ingest", "-", "--checkpoint", checkpointPath).requireExitCode(t, exitUsage)
@@ -115,7 +117,7 @@ func TestPartitionsIngestEachFileOnceWhereverItIsMounted(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index, ".jsonl")), []byte(line), 0o644))
 		}
 		result := gateway.requireSuccess(t, "ingest", directory, "--partition", fmt.Sprint(number, "/", partitionCount), "--json")
-		committedCounts = append(committedCounts, decodeResult[ingestSummary](t, result).Committed)
+		committedCounts = append(committedCounts, decodeResult[loader.Summary](t, result).Committed)
 	}
 	// Machines that run different versions must agree, so the hash is pinned.
 	require.Equal(t, []int64{11, 7, 12}, committedCounts)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/loader"
 )
 
 const testTarget = "https://target.example/"
@@ -50,7 +51,7 @@ func TestIngestReportsEachRejectedLineAndCommitsTheOthers(t *testing.T) {
 	lines[1] = ""
 	lines[2] = `{"url":"https://a.example/","fetched_at":"yesterday","links":[]}`
 	lines[3] = formatPageLine("https://a.example/", testTarget, "mailto:a@a.example")
-	lines[maxBatchRecords+1] = "WARC/1.1"
+	lines[api.MaxReportedRejections+1] = "WARC/1.1"
 	lines[1500] = `{"url":"https://a.example/","fetched_at":"2020-01-01T00:00:00Z","linsk":[]}`
 	lines[2499] = `{"url":"https://a.example/","fetched_`
 	content := strings.Join(lines, "\r\n")
@@ -68,7 +69,7 @@ func TestIngestReportsEachRejectedLineAndCommitsTheOthers(t *testing.T) {
 			require.Contains(t, messages[0], "yesterday")
 			require.Equal(t, "cutwater: 4 records rejected", messages[4])
 
-			summary := decodeResult[ingestSummary](t, result)
+			summary := decodeResult[loader.Summary](t, result)
 			require.EqualValues(t, 2495, summary.Committed)
 			require.EqualValues(t, 4, summary.Rejected)
 			require.EqualValues(t, 1, summary.DroppedLinks)
@@ -121,12 +122,12 @@ func TestIngestReadsDirectoriesAndContinuesAfterAnUnreadableFile(t *testing.T) {
 	require.Contains(t, result.stderr, missingPath+": no such file or directory")
 	require.Contains(t, result.stderr, emptyDirectory+": the directory has no file that ends in .jsonl")
 	require.Contains(t, result.stderr, filepath.Join(directory, "README.md")+": ignored")
-	summary := decodeResult[ingestSummary](t, result)
+	summary := decodeResult[loader.Summary](t, result)
 	require.Equal(t, []int64{2, 1, 2, 1}, []int64{summary.Committed, summary.Skipped, summary.UnreadableFiles, summary.IgnoredFiles})
 	require.False(t, summary.Complete)
 	gateway.requireInlinkCount(t, 2)
 
-	summary = decodeResult[ingestSummary](t, gateway.requireSuccess(t, "ingest", directory, "--json"))
+	summary = decodeResult[loader.Summary](t, gateway.requireSuccess(t, "ingest", directory, "--json"))
 	require.EqualValues(t, 2, summary.Unchanged)
 }
 
@@ -168,7 +169,7 @@ func TestIngestRetriesBackpressureFailoversAndLostReplies(t *testing.T) {
 		}
 	})
 	path := writeInputFile(t, "pages.jsonl", strings.Join(formatPageLines(2500, testTarget), "\n"))
-	require.EqualValues(t, 2500, decodeResult[ingestSummary](t, proxy.requireSuccess(t, "ingest", path, "--json")).Committed)
+	require.EqualValues(t, 2500, decodeResult[loader.Summary](t, proxy.requireSuccess(t, "ingest", path, "--json")).Committed)
 	require.GreaterOrEqual(t, requestCount.Load(), int64(4+3))
 	gateway.requireInlinkCount(t, 2500)
 }
@@ -188,7 +189,7 @@ func TestIngestFailsWhenARequestCannotSucceed(t *testing.T) {
 		proxy := gateway.interceptRequests(t, "/v1/ingest", func(response http.ResponseWriter, _ *http.Request, _ http.Handler) { respond(response) })
 		result := proxy.runCommand(t, "ingest", path, "--json", "--retry-timeout", "1ms").requireExitCode(t, exitFailure)
 		require.Contains(t, result.stderr, expectedMessage)
-		require.False(t, decodeResult[ingestSummary](t, result).Complete)
+		require.False(t, decodeResult[loader.Summary](t, result).Complete)
 	}
 }
 
@@ -226,10 +227,10 @@ func TestIngestCommitsPageWhoseLinksExceedLineLimitAsJSON(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			gateway := startIndex(t)
 			arguments := []string{"ingest", writeInputFile(t, name, content), "--json", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
-			summary := decodeResult[ingestSummary](t, gateway.requireSuccess(t, arguments...))
+			summary := decodeResult[loader.Summary](t, gateway.requireSuccess(t, arguments...))
 			require.EqualValues(t, 3, summary.Committed)
 			require.EqualValues(t, 1, summary.DroppedLinks)
-			require.EqualValues(t, 3, decodeResult[ingestSummary](t, gateway.requireSuccess(t, arguments...)).ResumedRecords)
+			require.EqualValues(t, 3, decodeResult[loader.Summary](t, gateway.requireSuccess(t, arguments...)).ResumedRecords)
 			gateway.requireInlinkCount(t, 2)
 			require.Regexp(t, `outlinks +20,?000\n`, gateway.requireSuccess(t, "domain", largeURL).stdout)
 		})

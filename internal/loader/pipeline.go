@@ -1,4 +1,4 @@
-package cli
+package loader
 
 import (
 	"cmp"
@@ -16,15 +16,12 @@ import (
 )
 
 const (
-	defaultIngestConcurrency = 16
 	// A batch is sent once it has batchBytes of lines or maxBatchRecords records,
 	// which is as many rejections as the gateway lists, and at the latest after
 	// flushInterval, so that a slow stream stays fresh.
 	batchBytes      = 1 << 20
 	maxBatchRecords = api.MaxReportedRejections
 	flushInterval   = 50 * time.Millisecond
-	// ingestRequestTimeout bounds one attempt, so that a dead connection is replaced.
-	ingestRequestTimeout = 2 * time.Minute
 	// maxUnsettledBatches bounds how far sending runs ahead of one slow batch.
 	maxUnsettledBatches = 1024
 )
@@ -68,12 +65,11 @@ func newIngestBatch(body []byte) *ingestBatch {
 	return &ingestBatch{body: body, progressByFile: map[*inputFile]fileProgress{}, skippedByReason: map[string]int64{}}
 }
 
-// ingestPipeline batches records, sends several batches at once, and reports their
+// pipeline batches records, sends several batches at once, and reports their
 // outcomes in the order in which they were added. Its memory is bounded whatever the
 // size of the input.
-type ingestPipeline struct {
-	connection *connection
-	priority   api.Priority
+type pipeline struct {
+	config Config
 	// checkpoint may be nil.
 	checkpoint *checkpoint
 	// inFlightBytes has a capacity of maxInFlightBytes.
@@ -93,27 +89,27 @@ type ingestPipeline struct {
 	pending *ingestBatch
 }
 
-func newIngestPipeline(connection *connection, options ingestOptions, checkpoint *checkpoint) *ingestPipeline {
-	maxInFlightBytes := int64(options.concurrency) * batchBytes
-	return &ingestPipeline{
-		connection:       connection,
-		priority:         options.priority,
+func newPipeline(config Config, checkpoint *checkpoint) *pipeline {
+	maxInFlightBytes := int64(config.Concurrency) * batchBytes
+	return &pipeline{
+		config:           config,
 		checkpoint:       checkpoint,
 		inFlightBytes:    semaphore.NewWeighted(maxInFlightBytes),
 		maxInFlightBytes: maxInFlightBytes,
 		unsettled:        make(chan *ingestBatch, maxUnsettledBatches),
 		pending:          newIngestBatch(nil),
-		spareBodies:      make(chan []byte, options.concurrency),
+		spareBodies:      make(chan []byte, config.Concurrency),
 	}
 }
 
 // run sends the records that produce adds. It returns once all are settled, or at
 // the first failure, without waiting for a produce that is blocked on its input.
 // The summary is valid in both cases.
-func (p *ingestPipeline) run(ctx context.Context, produce func(context.Context) error) (*ingestSummary, error) {
+func (p *pipeline) run(ctx context.Context, produce func(context.Context) error) (*Summary, error) {
 	ctx, p.abort = context.WithCancelCause(ctx)
-	stopFlushing := runPeriodically(flushInterval, func() { p.flushIfIdle(ctx) })
-	defer stopFlushing()
+	var flusher sync.WaitGroup
+	flusher.Go(func() { p.flushPeriodically(ctx) })
+	defer flusher.Wait()
 	defer p.abort(nil)
 	go func() {
 		err := produce(ctx)
@@ -128,7 +124,7 @@ func (p *ingestPipeline) run(ctx context.Context, produce func(context.Context) 
 		}
 	}()
 
-	summary := &ingestSummary{SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}}
+	summary := &Summary{SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}}
 	for {
 		select {
 		case <-ctx.Done():
@@ -150,7 +146,7 @@ func (p *ingestPipeline) run(ctx context.Context, produce func(context.Context) 
 
 // addLine adds one JSON line, without its newline, from which the parser dropped
 // droppedLinks links. Like the other add methods, it fails only when ctx ends.
-func (p *ingestPipeline) addLine(ctx context.Context, source recordSource, line []byte, droppedLinks int) error {
+func (p *pipeline) addLine(ctx context.Context, source recordSource, line []byte, droppedLinks int) error {
 	return p.addRecord(ctx, source.file, fileProgress{RecordCount: 1}, func(batch *ingestBatch) {
 		source.index = batch.recordCount
 		batch.lineSources = append(batch.lineSources, source)
@@ -161,7 +157,7 @@ func (p *ingestPipeline) addLine(ctx context.Context, source recordSource, line 
 
 // addSeparateRequest sends body, one record in any input format, in a batch of its
 // own, because a request has only one format.
-func (p *ingestPipeline) addSeparateRequest(ctx context.Context, source recordSource, body []byte) error {
+func (p *pipeline) addSeparateRequest(ctx context.Context, source recordSource, body []byte) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err := p.flushLocked(ctx); err != nil {
@@ -172,7 +168,7 @@ func (p *ingestPipeline) addSeparateRequest(ctx context.Context, source recordSo
 	return p.flushLocked(ctx)
 }
 
-func (p *ingestPipeline) addProblem(ctx context.Context, found problem) error {
+func (p *pipeline) addProblem(ctx context.Context, found problem) error {
 	var progress fileProgress
 	if found.reason != "" {
 		progress.RecordCount = 1
@@ -183,16 +179,16 @@ func (p *ingestPipeline) addProblem(ctx context.Context, found problem) error {
 	})
 }
 
-func (p *ingestPipeline) addSkip(ctx context.Context, file *inputFile, reason string) error {
+func (p *pipeline) addSkip(ctx context.Context, file *inputFile, reason string) error {
 	return p.addRecord(ctx, file, fileProgress{RecordCount: 1}, func(batch *ingestBatch) { batch.skippedByReason[reason]++ })
 }
 
-func (p *ingestPipeline) addEndOfFile(ctx context.Context, file *inputFile) error {
+func (p *pipeline) addEndOfFile(ctx context.Context, file *inputFile) error {
 	return p.addRecord(ctx, file, fileProgress{IsComplete: true}, func(*ingestBatch) {})
 }
 
 // addRecord adds a record that advances file by progress once its batch is settled.
-func (p *ingestPipeline) addRecord(ctx context.Context, file *inputFile, progress fileProgress, add func(*ingestBatch)) error {
+func (p *pipeline) addRecord(ctx context.Context, file *inputFile, progress fileProgress, add func(*ingestBatch)) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	add(p.pending)
@@ -205,15 +201,26 @@ func (p *ingestPipeline) addRecord(ctx context.Context, file *inputFile, progres
 	return p.flushLocked(ctx)
 }
 
-func (p *ingestPipeline) flush(ctx context.Context) error {
+func (p *pipeline) flush(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.flushLocked(ctx)
 }
 
+func (p *pipeline) flushPeriodically(ctx context.Context) {
+	for ticks := time.Tick(flushInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			p.flushIfIdle(ctx)
+		}
+	}
+}
+
 // flushIfIdle sends a partial batch, unless it would wait for room: the batch can
 // then grow in the meantime.
-func (p *ingestPipeline) flushIfIdle(ctx context.Context) {
+func (p *pipeline) flushIfIdle(ctx context.Context) {
 	if !p.mutex.TryLock() {
 		return
 	}
@@ -226,7 +233,7 @@ func (p *ingestPipeline) flushIfIdle(ctx context.Context) {
 }
 
 // flushLocked starts the request of the pending batch once there is room for it.
-func (p *ingestPipeline) flushLocked(ctx context.Context) error {
+func (p *pipeline) flushLocked(ctx context.Context) error {
 	batch := p.pending
 	if batch.recordCount == 0 {
 		return context.Cause(ctx)
@@ -256,7 +263,7 @@ func (p *ingestPipeline) flushLocked(ctx context.Context) error {
 	return p.enqueue(ctx, batch)
 }
 
-func (p *ingestPipeline) enqueue(ctx context.Context, batch *ingestBatch) error {
+func (p *pipeline) enqueue(ctx context.Context, batch *ingestBatch) error {
 	select {
 	case p.unsettled <- batch:
 		return nil
@@ -266,22 +273,12 @@ func (p *ingestPipeline) enqueue(ctx context.Context, batch *ingestBatch) error 
 }
 
 // sendBatch commits batch and adds the gateway's rejections to its problems.
-func (p *ingestPipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*api.IngestResponse, error) {
+func (p *pipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*api.IngestResponse, error) {
 	lineCount := int64(len(batch.lineSources))
 	if lineCount == 0 {
 		return &api.IngestResponse{}, nil
 	}
-	attemptCount := 0
-	response, err := callGateway(ctx, p.connection, func(ctx context.Context) (*api.IngestResponse, error) {
-		attemptCount++
-		requestContext, cancel := context.WithTimeout(ctx, ingestRequestTimeout)
-		defer cancel()
-		response, err := p.connection.gateway.IngestWithPriority(requestContext, batch.body, p.priority)
-		if err != nil && requestContext.Err() != nil {
-			err = fmt.Errorf("%w within %s", errRequestTimeout, ingestRequestTimeout)
-		}
-		return response, err
-	})
+	response, attemptCount, err := p.config.Send(ctx, batch.body)
 	if err != nil {
 		return nil, err
 	}
@@ -308,7 +305,7 @@ func (p *ingestPipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*ap
 }
 
 // settleBatch prints the problems of a committed batch and adds it to summary.
-func (p *ingestPipeline) settleBatch(batch *ingestBatch, summary *ingestSummary) {
+func (p *pipeline) settleBatch(batch *ingestBatch, summary *Summary) {
 	slices.SortFunc(batch.problems, func(left, right problem) int { return cmp.Compare(left.source.index, right.source.index) })
 	for _, found := range batch.problems {
 		message := fmt.Sprintf("%s: %s: %s (%s)", found.source.file.getName(), found.source.position, found.cause, found.reason)
@@ -320,7 +317,7 @@ func (p *ingestPipeline) settleBatch(batch *ingestBatch, summary *ingestSummary)
 			summary.Rejected++
 			summary.RejectedByReason[found.reason]++
 		}
-		p.connection.stderr.printLine("%s", escapeText(message))
+		p.config.Report(message)
 	}
 	for reason, count := range batch.skippedByReason {
 		summary.Skipped += count
@@ -335,7 +332,7 @@ func (p *ingestPipeline) settleBatch(batch *ingestBatch, summary *ingestSummary)
 
 // advanceFiles adds a settled batch to the progress of its files and to the checkpoint.
 // All files advance first, because saving one saves the others too.
-func (p *ingestPipeline) advanceFiles(batch *ingestBatch) error {
+func (p *pipeline) advanceFiles(batch *ingestBatch) error {
 	if p.checkpoint == nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package cli
+package loader
 
 import (
 	"bufio"
@@ -9,9 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/fileio"
 )
 
 // checkpointInterval is how often the progress within unfinished files is saved.
@@ -59,7 +62,7 @@ func openCheckpoint(path string, indexID client.Timestamp) (*checkpoint, error) 
 		return nil, err
 	}
 	result := &checkpoint{file: file, progress: map[fileVersion]fileProgress{}, unsaved: map[*inputFile]struct{}{}, saveTime: time.Now()}
-	if !tryLockFile(file) {
+	if !fileio.TryLock(file) {
 		err = errors.New("another ingest is using it; give each process its own")
 	} else {
 		err = result.loadEntries(indexID)
@@ -77,7 +80,7 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 	var header checkpointHeader
 	switch {
 	case len(line) == 0 && errors.Is(err, io.EOF):
-		return writeJSONLine(c.file, checkpointHeader{indexID})
+		return json.NewEncoder(c.file).Encode(checkpointHeader{indexID})
 	case len(line) == 0:
 		return err
 	case err != nil || json.Unmarshal(line, &header) != nil || header.IndexID == 0:
@@ -121,8 +124,11 @@ func (c *checkpoint) restoreProgress(files []*inputFile) ([]*inputFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		// JSON cannot hold every byte of a path.
-		file.version = fileVersion{escapeText(absolutePath), file.info.Size(), file.info.ModTime().UnixNano()}
+		if !utf8.ValidString(absolutePath) {
+			// JSON holds only valid UTF-8.
+			absolutePath = strconv.Quote(absolutePath)
+		}
+		file.version = fileVersion{absolutePath, file.info.Size(), file.info.ModTime().UnixNano()}
 		file.progress = c.progress[file.version]
 		file.resumedRecordCount = file.progress.RecordCount
 	}
@@ -141,7 +147,7 @@ func (c *checkpoint) recordProgress(file *inputFile) error {
 func (c *checkpoint) saveProgress() error {
 	c.saveTime = time.Now()
 	for file := range c.unsaved {
-		if err := writeJSONLine(c.file, checkpointEntry{file.version, file.progress}); err != nil {
+		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress}); err != nil {
 			return fmt.Errorf("save checkpoint: %w", err)
 		}
 		delete(c.unsaved, file)

@@ -1,4 +1,4 @@
-package cli
+package loader
 
 import (
 	"bufio"
@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/internal/fileio"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 
 // inputReader adds the records of files to a pipeline.
 type inputReader struct {
-	pipeline *ingestPipeline
+	pipeline *pipeline
 	stdin    io.Reader
 	budget   *input.Budget
 }
@@ -60,7 +61,7 @@ func (r *inputReader) readFiles(ctx context.Context, files []*inputFile) error {
 func (r *inputReader) readFile(ctx context.Context, file *inputFile) error {
 	if file.err != nil {
 		return file.err
-	} else if file.path == stdinArgument {
+	} else if file.path == StdinPath {
 		return r.readStream(ctx, file, r.stdin)
 	}
 	stream, err := os.Open(file.path)
@@ -72,7 +73,7 @@ func (r *inputReader) readFile(ctx context.Context, file *inputFile) error {
 }
 
 func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io.Reader) error {
-	buffered := bufio.NewReaderSize(countingReader{stream, &r.pipeline.readBytes}, inputBufferBytes)
+	buffered := bufio.NewReaderSize(fileio.NewCountingReader(stream, &r.pipeline.readBytes), inputBufferBytes)
 	head, err := buffered.Peek(1)
 	switch {
 	case errors.Is(err, io.EOF):

@@ -1,4 +1,4 @@
-package cli
+package loader
 
 import (
 	"errors"
@@ -13,7 +13,8 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-const stdinArgument = "-"
+// StdinPath stands for Config.Stdin in Config.Paths.
+const StdinPath = "-"
 
 // crawlFileExtensions selects the files of a directory. Each may be followed by
 // .gz or .zst. The content, not the name, decides how a file is parsed.
@@ -35,7 +36,7 @@ type inputFile struct {
 }
 
 func (f *inputFile) getName() string {
-	if f.path == stdinArgument {
+	if f.path == StdinPath {
 		return "stdin"
 	}
 	return f.path
@@ -44,7 +45,7 @@ func (f *inputFile) getName() string {
 // listInputFiles expands the directories in arguments, in lexical order.
 func listInputFiles(arguments []string) (files []*inputFile, ignoredPaths []string) {
 	for _, argument := range arguments {
-		if info, err := os.Stat(argument); argument == stdinArgument || err != nil || !info.IsDir() {
+		if info, err := os.Stat(argument); argument == StdinPath || err != nil || !info.IsDir() {
 			files = append(files, describeInputFile(argument))
 			continue
 		}
@@ -77,7 +78,7 @@ func listInputFiles(arguments []string) (files []*inputFile, ignoredPaths []stri
 }
 
 func describeInputFile(path string) *inputFile {
-	if path == stdinArgument {
+	if path == StdinPath {
 		return &inputFile{path: path}
 	}
 	info, err := os.Stat(path)
@@ -107,24 +108,26 @@ func sumInputBytes(files []*inputFile) (totalBytes int64) {
 	return totalBytes
 }
 
-// partition is the part number of count into which input files are divided, from 1.
+// Partition is the part number of count into which input files are divided, from 1.
 // The zero value holds every file.
-type partition struct{ number, count uint64 }
+type Partition struct{ number, count uint64 }
 
-func (p partition) String() string { return fmt.Sprintf("%d/%d", p.number, p.count) }
+// String returns "3/16".
+func (p Partition) String() string { return fmt.Sprintf("%d/%d", p.number, p.count) }
 
-func parsePartition(text string) (partition, error) {
+// ParsePartition is the inverse of Partition.String.
+func ParsePartition(text string) (Partition, error) {
 	numberText, countText, _ := strings.Cut(text, "/")
 	number, numberErr := strconv.ParseUint(numberText, 10, 32)
 	count, countErr := strconv.ParseUint(countText, 10, 32)
 	if numberErr != nil || countErr != nil || number < 1 || number > count {
-		return partition{}, errors.New("expected I/N with I from 1 to N, such as 3/16")
+		return Partition{}, errors.New("expected I/N with I from 1 to N, such as 3/16")
 	}
-	return partition{number, count}, nil
+	return Partition{number, count}, nil
 }
 
 // containsPath depends on the base name alone, so that machines agree whatever their
 // mount points and whichever other files they see.
-func (p partition) containsPath(path string) bool {
+func (p Partition) containsPath(path string) bool {
 	return p.count == 0 || xxh3.HashString(filepath.Base(path))%p.count == p.number-1
 }
