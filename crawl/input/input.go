@@ -1,5 +1,5 @@
 // Package input reads page changes from a stream in any supported format: JSON
-// Lines, WARC or WAT, plain or compressed with gzip or zstd.
+// Lines, WARC or WAT, plain, compressed with gzip or zstd, or in a WACZ file.
 package input
 
 import (
@@ -16,6 +16,12 @@ type Options struct {
 	Budget *Budget
 	// SkipCount is the number of leading records that are neither parsed nor delivered.
 	SkipCount int64
+	// KeepLines delivers each JSON line that starts with "{" unparsed, as Record.Line,
+	// for a caller that forwards it. Such a line cannot be taken for another format.
+	KeepLines bool
+	// OnConsumed, if not nil, is called on another goroutine with the size of each
+	// further part of the input whose records are being read.
+	OnConsumed func(byteCount int64)
 	// Now returns the current time, which bounds fetch times. It is called from
 	// several goroutines. nil means time.Now.
 	Now func() time.Time
@@ -23,13 +29,17 @@ type Options struct {
 
 // ReadRecords reads reader to its end and calls handle for each record, in input
 // order, on the calling goroutine. It detects the compression and the format
-// from the bytes. A complete record is never held back while reader blocks.
+// from the bytes.
+//
+// No record of a gzip member, a zstd frame or a ZIP entry is delivered before its
+// checksum has passed. Apart from that, a complete record is never held back while
+// reader blocks. A large member is read twice: from reader if it is an io.ReaderAt
+// that can seek, and otherwise from a temporary file.
 //
 // Invalid input is not an error of ReadRecords: it arrives as a Record with Err
-// set, and reading continues. If the stream is cut short or its compression is
-// corrupt, that Record is the last. The error of ReadRecords is the first error
-// of reader or handle, or ctx.Err(). The records that precede an error of reader
-// are delivered first.
+// set, and reading continues with the next record or intact member. The error of
+// ReadRecords is the first error of reader or handle, ErrTemporaryFile, or ctx.Err().
+// The records that precede an error of reader are delivered first.
 //
 // After an error of handle or ctx, ReadRecords does not wait for a call of
 // reader.Read that is in progress. That call is the last; close reader to end it.
@@ -46,7 +56,7 @@ func ReadRecords(ctx context.Context, reader io.Reader, options Options, handle 
 	splitResult := make(chan error, 1)
 	go func() {
 		defer close(pipeline.batches)
-		splitResult <- splitStream(ctx, reader, pipeline)
+		splitResult <- splitStream(ctx, reader, pipeline, options.OnConsumed)
 	}()
 	if err := pipeline.deliverRecords(ctx, handle); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package input
 
 import (
+	"archive/zip"
 	"bytes"
 	"compress/gzip"
 	"context"
@@ -294,6 +295,7 @@ func FuzzReadRecords(f *testing.F) {
 			f.Add(compress(f, []byte(formatRecord(0)+formatRecord(1))))
 		}
 	}
+	f.Add(writeWACZ(f, zip.Store))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, record := range readAll(t, data) {
 			require.NotContains(t, []string{"", crawl.ReasonUnknown}, getOutcome(record))

@@ -58,7 +58,8 @@ func NewBudget(parallelism int) *Budget {
 // goroutine adds tasks and another delivers.
 type pipeline struct {
 	*Budget
-	now func() time.Time
+	now        func() time.Time
+	keepsLines bool
 	// skipCount is the number of tasks still to discard.
 	skipCount int64
 	pending   batch
@@ -66,7 +67,7 @@ type pipeline struct {
 }
 
 func newPipeline(options Options) *pipeline {
-	return &pipeline{Budget: options.Budget, now: options.Now, skipCount: options.SkipCount, batches: make(chan *batch, 2*options.Budget.parallelism)}
+	return &pipeline{Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, skipCount: options.SkipCount, batches: make(chan *batch, 2*options.Budget.parallelism)}
 }
 
 // addTask queues parse, which holds byteCount bytes of input.
@@ -81,11 +82,6 @@ func (p *pipeline) addTask(ctx context.Context, byteCount int, parse task) error
 		return nil
 	}
 	return p.dispatchBatch(ctx)
-}
-
-// addRejection queues a record that is already known to be invalid.
-func (p *pipeline) addRejection(ctx context.Context, position Position, err error) error {
-	return p.addTask(ctx, 0, func(time.Time) Record { return Record{Position: position, Err: err} })
 }
 
 // dispatchBatch starts parsing the pending tasks. Batches acquire their

@@ -24,12 +24,14 @@ func (p Position) String() string {
 	return fmt.Sprintf("line %d", p.Line)
 }
 
-// Record is the outcome of one line or WARC record. Exactly one of Change,
+// Record is the outcome of one line or WARC record. Exactly one of Change, Line,
 // SkipReason and Err is set.
 type Record struct {
 	Position Position
 	// Change is the page change. The handler may keep it.
 	Change *crawl.Change
+	// Line is an unparsed line, under Options.KeepLines. The handler may keep it.
+	Line []byte
 	// SkipReason is the stable code of a valid record that describes no page
 	// change: one of the Skip constants of package warc.
 	SkipReason string

@@ -11,15 +11,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-	"golang.org/x/text/encoding/unicode"
-
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 const readBufferBytes = 128 << 10
+
+var errTruncatedRecord = crawl.NewRejection(crawl.ReasonTruncatedInput, "input ends before the end of the record")
 
 // converter is shared by all streams, so that its bound on decoded bodies holds for
 // the process.
@@ -38,105 +37,181 @@ func releaseReadBuffer(buffered *bufio.Reader) {
 	readBufferPool.Put(buffered)
 }
 
-// stickyReader repeats the first error of reader. bufio.Reader reports an error
-// only once, so one met while detecting the format would otherwise be lost.
-type stickyReader struct {
+// streamReader repeats the first error of reader, as a readError. bufio.Reader reports
+// an error only once, so one met while detecting the format would otherwise be lost.
+type streamReader struct {
 	reader io.Reader
-	// beforeRead, if not nil, runs before each read and can fail it.
+	// beforeRead can fail a read.
 	beforeRead func() error
+	onProgress func(offset int64)
+	offset     int64
 	err        error
 }
 
-func (r *stickyReader) Read(buffer []byte) (byteCount int, err error) {
-	if r.err == nil && r.beforeRead != nil {
+func (r *streamReader) Read(buffer []byte) (byteCount int, err error) {
+	if r.err == nil {
 		r.err = r.beforeRead()
 	}
 	if r.err == nil {
 		byteCount, r.err = r.reader.Read(buffer)
+		r.offset += int64(byteCount)
+		r.onProgress(r.offset)
 	}
-	return byteCount, r.err
+	return byteCount, markReadError(r.err)
+}
+
+// splitter adds a task to a pipeline for each record of one input or archive entry.
+//
+// Its split methods return a readError, the error of ctx, or a fault of the content
+// after which nothing more can be read. reportFault turns the last into a rejection.
+type splitter struct {
+	pipeline *pipeline
+	// entryNames locates an entry, from the outermost archive on.
+	entryNames []string
+	// onProgress receives the offsets in the input up to which it is consumed.
+	onProgress func(offset int64)
+	format     recordFormat
+	// recordCount counts the lines or WARC records so far, with one for each run of
+	// damaged members. offset is that of the next WARC record.
+	recordCount, offset int64
 }
 
 // splitStream adds a task to pipeline for each record of reader.
-func splitStream(ctx context.Context, reader io.Reader, pipeline *pipeline) error {
-	// Any read may block, so the pending records are dispatched before each.
-	source := &stickyReader{reader: reader, beforeRead: func() error { return pipeline.dispatchBatch(ctx) }}
-	position, err := splitSource(ctx, source, pipeline)
-	switch {
-	case source.err != nil && source.err != io.EOF: //nolint:errorlint // A wrapped EOF is a failure.
-		err = source.err
-	case errors.Is(err, io.EOF):
-		err = nil
-	case isRejection(err):
-		err = pipeline.addRejection(ctx, position, err)
-	case errors.Is(err, io.ErrUnexpectedEOF):
-		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonTruncatedInput,
-			"input ends before the end of the record or of the compressed stream"))
-	case errors.Is(err, zstd.ErrWindowSizeExceeded):
-		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
-			"zstd window exceeds the limit of %d bytes (128 MiB), so the rest of the input is not read; pipe it through zstd -dc --long=31", maxZstdWindowBytes))
-	default:
-		err = pipeline.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
-			"compressed stream is corrupt, so the rest of the input is not read: %w", err))
+func splitStream(ctx context.Context, reader io.Reader, pipeline *pipeline, onConsumed func(byteCount int64)) error {
+	var consumedBytes int64
+	root := &splitter{pipeline: pipeline, onProgress: func(offset int64) {
+		if onConsumed != nil && offset > consumedBytes {
+			onConsumed(offset - consumedBytes)
+			consumedBytes = offset
+		}
+	}}
+	err := root.reportFault(ctx, root.splitInput(ctx, reader))
+	if failure, ok := errors.AsType[readError](err); ok {
+		err = failure.cause
 	}
 	return cmp.Or(pipeline.dispatchBatch(ctx), err)
 }
 
-// splitSource returns the error that ended the stream, io.EOF if it ended
-// cleanly, and the position at which it did.
-func splitSource(ctx context.Context, source io.Reader, pipeline *pipeline) (Position, error) {
-	stream := acquireReadBuffer(source)
-	defer releaseReadBuffer(stream)
-	decompressor, err := openDecompressor(stream)
+// reportFault adds a rejection if err is a fault of the content, and otherwise returns err.
+func (s *splitter) reportFault(ctx context.Context, err error) error {
+	switch {
+	case err == nil || isReadError(err) || ctx.Err() != nil:
+		return err
+	case isRejection(err):
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		err = errTruncatedRecord
+	default:
+		err = crawl.NewRejection(crawl.ReasonInvalidCompression, "compressed data is not read: %w", err)
+	}
+	s.recordCount++
+	return s.addRejection(ctx, s.getPosition(), err)
+}
+
+// getPosition returns the position of the record that was counted last.
+func (s *splitter) getPosition() Position {
+	if s.format == formatWARC {
+		return Position{RecordNumber: s.recordCount, Offset: s.offset}
+	}
+	return Position{Line: s.recordCount}
+}
+
+// addTask queues parse, which holds byteCount bytes of input.
+func (s *splitter) addTask(ctx context.Context, byteCount int, parse task) error {
+	if len(s.entryNames) == 0 {
+		return s.pipeline.addTask(ctx, byteCount, parse)
+	}
+	return s.pipeline.addTask(ctx, byteCount, func(now time.Time) Record {
+		record := parse(now)
+		if record.Err != nil {
+			record.Err = crawl.NewRejection(crawl.GetReason(record.Err), "in %.200q: %w", strings.Join(s.entryNames, "/"), record.Err)
+		}
+		return record
+	})
+}
+
+// addRejection queues a record that is already known to be invalid.
+func (s *splitter) addRejection(ctx context.Context, position Position, err error) error {
+	return s.addTask(ctx, 0, func(time.Time) Record { return Record{Position: position, Err: err} })
+}
+
+func (s *splitter) splitInput(ctx context.Context, reader io.Reader) error {
+	file, err := findUnreadSection(reader)
 	if err != nil {
-		return Position{Line: 1}, err
+		return readError{err}
 	}
-	if decompressor != nil {
-		defer func() { _ = decompressor.Close() }()
-		stream = acquireReadBuffer(&stickyReader{reader: decompressor})
-		defer releaseReadBuffer(stream)
+	// Any read of a stream may block, so the pending records are dispatched before each.
+	stream := acquireReadBuffer(&streamReader{reader: reader, beforeRead: func() error { return s.pipeline.dispatchBatch(ctx) }, onProgress: s.onProgress})
+	defer releaseReadBuffer(stream)
+	var input source = fileSource{file: file, beforeRead: ctx.Err, onRelease: s.onProgress}
+	if file == nil {
+		spooled := &spool{stream: stream}
+		defer spooled.closeFile()
+		input = spooled
 	}
-	if hasPrefix(stream, "\xFF\xFE") || hasPrefix(stream, "\xFE\xFF") {
-		// Windows PowerShell redirects output as UTF-16 with a byte order mark.
-		decoder := unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder()
-		return splitLines(ctx, decoder.Reader(stream), pipeline)
+	if format, isCompressed := detectCodec(stream); isCompressed {
+		return s.splitMembers(ctx, newMemberReader(input, format))
+	} else if hasPrefix(stream, zipMagic) && len(s.entryNames) < maxArchiveDepth {
+		return s.splitArchive(ctx, input)
 	}
-	if isWARC(stream) {
-		return splitWARC(ctx, stream, pipeline)
-	}
-	if err := checkFormat(stream); err != nil {
-		return Position{Line: 1}, err
-	}
-	return splitLines(ctx, stream, pipeline)
+	return s.splitContent(ctx, stream)
 }
 
-// isWARC reports whether stream starts with "WARC/", after a byte order mark or
-// a few blank lines. It waits for no more bytes than it needs to decide.
-func isWARC(stream *bufio.Reader) bool {
-	const magic, maxPeekBytes = "WARC/", 32
-	for length := 1; length <= maxPeekBytes; length++ {
-		head, err := stream.Peek(length)
-		for len(head) > 0 && strings.IndexByte("\xEF\xBB\xBF\r\n", head[0]) >= 0 {
-			head = head[1:]
+// splitMembers adds the records of each run of intact members, and a rejection for what
+// lies between two runs.
+func (s *splitter) splitMembers(ctx context.Context, members *memberReader) error {
+	stream := acquireReadBuffer(members)
+	defer releaseReadBuffer(stream)
+	for {
+		err := s.splitContent(ctx, stream)
+		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
 		}
-		if err != nil || !strings.HasPrefix(magic, string(head)) {
-			return false
+		if s.format == formatUnknown && members.isDamagedMemberWARC() {
+			s.format = formatWARC
 		}
-		if len(head) == len(magic) {
-			return true
+		damage := members.skipDamage()
+		if errors.Is(damage, io.EOF) {
+			return err
 		}
+		if err := s.reportFault(ctx, damage); err != nil {
+			return err
+		}
+		stream.Reset(members)
 	}
-	return false
 }
 
-func splitWARC(ctx context.Context, stream io.Reader, pipeline *pipeline) (Position, error) {
+// splitContent adds the records of decompressed input.
+func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err error) {
+	var records io.Reader = stream
+	if s.recordCount == 0 {
+		// An empty stream has no format.
+		if _, err = stream.Peek(1); err == nil {
+			s.format, records, err = detectFormat(stream)
+		}
+	} else if s.format == formatUnknown {
+		s.format, records, err = findFirstRecord(stream)
+	}
+	if err == nil && s.format == formatWARC {
+		err = s.splitWARC(ctx, records)
+	} else if err == nil {
+		err = s.splitLines(ctx, records)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
+	earlierCount, startOffset := s.recordCount, s.offset
 	records := warc.NewReader(stream)
 	for {
 		record, err := records.ReadRecord()
-		var position Position
-		position.RecordNumber, position.Offset = records.GetPosition()
+		recordNumber, offset := records.GetPosition()
+		s.recordCount, s.offset = earlierCount+recordNumber, startOffset+offset
+		position := s.getPosition()
 		if err == nil {
-			err = pipeline.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
+			err = s.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
 				result, err := converter.ConvertRecord(record, now)
 				parsed := Record{
 					Position: position, Change: result.Change, SkipReason: result.SkipReason, Err: err, LinkStats: result.LinkStats,
@@ -147,22 +222,28 @@ func splitWARC(ctx context.Context, stream io.Reader, pipeline *pipeline) (Posit
 				return parsed
 			})
 		} else if isRejection(err) {
-			err = pipeline.addRejection(ctx, position, err)
+			err = s.addRejection(ctx, position, err)
 		}
 		if err != nil {
-			return position, err
+			s.recordCount--
+			return err
 		}
 	}
 }
 
-func splitLines(ctx context.Context, stream io.Reader, pipeline *pipeline) (Position, error) {
+func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
+	earlierCount := s.recordCount
 	lines := jsonl.NewLineReader(stream)
 	for {
 		line, err := lines.ReadLine()
-		position := Position{Line: lines.GetLineNumber()}
+		s.recordCount = earlierCount + lines.GetLineNumber()
+		position := s.getPosition()
 		if err == nil {
 			line := bytes.Clone(line)
-			err = pipeline.addTask(ctx, len(line), func(now time.Time) Record {
+			err = s.addTask(ctx, len(line), func(now time.Time) Record {
+				if s.pipeline.keepsLines && line[0] == '{' {
+					return Record{Position: position, Line: line}
+				}
 				change, stats, err := jsonl.ParseLine(line, now)
 				if err != nil {
 					return Record{Position: position, Err: err}
@@ -174,10 +255,11 @@ func splitLines(ctx context.Context, stream io.Reader, pipeline *pipeline) (Posi
 				return parsed
 			})
 		} else if isRejection(err) {
-			err = pipeline.addRejection(ctx, position, err)
+			err = s.addRejection(ctx, position, err)
 		}
 		if err != nil {
-			return position, err
+			s.recordCount--
+			return err
 		}
 	}
 }

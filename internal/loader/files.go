@@ -18,7 +18,7 @@ const StdinPath = "-"
 
 // crawlFileExtensions selects the files of a directory. Each may be followed by
 // .gz or .zst. The content, not the name, decides how a file is parsed.
-var crawlFileExtensions = []string{".jsonl", ".jsonlines", ".jl", ".ndjson", ".warc", ".wat"}
+var crawlFileExtensions = []string{".jsonl", ".jsonlines", ".jl", ".ndjson", ".warc", ".wat", ".wacz"}
 
 // inputFile is one file to ingest, or a path that could not be listed.
 type inputFile struct {

@@ -1,8 +1,6 @@
 package loader
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,18 +8,15 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
-	"github.com/cutwater/cutwater/internal/fileio"
 )
 
 const (
-	inputBufferBytes = 256 << 10
 	// A file is decompressed on one core, which keeps about coresPerFile cores parsing.
 	coresPerFile = 3
 	// maxParallelFiles bounds the memory of the records that are being read.
@@ -49,7 +44,7 @@ func (r *inputReader) readFiles(ctx context.Context, files []*inputFile) error {
 			} else if err == nil {
 				return r.pipeline.addEndOfFile(ctx, file)
 			}
-			if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+			if pathError, ok := errors.AsType[*fs.PathError](err); ok && !errors.Is(err, input.ErrTemporaryFile) {
 				err = pathError.Err
 			}
 			return r.pipeline.addProblem(ctx, problem{source: recordSource{file: file}, cause: err.Error()})
@@ -72,56 +67,21 @@ func (r *inputReader) readFile(ctx context.Context, file *inputFile) error {
 	return r.readStream(ctx, file, stream)
 }
 
+// readStream adds JSON lines as they are, so that only the gateway parses them. It
+// parses other records on all cores, and adds their changes as JSON lines.
 func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io.Reader) error {
-	buffered := bufio.NewReaderSize(fileio.NewCountingReader(stream, &r.pipeline.readBytes), inputBufferBytes)
-	head, err := buffered.Peek(1)
-	switch {
-	case errors.Is(err, io.EOF):
-		return nil
-	case err != nil:
-		return err
-	case head[0] == '{':
-		return r.forwardLines(ctx, file, buffered)
+	options := input.Options{
+		Budget: r.budget, SkipCount: file.resumedRecordCount, KeepLines: true,
+		OnConsumed: func(byteCount int64) { r.pipeline.readBytes.Add(byteCount) },
 	}
-	return r.convertRecords(ctx, file, buffered)
-}
-
-// forwardLines adds plain JSON Lines as they are, so that only the gateway parses them.
-func (r *inputReader) forwardLines(ctx context.Context, file *inputFile, stream io.Reader) error {
-	lines := jsonl.NewLineReader(stream)
-	for skipCount := file.resumedRecordCount; ; skipCount-- {
-		line, err := lines.ReadLine()
-		source := recordSource{file: file, position: input.Position{Line: lines.GetLineNumber()}}
-		if err == nil && !bytes.HasPrefix(line, []byte("{")) {
-			// The gateway detects the format from the first bytes of a request, which
-			// this line could become.
-			_, _, err = jsonl.ParseLine(line, time.Now())
-		}
-		_, isRejection := errors.AsType[*crawl.RejectionError](err)
-		switch {
-		case skipCount > 0 && (err == nil || isRejection):
-			err = ctx.Err()
-		case err == nil:
-			err = r.pipeline.addLine(ctx, source, line, 0)
-		case isRejection:
-			err = r.pipeline.addProblem(ctx, problem{source: source, reason: crawl.GetReason(err), cause: err.Error()})
-		case errors.Is(err, io.EOF):
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// convertRecords parses any supported format on all cores and adds its changes as JSON Lines.
-func (r *inputReader) convertRecords(ctx context.Context, file *inputFile, stream io.Reader) error {
 	var line []byte
-	return input.ReadRecords(ctx, stream, input.Options{Budget: r.budget, SkipCount: file.resumedRecordCount}, func(record input.Record) error {
+	return input.ReadRecords(ctx, stream, options, func(record input.Record) error {
 		source := recordSource{file: file, position: record.Position}
 		switch {
 		case record.Err != nil:
 			return r.pipeline.addProblem(ctx, problem{source: source, reason: crawl.GetReason(record.Err), cause: record.Err.Error()})
+		case record.Line != nil:
+			return r.pipeline.addLine(ctx, source, record.Line, 0)
 		case record.Change == nil:
 			return r.pipeline.addSkip(ctx, file, record.SkipReason)
 		}

@@ -1,0 +1,84 @@
+package input
+
+import (
+	"archive/zip"
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func writeZIP(tb testing.TB, method uint16, contentByName map[string][]byte) []byte {
+	tb.Helper()
+	var buffer bytes.Buffer
+	archive := zip.NewWriter(&buffer)
+	for _, name := range slices.Sorted(maps.Keys(contentByName)) {
+		entry, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: method})
+		require.NoError(tb, err)
+		_, err = entry.Write(contentByName[name])
+		require.NoError(tb, err)
+	}
+	require.NoError(tb, archive.Close())
+	return buffer.Bytes()
+}
+
+// writeWACZ returns a WACZ file with the first three records of formatWARCRecord.
+func writeWACZ(tb testing.TB, method uint16) []byte {
+	tb.Helper()
+	return writeZIP(tb, method, map[string][]byte{
+		"archive/":          nil,
+		"archive/a.warc.gz": slices.Concat(storeGzip(tb, []byte(formatWARCRecord(0))), storeGzip(tb, []byte(formatWARCRecord(1)))),
+		"archive/b.warc":    []byte(formatWARCRecord(2)),
+		"datapackage.json":  []byte(`{"profile":"data-package"}`),
+		"pages/pages.jsonl": []byte(`{"format":"json-pages-1.0"}`),
+	})
+}
+
+func TestWACZGivesTheChangesOfItsWARCFiles(t *testing.T) {
+	warcFile := formatRecords(formatWARCRecord, 3)
+	for name, file := range map[string][]byte{
+		"stored":     writeWACZ(t, zip.Store),
+		"deflated":   writeWACZ(t, zip.Deflate),
+		"collection": writeZIP(t, zip.Store, map[string][]byte{"crawl.wacz": writeWACZ(t, zip.Store), "datapackage.json": nil}),
+		"one file":   writeZIP(t, zip.Deflate, map[string][]byte{"crawl.warc": warcFile, "__MACOSX/._crawl.warc": {0}}),
+	} {
+		records := readFromFileAndPipe(t, file)
+		require.Len(t, records, 3, name)
+		require.Equal(t, listChanges(readAll(t, warcFile)), listChanges(records), name)
+	}
+}
+
+func TestZIPFileThatIsNotWACZIsOneRejection(t *testing.T) {
+	record := []byte(formatWARCRecord(0))
+	records := readFromFileAndPipe(t, writeZIP(t, zip.Store, map[string][]byte{"a.jsonl": []byte(formatLine(1)), "archive/b.warc": record}))
+	require.Equal(t, []string{"line 1: unsupported_format"}, listOutcomes(records))
+}
+
+func TestDamageInWACZIsConfinedToItsMemberOrEntry(t *testing.T) {
+	for pageURL, entryName := range map[string]string{"example.com/0": "archive/a.warc.gz", "example.com/2": "archive/b.warc"} {
+		file := writeWACZ(t, zip.Store)
+		file[bytes.Index(file, []byte(pageURL))] ^= 1
+		records := readFromFileAndPipe(t, file)
+		require.Equal(t, map[string]int{"live": 2, "invalid_compression": 1}, countOutcomes(records))
+		require.ErrorContains(t, records[slices.IndexFunc(records, func(record Record) bool { return record.Err != nil })].Err, entryName)
+	}
+}
+
+func TestFlippedBitInWACZAltersNoChange(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, method := range []uint16{zip.Store, zip.Deflate} {
+		file := writeWACZ(t, method)
+		intact := listChanges(readAll(t, file))
+		for trial := range 1000 {
+			damaged := bytes.Clone(file)
+			damaged[random.IntN(len(damaged))] ^= 1 << random.IntN(8)
+			records := readAll(t, damaged)
+			changes := listChanges(records)
+			require.Subset(t, intact, changes, "trial %d", trial)
+			require.True(t, len(changes) == len(intact) || len(changes) < len(records), "trial %d lost a change without a rejection", trial)
+		}
+	}
+}
