@@ -74,6 +74,8 @@ type conditions struct {
 	Rules       []network.Rule
 	ClockOffset time.Duration
 	StallPoint  network.StallPoint
+	// BytesPerSecond limits the process's link, unless it is zero.
+	BytesPerSecond int64
 }
 
 // child is this executable in the role of one process of the cluster.
@@ -113,6 +115,7 @@ func (c *child) receiveConditions(decoder *json.Decoder) {
 		os.Exit(1)
 	}
 	c.injector.SetRules(next.Rules)
+	c.injector.SetBandwidth(next.BytesPerSecond)
 	c.staller.SetPoint(next.StallPoint)
 	c.clockOffset.Store(int64(next.ClockOffset))
 }
@@ -130,7 +133,7 @@ func (c *child) runRole(ctx context.Context) error {
 	case roleCoordinator, roleStore:
 		return c.runNode(ctx)
 	case roleGateway:
-		return gateway.Run(ctx, gateway.Config{ListenAddress: c.Address, Coordinators: c.Coordinators, Logger: c.logger})
+		return gateway.Run(ctx, gateway.Config{ListenAddress: c.Address, Coordinators: c.Coordinators, Logger: c.logger, DialOptions: []grpc.DialOption{c.injector.GetDialOption()}})
 	default:
 		return c.runWorkload(ctx)
 	}
@@ -143,9 +146,9 @@ func (c *child) runNode(ctx context.Context) error {
 	}
 	config := node.Config{
 		Name: c.Name, DataDirectory: c.DataDirectory, LogRetentionBytes: logRetentionBytes, Logger: c.logger,
-		// The gateway takes no dial options, so it is the one peer without a name.
+		// The gateway of takeBackup is the one peer without a name.
 		Listener: c.injector.WrapListener(listener, gatewayName), ServerOptions: c.injector.GetServerOptions(),
-		DialOptions: []grpc.DialOption{network.WithName(c.Name), grpc.WithChainUnaryInterceptor(c.saveEventCounts)},
+		DialOptions: []grpc.DialOption{c.injector.GetDialOption(), grpc.WithChainUnaryInterceptor(c.saveEventCounts)},
 	}
 	if c.Role == roleStore {
 		return store.Run(ctx, store.Config{Node: config, Coordinators: c.Coordinators, MemoryBytes: memoryBytes, SplitBytes: splitBytes, MergeDelay: mergeDelay})
@@ -179,7 +182,7 @@ func (c *child) runWorkload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := client.Open(client.Config{Coordinators: c.Coordinators, DialOptions: []grpc.DialOption{network.WithName(c.Name), c.staller.GetDialOption()}})
+	cluster, err := client.Open(client.Config{Coordinators: c.Coordinators, DialOptions: []grpc.DialOption{c.injector.GetDialOption(), c.staller.GetDialOption()}})
 	if err != nil {
 		return err
 	}
@@ -196,7 +199,7 @@ func (c *child) runWorkload(ctx context.Context) error {
 			group, ctx := errgroup.WithContext(ctx)
 			group.Go(func() error { return c.runBackfilledObservers(ctx, storage) })
 			group.Go(func() error {
-				return observer.Run(ctx, cluster, observer.Options{Logger: c.logger}, append(storage.ListObservers(), index.Observer())...)
+				return observer.Run(ctx, cluster, observer.Options{Name: c.Name, Logger: c.logger}, append(storage.ListObservers(), index.Observer())...)
 			})
 			return group.Wait()
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"regexp"
 	"runtime"
 	"testing"
 	"time"
@@ -14,12 +15,15 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+// shortRunPattern selects the sustained faults of TestShortFaultRun. Each adds about 7 s.
+var shortRunPattern = regexp.MustCompile(`coordinator-coordinator/reset`)
+
 func TestShortFaultRun(t *testing.T) {
 	if runtime.GOOS != "linux" || testing.Short() {
 		t.Skip("the fault run needs Linux, and about a minute")
 	}
 	// The files of a failed run must outlive the test, so they are not in t.TempDir.
-	outcome := runSeed(t.Context(), 1, 30*time.Second, os.TempDir(), false)
+	outcome := runSeed(t.Context(), 1, runOptions{duration: 30 * time.Second, sustainedPattern: shortRunPattern, outputDirectory: os.TempDir()})
 	require.NoError(t, outcome.err)
 	outcome.totals.print(t.Output())
 	require.GreaterOrEqual(t, outcome.faultCount, 5)

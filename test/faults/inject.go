@@ -18,11 +18,15 @@ func (r *run) injectTimedFault(faultContext context.Context, f fault) error {
 		f.Targets[index] = r.getCoordinatorLeader()
 	}
 	switch f.Kind {
-	case faultPartition, faultOneWayPartition, faultDelay, faultDuplicate, faultLoss:
+	case faultPartition, faultOneWayPartition, faultLinkCut, faultDelay, faultDuplicate, faultLoss:
 		defer r.recordFault(f)()
 		for _, rule := range r.buildRules(f) {
 			defer r.cluster.addRule(rule)()
 		}
+		_ = rpc.Sleep(faultContext, f.Duration)
+	case faultSlowLink:
+		defer r.recordFault(f)()
+		defer r.cluster.processes[f.Targets[0]].limitBandwidth()()
 		_ = rpc.Sleep(faultContext, f.Duration)
 	case faultClockStep:
 		defer r.recordFault(f)()
@@ -39,6 +43,9 @@ func (r *run) injectTimedFault(faultContext context.Context, f fault) error {
 }
 
 func (r *run) buildRules(f fault) []network.Rule {
+	if f.Kind == faultLinkCut {
+		return buildCutRules(f.CutMode, f.Targets[0], f.Peers[0])
+	}
 	rule := network.Rule{From: f.Targets, To: f.Peers, MaxDelay: f.Amount}
 	if rule.To == nil {
 		rule.To = r.cluster.layout.listAllNames()

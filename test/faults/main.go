@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"sync"
 	"syscall"
 	"time"
@@ -20,9 +21,7 @@ import (
 type campaign struct {
 	firstSeed              uint64
 	seedCount, parallelism int
-	duration               time.Duration
-	outputDirectory        string
-	keepsFiles             bool
+	runOptions
 }
 
 func main() {
@@ -32,6 +31,11 @@ func main() {
 	flag.IntVar(&c.seedCount, "count", 1, "number of consecutive seeds")
 	flag.IntVar(&c.parallelism, "parallel", 1, "number of seeds that run at once")
 	flag.DurationVar(&c.duration, "duration", time.Minute, "time during which each run injects faults")
+	flag.Func("sustained", "inject the sustained faults whose names match this `regexp`, and not those that the seed selects", func(pattern string) (err error) {
+		c.sustainedPattern, err = regexp.Compile(pattern)
+		return err
+	})
+	flag.DurationVar(&c.maxFreshness, "max-freshness", 0, "fail if a page takes longer than this to be indexed during a sustained fault")
 	flag.StringVar(&c.outputDirectory, "output-dir", os.TempDir(), "`directory` in which each run creates its own")
 	flag.BoolVar(&c.keepsFiles, "keep", false, "keep the files of runs that pass")
 	checkedDirectory := flag.String("check", "", "check the history in the `directory` of an earlier run, and start nothing")
@@ -69,7 +73,7 @@ func (c campaign) runSeeds(sum totals) error {
 	for index := 0; index < c.seedCount && ctx.Err() == nil; index++ {
 		group.Go(func() error {
 			seed, startTime := c.firstSeed+uint64(index), time.Now()
-			outcome := runSeed(ctx, seed, c.duration, c.outputDirectory, c.keepsFiles)
+			outcome := runSeed(ctx, seed, c.runOptions)
 			mutex.Lock()
 			defer mutex.Unlock()
 			summary := fmt.Sprintf("%d faults, %.0f s", outcome.faultCount, time.Since(startTime).Seconds())

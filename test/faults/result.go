@@ -26,7 +26,7 @@ const (
 var requiredChecks = []string{
 	history.CheckSnapshotRead, history.CheckCounterSum, history.CheckWriteConflict, history.CheckBankTotal, history.CheckTimestampOrder,
 	history.CheckExactlyOnce, history.CheckWatermark, workload.CheckIngest, workload.CheckQueryAfterWait, workload.CheckVerify,
-	workload.CheckFinalViews, workload.CheckFeedBatch, workload.CheckFeedExport, checkReplicas, history.CheckReadLock, workload.CheckQueueTotals,
+	workload.CheckExport, workload.CheckFinalViews, workload.CheckFeedBatch, workload.CheckFeedExport, checkReplicas, history.CheckReadLock, workload.CheckQueueTotals,
 	history.CheckRestoredRead, workload.CheckRestoredViews, workload.CheckRestoredQueueTotals,
 }
 
@@ -61,12 +61,12 @@ type result struct {
 
 // runSeed executes and checks one run in a new subdirectory of outputDirectory,
 // which it removes if the run passes and keepsFiles is false.
-func runSeed(ctx context.Context, seed uint64, duration time.Duration, outputDirectory string, keepsFiles bool) result {
-	directory, err := os.MkdirTemp(outputDirectory, fmt.Sprintf("cutwater-faults-%d-", seed))
+func runSeed(ctx context.Context, seed uint64, options runOptions) result {
+	directory, err := os.MkdirTemp(options.outputDirectory, fmt.Sprintf("cutwater-faults-%d-", seed))
 	if err != nil {
 		return result{err: err}
 	}
-	r := &run{seed: seed, duration: duration, directory: directory, faultCounts: map[string]int{}}
+	r := &run{runOptions: options, seed: seed, directory: directory, faultCounts: map[string]int{}}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	err = r.execute()
@@ -74,12 +74,12 @@ func runSeed(ctx context.Context, seed uint64, duration time.Duration, outputDir
 	if err == nil {
 		err = checkRunDirectory(directory, outcome.totals)
 	}
-	if expected := int(duration / maxFaultInterval); err == nil && r.injectedCount < expected {
+	if expected := int(r.duration / maxFaultInterval); err == nil && r.injectedCount < expected {
 		err = fmt.Errorf("expected at least %d faults, actual %d", expected, r.injectedCount)
 	}
 	if err != nil {
 		outcome.err = fmt.Errorf("%w\nfiles: %s", err, directory)
-	} else if !keepsFiles {
+	} else if !r.keepsFiles {
 		outcome.err = os.RemoveAll(directory)
 	}
 	return outcome

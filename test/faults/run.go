@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,13 +28,25 @@ import (
 	"github.com/cutwater/cutwater/test/faults/workload"
 )
 
-// harnessName is the name of the harness's own client, to which no rule applies.
+// harnessName is the name of the harness's own client, to which no fault of the schedule applies.
 const harnessName = "harness"
+
+// runOptions are the same for all seeds of a campaign.
+type runOptions struct {
+	// duration is that of the schedule.
+	duration time.Duration
+	// sustainedPattern, unless nil, selects the sustained faults in place of the seed.
+	sustainedPattern *regexp.Regexp
+	// maxFreshness, unless zero, bounds the time to index a page during a sustained fault.
+	maxFreshness    time.Duration
+	outputDirectory string
+	keepsFiles      bool
+}
 
 // run is one seed: a cluster, its load and its faults.
 type run struct {
+	runOptions
 	seed      uint64
-	duration  time.Duration
 	directory string
 	// ctx ends at the first crash or failed step, with that error as its cause.
 	ctx  context.Context
@@ -124,7 +137,7 @@ func (r *run) startCluster() error {
 }
 
 // injectFaultsUnderLoad runs the schedule, and keeps the load on until the cluster
-// has repaired itself.
+// has repaired itself and passed the sustained faults.
 func (r *run) injectFaultsUnderLoad() error {
 	r.startTime = time.Now()
 	faultContext, cancel := context.WithTimeout(r.ctx, r.duration)
@@ -170,6 +183,9 @@ func (r *run) injectFaultsUnderLoad() error {
 	if err == nil && len(plan.coordinatorDiskFaults) > 0 {
 		name := plan.coordinatorDiskFaults[0].Targets[0]
 		err = r.waitForProgress("repair "+name, func(ctx context.Context) error { return r.checkCoordinatorRepaired(ctx, name) })
+	}
+	if err == nil {
+		err = r.injectSustainedFaults()
 	}
 	if err != nil {
 		return err

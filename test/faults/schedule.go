@@ -19,6 +19,8 @@ const (
 	faultPause           faultKind = "pause"
 	faultPartition       faultKind = "partition"
 	faultOneWayPartition faultKind = "one_way_partition"
+	faultLinkCut         faultKind = "link_cut"
+	faultSlowLink        faultKind = "slow_link"
 	faultDelay           faultKind = "delay"
 	faultDuplicate       faultKind = "duplicate"
 	faultLoss            faultKind = "message_loss"
@@ -30,6 +32,7 @@ const (
 	faultForeignDisk     faultKind = "foreign_disk"
 	faultDeclareLost     faultKind = "declare_lost"
 	faultDrain           faultKind = "drain"
+	faultSustained       faultKind = "sustained"
 )
 
 // coordinatorLeader is a target that is resolved when its fault begins.
@@ -50,6 +53,7 @@ type fault struct {
 	// Amount is the greatest delay, the step of a clock, or the age of a disk's copy.
 	Amount     time.Duration
 	StallPoint network.StallPoint
+	CutMode    cutMode
 }
 
 func (f fault) String() string {
@@ -59,6 +63,9 @@ func (f fault) String() string {
 	}
 	if f.Kind == faultOneWayPartition {
 		text += fmt.Sprintf(" outbound=%t", f.IsOutbound)
+	}
+	if f.CutMode != "" {
+		text += " " + string(f.CutMode)
 	}
 	if f.Probability != 0 {
 		text += fmt.Sprintf(" probability=%g", f.Probability)
@@ -104,6 +111,7 @@ func newSchedule(seed uint64, duration time.Duration, l layout) schedule {
 		f.Start = start
 		s.timedFaults = append(s.timedFaults, f)
 	}
+	s.timedFaults = append(s.timedFaults, planner{Rand: rand.New(rand.NewPCG(seed, linkStream)), layout: l}.drawLinkFaults(duration)...)
 	s.timedFaults = slices.DeleteFunc(s.timedFaults, func(f fault) bool { return f.Start >= duration })
 	slices.SortStableFunc(s.timedFaults, func(first, second fault) int { return cmp.Compare(first.Start, second.Start) })
 
@@ -225,6 +233,23 @@ func (p planner) drawClientFault() fault {
 		f.Duration = p.drawSeconds(1.5, 4)
 	}
 	return f
+}
+
+// linkStream is the stream of a seed's random numbers for drawLinkFaults.
+const linkStream = 5
+
+// drawLinkFaults returns faults of single links, which overlap with the episodes.
+func (p planner) drawLinkFaults(duration time.Duration) (faults []fault) {
+	for start := p.drawSeconds(1, 8); start < duration; start += p.drawSeconds(6, 14) {
+		f := fault{Kind: faultSlowLink, Start: start, Duration: p.drawSeconds(1, 6), Targets: p.drawNames(1, roleCoordinator, roleStore)}
+		if p.IntN(4) > 0 {
+			roles := choose(p.Rand, linkedRoles...)
+			f.Kind, f.CutMode, f.Targets = faultLinkCut, choose(p.Rand, cutModes...), p.drawNames(1, roles[0])
+			f.Peers = slices.DeleteFunc(p.drawNames(2, roles[1]), func(name string) bool { return name == f.Targets[0] })[:1]
+		}
+		faults = append(faults, f)
+	}
+	return faults
 }
 
 // drawDiskFault targets names[0]. In some rollbacks, names[1] lags.

@@ -3,8 +3,10 @@ package network
 import (
 	"bufio"
 	"context"
+	"errors"
 	"net"
 	"sync"
+	"syscall"
 
 	"google.golang.org/grpc"
 )
@@ -14,17 +16,20 @@ const preambleMarker = '@'
 
 // WithName returns the option that makes a gRPC client identify itself as name.
 // Such a client can only connect to a listener from WrapListener.
-func WithName(name string) grpc.DialOption {
+func WithName(name string) grpc.DialOption { return NewInjector(name).GetDialOption() }
+
+// GetDialOption is WithName for the injector's node, within its bandwidth.
+func (i *Injector) GetDialOption() grpc.DialOption {
 	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
 		}
-		if _, err := connection.Write([]byte(string(preambleMarker) + name + "\n")); err != nil {
+		if _, err := connection.Write([]byte(string(preambleMarker) + i.name + "\n")); err != nil {
 			_ = connection.Close()
 			return nil, err
 		}
-		return connection, nil
+		return limitedConnection{connection, i}, nil
 	})
 }
 
@@ -46,6 +51,7 @@ func (l *faultyListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	accepted = limitedConnection{accepted, l.injector}
 	c := &faultyConnection{Conn: accepted, injector: l.injector, reader: bufio.NewReader(accepted)}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	// The name is read on first use, so that a paused peer does not block Accept.
@@ -82,8 +88,10 @@ func isFrozen(rule Rule) bool { return rule.FreezesConnections }
 func (c *faultyConnection) Read(buffer []byte) (int, error) {
 	peerName := c.getPeerName()
 	count, err := c.reader.Read(buffer)
-	if _, err := c.injector.waitWhile(c.ctx, peerName, c.injector.name, isFrozen); err != nil {
+	if rule, err := c.injector.waitWhile(c.ctx, peerName, c.injector.name, isFrozen); err != nil {
 		return 0, err
+	} else if rule.ResetsConnections {
+		return 0, errors.Join(syscall.ECONNRESET, c.Close())
 	}
 	return count, err
 }

@@ -1,5 +1,5 @@
 // Package network injects faults into the connections and gRPC messages that a
-// node receives and answers. Every fault is applied at the server, which learns
+// node receives and answers. Every rule is applied at the server, which learns
 // the name of its peer from a preamble on the connection.
 package network
 
@@ -18,6 +18,8 @@ type Rule struct {
 	From, To []string
 	// FreezesConnections stops all bytes, handshakes and keepalives included.
 	FreezesConnections bool
+	// ResetsConnections closes the connections that From has dialed, at their next byte.
+	ResetsConnections bool
 	// BlocksMessages holds messages on connections that stay healthy, so that the
 	// opposite direction still works. Raft messages are dropped instead.
 	BlocksMessages bool
@@ -39,7 +41,8 @@ type Injector struct {
 	name string
 	// orphanedRequests passes the requests of ended streams, and duplicates, to
 	// any open stream.
-	orphanedRequests chan *pb.Request
+	orphanedRequests  chan *pb.Request
+	inbound, outbound bandwidthLimit
 
 	mutex sync.Mutex
 	rules []Rule
@@ -71,6 +74,7 @@ func (i *Injector) mergeRules(from, to string) (merged Rule, changed <-chan stru
 	for _, rule := range i.rules {
 		if from != to && slices.Contains(rule.From, from) && slices.Contains(rule.To, to) {
 			merged.FreezesConnections = merged.FreezesConnections || rule.FreezesConnections
+			merged.ResetsConnections = merged.ResetsConnections || rule.ResetsConnections
 			merged.BlocksMessages = merged.BlocksMessages || rule.BlocksMessages
 			merged.DelayProbability = max(merged.DelayProbability, rule.DelayProbability)
 			merged.DuplicateProbability = max(merged.DuplicateProbability, rule.DuplicateProbability)

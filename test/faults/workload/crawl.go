@@ -60,10 +60,10 @@ func (c *Crawl) Run(ctx, loadContext context.Context, seed uint64) {
 	for index := range ingestLoopCount {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))
 		group.Go(func() {
-			rpc.Repeat(loadContext, ingestInterval, func() { _ = c.ingestBatch(ctx, generateBatch(random, int(c.batchCount.Add(1)))) })
+			rpc.Repeat(loadContext, ingestInterval, func() { _ = c.ingestBatch(ctx, c.retryRequest, generateBatch(random, int(c.batchCount.Add(1)))) })
 		})
 	}
-	group.Go(func() { rpc.Repeat(loadContext, probeInterval, func() { _ = c.runProbe(ctx) }) })
+	group.Go(func() { rpc.Repeat(loadContext, probeInterval, func() { _ = c.runProbe(ctx, c.retryRequest) }) })
 	group.Go(func() {
 		rpc.Repeat(loadContext, verifyInterval, func() { _ = c.tryRequest(loadContext, "verify", c.verifyViews) })
 	})
@@ -81,7 +81,7 @@ func (c *Crawl) CheckFinalViews(ctx context.Context) error {
 	if err := os.WriteFile(filepath.Join(c.Directory, "acknowledged.jsonl"), c.acknowledgedInput, 0o644); err != nil {
 		return err
 	}
-	if err := c.runProbe(ctx); err != nil {
+	if err := c.runProbe(ctx, c.retryRequest); err != nil {
 		return err
 	}
 	if err := c.retryRequest(ctx, "verify", c.verifyViews); err != nil {
@@ -98,6 +98,9 @@ func (c *Crawl) VerifyRestoredViews(ctx context.Context) error {
 	}
 	return c.recordVerification(ctx, CheckRestoredViews)
 }
+
+// requestSender is tryRequest or retryRequest.
+type requestSender func(ctx context.Context, call string, request func(context.Context) error) error
 
 // tryRequest makes one attempt, and records its failure.
 func (c *Crawl) tryRequest(ctx context.Context, call string, request func(context.Context) error) error {
@@ -140,9 +143,9 @@ func (c *Crawl) recordComparison(check, subject, expected, actual string) {
 	c.Recorder.Record(history.Event{Comparison: &history.Comparison{Check: check, Subject: subject, Expected: expected, Actual: actual}})
 }
 
-// ingestBatch sends body until it is acknowledged, and never after that.
-func (c *Crawl) ingestBatch(ctx context.Context, body []byte) error {
-	return c.retryRequest(ctx, "ingest", func(ctx context.Context) error {
+// ingestBatch records body once it is acknowledged, and never sends it after that.
+func (c *Crawl) ingestBatch(ctx context.Context, sendRequest requestSender, body []byte) error {
+	return sendRequest(ctx, "ingest", func(ctx context.Context) error {
 		response, err := c.Gateway.Ingest(ctx, bytes.NewReader(body))
 		if err != nil {
 			return err
@@ -157,20 +160,20 @@ func (c *Crawl) ingestBatch(ctx context.Context, body []byte) error {
 }
 
 // runProbe ingests links to a new target, waits, and counts them with a default query.
-func (c *Crawl) runProbe(ctx context.Context) error {
+func (c *Crawl) runProbe(ctx context.Context, sendRequest requestSender) error {
 	probeIndex := int(c.batchCount.Add(1))
 	sourceCount := 1 + probeIndex%3
 	target, body := generateProbe(probeIndex, sourceCount)
-	if err := c.ingestBatch(ctx, body); err != nil {
+	if err := c.ingestBatch(ctx, sendRequest, body); err != nil {
 		return err
 	}
-	if err := c.retryRequest(ctx, "wait", func(ctx context.Context) error {
+	if err := sendRequest(ctx, "wait", func(ctx context.Context) error {
 		_, err := c.Gateway.Wait(ctx, 0)
 		return err
 	}); err != nil {
 		return err
 	}
-	return c.retryRequest(ctx, "count", func(ctx context.Context) error {
+	return sendRequest(ctx, "count", func(ctx context.Context) error {
 		response, err := c.Gateway.CountInlinks(ctx, target, api.ReadOptions{})
 		if err == nil {
 			subject := fmt.Sprintf("count of %s at snapshot %s", target, response.Timestamp)
@@ -179,6 +182,10 @@ func (c *Crawl) runProbe(ctx context.Context) error {
 		return err
 	})
 }
+
+// TryProbe is a probe that repeats no request. After an error its pages may have been
+// committed without being recorded as acknowledged, so the run must end.
+func (c *Crawl) TryProbe(ctx context.Context) error { return c.runProbe(ctx, c.tryRequest) }
 
 func (c *Crawl) verifyViews(ctx context.Context) error { return c.recordVerification(ctx, CheckVerify) }
 

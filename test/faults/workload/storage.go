@@ -86,16 +86,21 @@ func (s *Storage) Run(ctx context.Context, seed uint64) {
 // has committed, or until ctx ends.
 func (s *Storage) CommitToAllTables(ctx context.Context) error {
 	for {
-		_, err := s.runTransaction(ctx, 0, func(transaction *recordedTransaction) error {
-			for _, t := range tables {
-				transaction.addToCounter(chooseKey(t, valueColumn), 1)
-			}
-			return nil
-		})
-		if !client.IsTransient(err) || rpc.Sleep(ctx, 100*time.Millisecond) != nil {
+		if err := s.TryCommitToAllTables(ctx); !client.IsTransient(err) || rpc.Sleep(ctx, 100*time.Millisecond) != nil {
 			return err
 		}
 	}
+}
+
+// TryCommitToAllTables is one attempt of CommitToAllTables. It conflicts with no transaction.
+func (s *Storage) TryCommitToAllTables(ctx context.Context) error {
+	_, err := s.runTransaction(ctx, 0, func(transaction *recordedTransaction) error {
+		for _, t := range tables {
+			transaction.addToCounter(chooseKey(t, valueColumn), 1)
+		}
+		return nil
+	})
+	return err
 }
 
 func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {

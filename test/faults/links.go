@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/faults/network"
+)
+
+// slowLinkBytesPerSecond is about a third of what the load sends to a store.
+const slowLinkBytesPerSecond = 64 << 10
+
+// cutMode is how the link between two processes fails.
+type cutMode string
+
+const (
+	// cutDrop silently drops all packets.
+	cutDrop cutMode = "drop"
+	// cutOutbound drops those from the first process to the second, and cutInbound the others.
+	cutOutbound cutMode = "drop_outbound"
+	cutInbound  cutMode = "drop_inbound"
+	// cutReset resets the connections that the first process dials, as a firewall does.
+	cutReset cutMode = "reset"
+)
+
+var cutModes = []cutMode{cutDrop, cutOutbound, cutInbound, cutReset}
+
+// linkedRoles has each pair of roles of which the first dials the second.
+var linkedRoles = [][2]role{
+	{roleWorker, roleStore}, {roleGateway, roleStore}, {roleClient, roleStore}, {roleStore, roleStore}, {roleCoordinator, roleStore},
+	{roleWorker, roleCoordinator}, {roleGateway, roleCoordinator}, {roleClient, roleCoordinator}, {roleStore, roleCoordinator}, {roleCoordinator, roleCoordinator},
+}
+
+func buildCutRules(mode cutMode, first, second string) []network.Rule {
+	outbound := network.Rule{From: []string{first}, To: []string{second}, FreezesConnections: mode != cutReset, ResetsConnections: mode == cutReset}
+	inbound := network.Rule{From: outbound.To, To: outbound.From, FreezesConnections: true}
+	switch mode {
+	case cutDrop:
+		return []network.Rule{outbound, inbound}
+	case cutInbound:
+		return []network.Rule{inbound}
+	default:
+		return []network.Rule{outbound}
+	}
+}
+
+func listLinkCuts() (faults []sustainedFault) {
+	for _, mode := range cutModes {
+		for _, roles := range linkedRoles {
+			name := fmt.Sprintf("link_cut/%s-%s/%s", roles[0], roles[1], mode)
+			faults = append(faults, sustainedFault{name, func(r *run) error { return r.checkLinkCut(roles, mode) }})
+		}
+	}
+	return faults
+}
+
+func (r *run) checkLinkCut(roles [2]role, mode cutMode) error {
+	first, err := r.findBusiestProcess(roles[0], "")
+	if err != nil {
+		return err
+	}
+	second, err := r.findBusiestProcess(roles[1], first)
+	if err != nil {
+		return err
+	}
+	r.logger.Info("link is cut", "first", first, "second", second)
+	for _, rule := range buildCutRules(mode, first, second) {
+		defer r.cluster.addRule(rule)()
+	}
+	return r.checkProgress()
+}
+
+func (r *run) checkSlowLink() error {
+	name, err := r.findBusiestProcess(roleStore, "")
+	if err != nil {
+		return err
+	}
+	r.logger.Info("link is slow", "store", name)
+	defer r.cluster.processes[name].limitBandwidth()()
+	return r.checkProgress()
+}
+
+func (p *process) limitBandwidth() (removeLimit func()) {
+	p.updateConditions(func(next *conditions) { next.BytesPerSecond = slowLinkBytesPerSecond })
+	return func() { p.updateConditions(func(next *conditions) { next.BytesPerSecond = 0 }) }
+}
+
+// findBusiestProcess returns the process of a role, other than excludedName, on which
+// checkProgress depends most.
+func (r *run) findBusiestProcess(processRole role, excludedName string) (name string, err error) {
+	err = r.waitForProgress("find a "+string(processRole), func(ctx context.Context) error {
+		names, err := r.rankProcesses(ctx, processRole)
+		if names = slices.DeleteFunc(names, func(name string) bool { return name == excludedName }); len(names) == 0 {
+			return errors.Join(errNoCandidate, err)
+		}
+		name = names[0]
+		return err
+	})
+	return name, err
+}
+
+func (r *run) rankProcesses(ctx context.Context, processRole role) (names []string, err error) {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	switch processRole {
+	case roleClient:
+		names = []string{harnessName}
+	case roleGateway:
+		names = []string{gatewayName}
+	case roleCoordinator:
+		_, err = r.getClusterStatus(ctx)
+		names = append([]string{r.getCoordinatorLeader()}, r.cluster.layout.listNames(roleCoordinator)...)
+	case roleStore:
+		slices.SortFunc(status.Stores, func(first, second client.StoreStatus) int { return second.LeaderCount - first.LeaderCount })
+		for _, store := range status.Stores {
+			names = append(names, store.Name)
+		}
+	case roleWorker:
+		for _, worker := range status.Workers {
+			if worker.Observer == linkindex.ObserverName && worker.StoreCount > 0 {
+				names = append(names, worker.Name)
+			}
+		}
+	}
+	return names, err
+}
