@@ -90,19 +90,26 @@ func TestPublicSuffixVectors(t *testing.T) {
 
 func TestNormalizeName(t *testing.T) {
 	for name, expected := range map[string]string{
-		" Example.COM. ":            "example.com",
-		"BÜCHER.example":            "xn--bcher-kva.example",
-		"example.com:8080":          "example.com",
-		"https://www.example.com/a": "www.example.com",
-		"3221225991":                "192.0.2.7",
-		"2001:DB8:0:0::1":           "[2001:db8::1]",
-		"[2001:db8::1]":             "[2001:db8::1]",
+		" Example.COM. ":               "example.com",
+		"BÜCHER.example":               "xn--bcher-kva.example",
+		"example.com:8080":             "example.com",
+		"https://www.example.com/a":    "www.example.com",
+		"HTTPS:/apex.example/":         "apex.example",
+		"example.com/?to=http://b.org": "example.com",
+		"intranet":                     "intranet",
+		"intranet:8080/a":              "intranet",
+		"3221225991":                   "192.0.2.7",
+		"2001:DB8:0:0::1":              "[2001:db8::1]",
+		"[2001:db8::1]":                "[2001:db8::1]",
 	} {
 		actual, err := NormalizeName(name)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
-	for _, name := range []string{"", "a..com", "a b.com", "ftp://example.com"} {
+	for _, name := range []string{
+		"", "a..com", "a b.com", "ftp://example.com", "ftp:/example.com", "https//example.com", "https:", "mailto:a@example.com",
+		"/about", "about/team", "./a", `\about`, "?q", `"https://example.com/"`, `"example.com"`, "'example.com'", "(example.com)", "example.com,",
+	} {
 		_, err := NormalizeName(name)
 		require.ErrorContains(t, err, "domain name", name)
 	}

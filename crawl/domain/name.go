@@ -1,11 +1,23 @@
 package domain
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"strings"
 
 	"github.com/cutwater/cutwater/crawl/urlnorm"
+)
+
+var (
+	// schemePattern accepts any number of slashes after http and https, as browsers do.
+	schemePattern = regexp.MustCompile(`^(?i:https?:|[a-z][a-z\d+.-]*://)`)
+	// plainHostPattern matches a normalized host without punctuation. URLs allow quotes,
+	// commas and the like in a host, but around a name they are a mistake.
+	plainHostPattern = regexp.MustCompile(`^(?:(?:\*\.)?[\w.-]+|\[.*\])$`)
+
+	errNoHost = errors.New("expected a host such as example.com, or a URL that starts with http:// or https://")
 )
 
 // NormalizeName returns the host that a user means by name, in the form that
@@ -13,16 +25,33 @@ import (
 // dot. name may be a host, an IPv6 address with or without brackets, or an http
 // or https URL. Pass the result to Resolver.GetDomain for its registrable domain.
 func NormalizeName(name string) (string, error) {
-	rawURL := strings.TrimSpace(name)
-	if address, err := netip.ParseAddr(rawURL); err == nil && address.Is6() {
-		rawURL = "[" + rawURL + "]"
-	}
-	if !strings.Contains(rawURL, "://") {
-		rawURL = "http://" + rawURL
-	}
-	normalizedURL, err := urlnorm.Normalize(rawURL)
+	host, err := parseHost(strings.TrimSpace(name))
 	if err != nil {
 		return "", fmt.Errorf("domain name %.120q: %w", name, err)
 	}
-	return urlnorm.GetHost(normalizedURL), nil
+	return host, nil
+}
+
+func parseHost(name string) (string, error) {
+	if schemePattern.MatchString(name) {
+		normalizedURL, err := urlnorm.Normalize(name)
+		return urlnorm.GetHost(normalizedURL), err
+	}
+	if address, err := netip.ParseAddr(name); err == nil && address.Is6() {
+		name = "[" + name + "]"
+	}
+	authority := name
+	if end := strings.IndexAny(name, `/\?#`); end >= 0 {
+		authority = name[:end]
+	}
+	// Before a path, a single label is as likely a directory, or a mistyped scheme.
+	isRelativePath := authority != name && !strings.ContainsAny(strings.TrimSuffix(authority, ":"), ".:")
+	if isRelativePath || strings.Contains(authority, "@") {
+		return "", errNoHost
+	}
+	host, err := parseHost("http://" + authority)
+	if err == nil && !plainHostPattern.MatchString(host) {
+		return "", errNoHost
+	}
+	return host, err
 }
