@@ -45,6 +45,10 @@ func (c *commit) run(ctx context.Context) (Timestamp, error) {
 		// Every lock is held, so no reader above this timestamp can miss one.
 		c.commitTimestamp, err = c.client.router.AllocateTimestamp(lockContext)
 	}
+	if err == nil && c.startTimestamp < c.client.router.GetHistoryStart() {
+		// A shard that was recovered may lack a lock that it had confirmed.
+		err = &ConflictError{Reason: "the cluster recovered from a lost quorum before it committed"}
+	}
 	if err != nil {
 		if code, _ := routing.GetFailureCode(err); len(c.rows) > 1 || code != pb.Failure_CONFLICT {
 			c.startCleanup(c.rollBack)

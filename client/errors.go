@@ -24,6 +24,10 @@ var (
 	// ErrIncompatibleCluster reports that the protocol version or the TLS settings of
 	// every coordinator do not match those of the client.
 	ErrIncompatibleCluster = routing.ErrIncompatibleCluster
+	// ErrClusterReplaced reports that the coordinators' addresses have passed to another
+	// cluster than the one that the client first reached. Every later call fails too:
+	// open a new client, or use RunWithClient.
+	ErrClusterReplaced = routing.ErrClusterReplaced
 	// ErrTooLarge reports a transaction past MaxTransactionBytes or MaxRowWriteBytes,
 	// or a BatchGet past MaxBatchReadBytes.
 	ErrTooLarge = errors.New("request is too large")

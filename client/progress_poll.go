@@ -30,7 +30,8 @@ type sharedPolls struct {
 // reached. Concurrent callers share one poll, which may have begun before the call.
 // They must not modify the result's BlockedRows.
 func (c *Client) PollProgress(ctx context.Context, subscription Subscription) (Progress, error) {
-	return joinPoll(ctx, &c.polls, fmt.Sprintf("%#v", subscription), func(ctx context.Context) (Progress, error) { return c.GetProgress(ctx, subscription) })
+	// A poll of an earlier history says nothing about this one.
+	return joinPoll(ctx, &c.polls, fmt.Sprintf("%s %#v", c.GetHistoryStart(), subscription), func(ctx context.Context) (Progress, error) { return c.GetProgress(ctx, subscription) })
 }
 
 // PollStableTimestamp is to GetStableTimestamp what PollProgress is to GetProgress.

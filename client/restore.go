@@ -33,11 +33,6 @@ type RestoreOptions struct {
 	MetadataTable string
 }
 
-// GetRestoreTimestamp returns the commit timestamp of the cluster's restored data, or
-// zero if no read of this client has met any. It sends no request. A program that
-// caches cells must read them again when the result changes.
-func (c *Client) GetRestoreTimestamp() Timestamp { return Timestamp(c.router.GetRestoreTimestamp()) }
-
 // BeginRestore prepares an empty cluster for ImportBackupChunk, and raises the oracle
 // above the backup. From then until FinishRestore, reads and commits fail with
 // ErrUnavailable. It is safe to repeat, also after an interrupted restore of the same
@@ -134,6 +129,19 @@ func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, encoded
 	return convertError(err)
 }
 
+// startRestoredHistory has no effect unless a shard is importing the backup.
+func (c *Client) startRestoredHistory(ctx context.Context, backupID string) error {
+	// No row has this prefix, so a shard that has finished answers after its first row.
+	timestamp, err := c.inspectShards(ctx, &pb.RestoreState{BackupId: backupID, MetadataPrefix: mvcc.MaxRow})
+	if errors.Is(err, ErrRestoreRefused) {
+		return nil
+	}
+	if err == nil && timestamp != 0 {
+		_, err = routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: timestamp})
+	}
+	return err
+}
+
 // FinishRestore registers the backup's observers and makes the cluster serve again. Every
 // chunk of the backup must have been imported. It is safe to repeat.
 func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptions []Subscription) error {
@@ -144,7 +152,11 @@ func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptio
 		}
 		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn())
 	}
-	// A View must not choose a stable timestamp below the restored data.
+	if err := c.startRestoredHistory(ctx, backupID); err != nil {
+		return err
+	}
+	// A View must not choose a stable timestamp below the restored data. A store learns
+	// of the new history with that timestamp, and so before it serves a restored row.
 	now, err := c.AllocateTimestamp(ctx)
 	for stable := Timestamp(0); err == nil && stable < now; {
 		if stable, err = c.GetStableTimestamp(ctx); err == nil && stable < now {

@@ -42,12 +42,13 @@ type Index struct {
 	metadata atomic.Pointer[metadata]
 }
 
-// metadata is what an Index caches of the metadata table. Only a restore changes it.
+// metadata is what an Index caches of the metadata table. It changes only with the
+// history of the cluster.
 type metadata struct {
 	domains           *domain.Resolver
 	creationTimestamp client.Timestamp
-	// restoreTimestamp is the last restore that the client knew of before the read.
-	restoreTimestamp client.Timestamp
+	// historyStart is what the client knew of the history before the read.
+	historyStart client.Timestamp
 }
 
 // Open returns the link index of cluster and creates it on first use. Any number
@@ -59,7 +60,7 @@ func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
 	if err := x.Reload(ctx); err != nil {
 		return nil, err
 	}
-	// In a restored cluster the first read is news of the restore.
+	// A new client learns the history from that first read.
 	return x, x.Refresh(ctx)
 }
 
@@ -86,7 +87,7 @@ func OpenWhenAvailable(ctx context.Context, cluster *client.Client, logger *slog
 
 // Reload reads the suffix list and the creation timestamp again. A restore replaces both.
 func (x *Index) Reload(ctx context.Context) error {
-	loaded := &metadata{restoreTimestamp: x.cluster.GetRestoreTimestamp()}
+	loaded := &metadata{historyStart: x.cluster.GetHistoryStart()}
 	suffixList, creationTimestamp, err := initializeMetadata(ctx, x.cluster)
 	if err != nil {
 		return fmt.Errorf("open link index: %w", err)
@@ -104,10 +105,10 @@ func (x *Index) Reload(ctx context.Context) error {
 	}
 }
 
-// Refresh calls Reload if any read of the index's client has met a new restore, and
+// Refresh calls Reload if the index's client has learned of a new history, and
 // otherwise sends no request. Domains computed after it match those reads.
 func (x *Index) Refresh(ctx context.Context) error {
-	if x.cluster.GetRestoreTimestamp() == x.metadata.Load().restoreTimestamp {
+	if x.cluster.GetHistoryStart() == x.metadata.Load().historyStart {
 		return nil
 	}
 	return x.Reload(ctx)
@@ -170,9 +171,11 @@ func splitTables(ctx context.Context, cluster *client.Client) error {
 	return nil
 }
 
-// GetCreationTimestamp returns when the index was created in this cluster or restored
-// into it, which distinguishes it from any other index.
-func (x *Index) GetCreationTimestamp() client.Timestamp { return x.metadata.Load().creationTimestamp }
+// GetCreationTimestamp returns the client's GetHistoryStart or, if that is zero, when the
+// index was created. It identifies the index: while it is the same, no commit is lost.
+func (x *Index) GetCreationTimestamp() client.Timestamp {
+	return cmp.Or(x.cluster.GetHistoryStart(), x.metadata.Load().creationTimestamp)
+}
 
 // GetDomain returns the registrable domain of a normalized host.
 func (x *Index) GetDomain(host string) string { return x.metadata.Load().domains.GetDomain(host) }

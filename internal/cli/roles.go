@@ -102,20 +102,18 @@ func newWorkerCommand() *cobra.Command {
 		Long:    "Run one worker. It has no state; run as many as the load needs.",
 		Example: "  cutwater worker --tls-dir tls/node --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, false, func(ctx context.Context, options nodeOptions) error {
-		storage, err := client.Open(client.Config{Coordinators: options.coordinators, DialOptions: options.security.dialOptions})
-		if err != nil {
-			return err
-		}
-		defer storage.Close()
-		index, err := linkindex.OpenWhenAvailable(ctx, storage, options.logger)
-		if err != nil {
-			return err
-		}
-		options.monitor.SetReady()
-		options.logger.Info("worker is ready")
 		observerOptions.Name, observerOptions.Logger, observerOptions.Metrics = options.name, options.logger, options.monitor.Registry
 		observerOptions.MemoryBytes = options.budget.GetBytes()
-		return observer.Run(ctx, storage, observerOptions, index.Observer())
+		config := client.Config{Coordinators: options.coordinators, DialOptions: options.security.dialOptions}
+		return client.RunWithClient(ctx, config, func(ctx context.Context, storage *client.Client) error {
+			index, err := linkindex.OpenWhenAvailable(ctx, storage, options.logger)
+			if err != nil {
+				return err
+			}
+			options.monitor.SetReady()
+			options.logger.Info("worker is ready", "index_id", index.GetCreationTimestamp())
+			return observer.Run(ctx, storage, observerOptions, index.Observer())
+		})
 	})
 	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)
 	return command

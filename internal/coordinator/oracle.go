@@ -111,7 +111,7 @@ func (c *coordinator) allocateBatch(request *pb.TimestampRequest) (*pb.Timestamp
 		return nil, err
 	}
 	first, err := l.oracle.allocate(request.Count)
-	return &pb.TimestampResponse{First: first, RelayList: l.oracle.relays.recordLoad(request, time.Now(), l.listRelayCandidates)}, err
+	return &pb.TimestampResponse{First: first, History: l.getHistory(), RelayList: l.oracle.relays.recordLoad(request, time.Now(), l.listRelayCandidates)}, err
 }
 
 func (c *coordinator) getClockMilliseconds() uint64 {

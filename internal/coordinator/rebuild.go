@@ -129,7 +129,8 @@ func (l *leader) finishRebuild() error {
 	floor := l.getTimestampFloor()
 	rebuild := l.replica.getRebuild().CloneVT()
 	rebuild.IsComplete = true
-	if err := l.propose(&pb.CoordinatorCommand{Rebuild: rebuild, TimestampCeiling: floor}, nil); err != nil {
+	// The former group may have recovered shards, and its record of that is gone.
+	if err := l.propose(&pb.CoordinatorCommand{Rebuild: rebuild, TimestampCeiling: floor, HistoryStartTimestamp: floor}, nil); err != nil {
 		return err
 	}
 	l.oracle.advance(floor)

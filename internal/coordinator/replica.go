@@ -107,6 +107,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state := r.state
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
+	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)
 	r.applyShardTerms(command.ShardTerms)
 	if command.Rebuild != nil {
 		r.applyRebuild(command.Rebuild)

@@ -81,9 +81,12 @@ func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequ
 		return nil, err
 	}
 	if !l.hasState.Load() {
-		// The new shards report their fence, so the oracle will start above it.
+		// The new shards report their fence, so the oracle and the history will start above it.
 		return &pb.FenceStoresResponse{Timestamp: max(l.getTimestampFloor(), l.getClockMilliseconds()<<pb.TimestampCounterBits)}, nil
 	}
 	timestamp, err := l.oracle.allocate(1)
-	return &pb.FenceStoresResponse{Timestamp: timestamp}, err
+	if err != nil {
+		return nil, err
+	}
+	return &pb.FenceStoresResponse{Timestamp: timestamp}, l.startHistory(timestamp)
 }

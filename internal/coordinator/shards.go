@@ -13,7 +13,7 @@ func (c *coordinator) LocateShards(_ context.Context, request *pb.LocateShardsRe
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.LocateShardsResponse{}
+	response := &pb.LocateShardsResponse{History: l.getHistory()}
 	for _, shard := range l.listShardStatuses(request.Start, int(request.Limit)) {
 		response.Locations = append(response.Locations, &pb.ShardLocation{Shard: shard.Report.Shard, LeaderNodeId: shard.LeaderNodeId})
 	}

@@ -19,5 +19,5 @@ func (c *coordinator) AssignStores(_ context.Context, request *pb.AssignmentRequ
 		IsLive:    l.hasRecentHeartbeat,
 	}
 	nodeIDs, delay := l.workers.Assign(request, stores, time.Now())
-	return &pb.AssignmentResponse{StoreNodeIds: nodeIDs, DelayMilliseconds: uint32(delay.Milliseconds()), Directory: l.getNewerDirectory(request.DirectoryVersion)}, nil
+	return &pb.AssignmentResponse{StoreNodeIds: nodeIDs, DelayMilliseconds: uint32(delay.Milliseconds()), Directory: l.getNewerDirectory(request.DirectoryVersion), History: l.getHistory()}, nil
 }

@@ -99,7 +99,7 @@ func (r *Router) findRoute(ctx context.Context, row []byte) (*route, error) {
 		err := r.Refresh(ctx, row)
 		if cached := r.findCachedRoute(row); cached != nil {
 			return cached, nil
-		} else if errors.Is(err, ErrIncompatibleCluster) {
+		} else if errors.Is(err, ErrIncompatibleCluster) || errors.Is(err, ErrClusterReplaced) {
 			return nil, err
 		}
 		if cause := r.wait(ctx, &backoff); cause != nil {

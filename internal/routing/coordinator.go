@@ -101,11 +101,19 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 	if ctx.Err() != nil {
 		return response, false, ctx.Err()
 	}
+	if r.ctx.Err() != nil {
+		return response, true, context.Cause(r.ctx)
+	}
 	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
 		attemptContext, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 		defer cancel()
 		response, err = method(pb.NewCoordinatorClient(connection), attemptContext, request)
 		return err
 	})
+	if carrier, hasHistory := any(response).(interface{ GetHistory() *pb.History }); hasHistory {
+		if err := r.learnHistory(carrier.GetHistory()); err != nil {
+			return *new(Response), true, err
+		}
+	}
 	return response, isFinal, err
 }

@@ -31,7 +31,7 @@ type Router struct {
 	coordinators     *coordinators
 	timestampWaiters *queue.Queue[timestampWaiter]
 	lastTimestamp    atomic.Uint64
-	restoreTimestamp atomic.Uint64
+	history          knownHistory
 	relays           relaySelector
 	// timestampResults has open, empty channels for timestampWaiter.result. It is not
 	// global, because a channel belongs to the testing/synctest bubble that created it.
@@ -97,9 +97,6 @@ func (r *Router) UpdateDirectory(update *pb.Directory) {
 	r.directory.Store(directory)
 }
 
-// GetRestoreTimestamp returns the greatest restore timestamp in any response so far.
-func (r *Router) GetRestoreTimestamp() uint64 { return r.restoreTimestamp.Load() }
-
 // raiseTimestamp stores timestamp in maximum, if it is greater.
 func raiseTimestamp(maximum *atomic.Uint64, timestamp uint64) {
 	for known := maximum.Load(); known < timestamp; known = maximum.Load() {
@@ -151,7 +148,7 @@ func (r *Router) getStoreClient(nodeID uint64) (*storeClient, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() != nil {
-		return nil, ErrClosed
+		return nil, context.Cause(r.ctx)
 	}
 	if r.stores[address] == nil {
 		connection, err := rpc.Dial(address, r.dialOptions)
@@ -170,7 +167,7 @@ func newBackoff() rpc.Backoff {
 // wait sleeps before a retry, or returns why there is to be none.
 func (r *Router) wait(ctx context.Context, backoff *rpc.Backoff) error {
 	if r.ctx.Err() != nil {
-		return ErrClosed
+		return context.Cause(r.ctx)
 	}
 	return backoff.Wait(ctx)
 }

@@ -138,6 +138,7 @@ func (c *storeClient) runStream(stream *storeStream) error {
 			return err
 		}
 		stream.hasReceived.Store(true)
+		raiseTimestamp(&c.router.history.startTimestamp, batch.HistoryStartTimestamp)
 		c.mutex.Lock()
 		c.lastError = nil
 		for _, response := range batch.Responses {
@@ -149,7 +150,6 @@ func (c *storeClient) runStream(stream *storeStream) error {
 		// The callers that this wakes need the mutex for their next requests.
 		for index, e := range answered {
 			if e != nil {
-				raiseTimestamp(&c.router.restoreTimestamp, batch.Responses[index].RestoreTimestamp)
 				e.finish(batch.Responses[index], nil)
 			}
 		}
@@ -174,7 +174,7 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 			}
 			s.uploadedBytes.Store(int64(max(batch[0].SizeVT(), rpc.MaxBatchBytes)))
 			// Recv reports why a Send failed.
-			if transport.Send(&pb.RequestBatch{Requests: batch}) != nil {
+			if transport.Send(&pb.RequestBatch{Requests: batch, ClusterId: c.router.history.clusterID.Load()}) != nil {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 	// The batcher closes the result of every waiter that was pushed before the router
 	// closed. Selecting on r.ctx would make all callers contend for one channel.
 	if r.ctx.Err() != nil {
-		return 0, ErrClosed
+		return 0, context.Cause(r.ctx)
 	}
 	select {
 	case timestamp, isAllocated := <-waiter.result:
@@ -50,7 +51,7 @@ func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
 			if refusal := r.coordinators.lastRefusal.Load(); refusal != nil && r.ctx.Err() == nil {
 				return 0, *refusal
 			}
-			return 0, ErrClosed
+			return 0, cmp.Or(context.Cause(r.ctx), ErrClosed)
 		}
 		r.timestampResults.Put(waiter.result)
 		return timestamp, nil
@@ -133,6 +134,9 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 	startTime := time.Now()
 	response, err := stream.exchange(r.ctx, relay.connection, request, r.relays.getTimeout())
 	r.relays.recordResult(relay, time.Since(startTime), err)
+	if r.learnHistory(response.GetHistory()) != nil {
+		return nil
+	}
 	r.relays.updateList(response.GetRelayList())
 	return response
 }
@@ -143,6 +147,9 @@ func (r *Router) requestFromOracle(stream *timestampStream, request *pb.Timestam
 		response, err = stream.exchange(r.ctx, connection, request, timeout)
 		return err
 	})
+	if err := r.learnHistory(response.GetHistory()); err != nil {
+		return nil, err
+	}
 	r.relays.updateList(response.GetRelayList())
 	return response, err
 }

@@ -59,7 +59,7 @@ func (r *Router) StartRelayServer(nodeID uint64) *TimestampServer {
 		answerWaiters(waiters, func(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
 			request.RelayListVersion = r.relays.getList().GetVersion()
 			response, err := r.requestFromOracle(&streams[laneIndex], request, oracleTimeout)
-			return &pb.TimestampResponse{First: response.GetFirst(), RelayList: r.relays.getList()}, err
+			return &pb.TimestampResponse{First: response.GetFirst(), History: response.GetHistory(), RelayList: r.relays.getList()}, err
 		})
 	})
 	return s
@@ -75,7 +75,7 @@ func answerWaiters(waiters []*streamWaiter, allocate func(*pb.TimestampRequest) 
 	response, err := allocate(merged)
 	first := response.GetFirst()
 	for _, waiter := range waiters {
-		waiter.response, waiter.err = &pb.TimestampResponse{First: first}, err
+		waiter.response, waiter.err = &pb.TimestampResponse{First: first, History: response.GetHistory()}, err
 		if list := response.GetRelayList(); list.GetVersion() != waiter.request.RelayListVersion {
 			waiter.response.RelayList = list
 		}

@@ -32,7 +32,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		return request.Keys[index%len(request.Keys)].Row
 	})
 	l.readMutex.Unlock()
-	lockFreeTimestamp := max(stable, request.MinTimestamp)
+	lockFreeTimestamp := max(stable, request.MinTimestamp, l.store.router.GetHistoryStart())
 	response := &pb.ReadResponse{Timestamp: request.Timestamp}
 	if response.Timestamp == 0 {
 		response.Timestamp = lockFreeTimestamp

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,6 +88,10 @@ func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.R
 		batch, err := transport.Recv()
 		if err != nil {
 			return err
+		}
+		// The address may have passed from a store of the client's cluster to this one.
+		if batch.ClusterId != 0 && batch.ClusterId != s.GetClusterID() {
+			return fmt.Errorf("requests for cluster %x reached store %q of cluster %x", batch.ClusterId, s.Name, s.GetClusterID())
 		}
 		for requests := range slices.Chunk(batch.Requests, maxChangesPerEntry) {
 			for stream.unansweredCount.Load()+int64(len(requests)) > maxStreamRequests {
@@ -236,7 +241,7 @@ func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.Reque
 		case <-s.responses.Ready():
 			for pending := s.responses.Take(); len(pending) > 0 && err == nil; {
 				count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
-				err = transport.Send(&pb.ResponseBatch{Responses: pending[:count]})
+				err = transport.Send(&pb.ResponseBatch{Responses: pending[:count], HistoryStartTimestamp: s.store.router.GetHistoryStart()})
 				s.releaseResponses(pending[:count])
 				pending = pending[count:]
 				s.unansweredCount.Add(-int64(count))

@@ -444,6 +444,7 @@ type LocateShardsResponse struct {
 	Locations []*ShardLocation       `protobuf:"bytes,1,rep,name=locations,proto3" json:"locations,omitempty"`
 	// Set if the caller's version is not current.
 	Directory     *Directory `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	History       *History   `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +489,13 @@ func (x *LocateShardsResponse) GetLocations() []*ShardLocation {
 func (x *LocateShardsResponse) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *LocateShardsResponse) GetHistory() *History {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -1028,6 +1036,7 @@ type AssignmentResponse struct {
 	DelayMilliseconds uint32 `protobuf:"varint,2,opt,name=delay_milliseconds,json=delayMilliseconds,proto3" json:"delay_milliseconds,omitempty"`
 	// Set if the caller's version is not current.
 	Directory     *Directory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	History       *History   `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1088,13 @@ func (x *AssignmentResponse) GetDelayMilliseconds() uint32 {
 func (x *AssignmentResponse) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *AssignmentResponse) GetHistory() *History {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -1180,6 +1196,50 @@ func (x *AdvanceOracleRequest) GetTimestamp() uint64 {
 	return 0
 }
 
+type StartHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartHistoryRequest) Reset() {
+	*x = StartHistoryRequest{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartHistoryRequest) ProtoMessage() {}
+
+func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartHistoryRequest.ProtoReflect.Descriptor instead.
+func (*StartHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StartHistoryRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type RetireStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1191,7 +1251,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1263,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1276,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -1243,7 +1303,7 @@ type FenceStoresRequest struct {
 
 func (x *FenceStoresRequest) Reset() {
 	*x = FenceStoresRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1315,7 @@ func (x *FenceStoresRequest) String() string {
 func (*FenceStoresRequest) ProtoMessage() {}
 
 func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1328,7 @@ func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
 func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FenceStoresRequest) GetNodeIds() []uint64 {
@@ -1288,7 +1348,7 @@ type FenceStoresResponse struct {
 
 func (x *FenceStoresResponse) Reset() {
 	*x = FenceStoresResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1360,7 @@ func (x *FenceStoresResponse) String() string {
 func (*FenceStoresResponse) ProtoMessage() {}
 
 func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1373,7 @@ func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresResponse.ProtoReflect.Descriptor instead.
 func (*FenceStoresResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FenceStoresResponse) GetTimestamp() uint64 {
@@ -1333,7 +1393,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1405,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1418,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardTerms) GetTerms() map[uint64]uint64 {
@@ -1369,19 +1429,22 @@ func (x *ShardTerms) GetTerms() map[uint64]uint64 {
 }
 
 type ClusterStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Coordinators  []*CoordinatorStatus   `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
-	Stores        []*StoreStatus         `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
-	Shards        []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	SafePoint     uint64                 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	Workers       []*WorkerStatus        `protobuf:"bytes,10,rep,name=workers,proto3" json:"workers,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Coordinators []*CoordinatorStatus   `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Stores       []*StoreStatus         `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	Shards       []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	SafePoint    uint64                 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	Workers      []*WorkerStatus        `protobuf:"bytes,10,rep,name=workers,proto3" json:"workers,omitempty"`
+	History      *History               `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
+	// Stores and workers may not have reported to this leader yet.
+	IsLeaderNew   bool `protobuf:"varint,43,opt,name=is_leader_new,json=isLeaderNew,proto3" json:"is_leader_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1456,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1469,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -1444,6 +1507,20 @@ func (x *ClusterStatus) GetWorkers() []*WorkerStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetIsLeaderNew() bool {
+	if x != nil {
+		return x.IsLeaderNew
+	}
+	return false
+}
+
 type WorkerStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1458,7 +1535,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1547,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1560,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -1540,7 +1617,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1629,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1642,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -1609,7 +1686,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1698,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1711,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -1682,7 +1759,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1771,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1784,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -1740,14 +1817,16 @@ type CoordinatorState struct {
 	// By shard ID, the greatest term in which a replica has asked for votes.
 	ShardTerms map[uint64]uint64 `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Unset in a cluster's first group.
-	Rebuild       *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rebuild *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	// As in History.
+	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1838,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1851,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -1852,6 +1931,13 @@ func (x *CoordinatorState) GetRebuild() *Rebuild {
 	return nil
 }
 
+func (x *CoordinatorState) GetHistoryStartTimestamp() uint64 {
+	if x != nil {
+		return x.HistoryStartTimestamp
+	}
+	return 0
+}
+
 // Rebuild describes a group that replaces one that lost its quorum. It is stored on disk.
 type Rebuild struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1867,7 +1953,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1965,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1978,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -1918,21 +2004,22 @@ func (x *Rebuild) GetIsComplete() bool {
 
 // CoordinatorCommand is an entry of the coordinator's Raft log.
 type CoordinatorCommand struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	TimestampCeiling uint64                 `protobuf:"varint,1,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
-	AllocatesShardId bool                   `protobuf:"varint,2,opt,name=allocates_shard_id,json=allocatesShardId,proto3" json:"allocates_shard_id,omitempty"`
-	Stores           []*StoreRecord         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	FirstShard       *ShardDescriptor       `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
-	Shards           []*ShardDescriptor     `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	ShardTerms       map[uint64]uint64      `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Rebuild          *Rebuild               `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	TimestampCeiling      uint64                 `protobuf:"varint,1,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
+	AllocatesShardId      bool                   `protobuf:"varint,2,opt,name=allocates_shard_id,json=allocatesShardId,proto3" json:"allocates_shard_id,omitempty"`
+	Stores                []*StoreRecord         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	FirstShard            *ShardDescriptor       `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	Shards                []*ShardDescriptor     `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	ShardTerms            map[uint64]uint64      `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Rebuild               *Rebuild               `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	HistoryStartTimestamp uint64                 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2031,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2044,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -2009,6 +2096,13 @@ func (x *CoordinatorCommand) GetRebuild() *Rebuild {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetHistoryStartTimestamp() uint64 {
+	if x != nil {
+		return x.HistoryStartTimestamp
+	}
+	return 0
+}
+
 var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
@@ -2049,10 +2143,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x13LocateShardsRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12+\n" +
-	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\"\x80\x01\n" +
+	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\"\xad\x01\n" +
 	"\x14LocateShardsResponse\x125\n" +
 	"\tlocations\x18\x01 \x03(\v2\x17.cutwater.ShardLocationR\tlocations\x121\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\"4\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12+\n" +
+	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\"4\n" +
 	"\x17AllocateShardIDResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\xd0\x01\n" +
 	"\vShardReport\x12/\n" +
@@ -2109,16 +2204,19 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
 	"\n" +
-	"is_failing\x18\x03 \x01(\bR\tisFailing\"\x9c\x01\n" +
+	"is_failing\x18\x03 \x01(\bR\tisFailing\"\xc9\x01\n" +
 	"\x12AssignmentResponse\x12$\n" +
 	"\x0estore_node_ids\x18\x01 \x03(\x06R\fstoreNodeIds\x12-\n" +
 	"\x12delay_milliseconds\x18\x02 \x01(\rR\x11delayMilliseconds\x121\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\"A\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12+\n" +
+	"\ahistory\x18\x04 \x01(\v2\x11.cutwater.HistoryR\ahistory\"A\n" +
 	"\n" +
 	"PinRequest\x12\x15\n" +
 	"\x06pin_id\x18\x01 \x01(\x06R\x05pinId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"4\n" +
 	"\x14AdvanceOracleRequest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"3\n" +
+	"\x13StartHistoryRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"A\n" +
 	"\x12RetireStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
@@ -2133,7 +2231,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xff\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x02\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -2141,7 +2239,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x120\n" +
 	"\aworkers\x18\n" +
-	" \x03(\v2\x16.cutwater.WorkerStatusR\aworkers\"\xcf\x01\n" +
+	" \x03(\v2\x16.cutwater.WorkerStatusR\aworkers\x12+\n" +
+	"\ahistory\x18* \x01(\v2\x11.cutwater.HistoryR\ahistory\x12\"\n" +
+	"\ris_leader_new\x18+ \x01(\bR\visLeaderNew\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12\x1f\n" +
@@ -2168,7 +2268,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xe6\x04\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x9e\x05\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -2184,7 +2284,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06shards\x18\t \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12K\n" +
 	"\vshard_terms\x18( \x03(\v2*.cutwater.CoordinatorState.ShardTermsEntryR\n" +
 	"shardTerms\x12+\n" +
-	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x1a=\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x126\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"i\n" +
@@ -2195,7 +2296,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\xc8\x03\n" +
+	"isComplete\"\x80\x04\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -2205,10 +2306,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12M\n" +
 	"\vshard_terms\x18( \x03(\v2,.cutwater.CoordinatorCommand.ShardTermsEntryR\n" +
 	"shardTerms\x12+\n" +
-	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x1a=\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x126\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xb6\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf6\x06\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -2217,7 +2319,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tHeartbeat\x12\x1a.cutwater.HeartbeatRequest\x1a\x1b.cutwater.HeartbeatResponse\x12I\n" +
 	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
 	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12@\n" +
-	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12<\n" +
+	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12>\n" +
+	"\fStartHistory\x12\x1d.cutwater.StartHistoryRequest\x1a\x0f.cutwater.Empty\x12<\n" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
 	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x12;\n" +
 	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x125\n" +
@@ -2235,7 +2338,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
@@ -2253,96 +2356,103 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*AssignmentResponse)(nil),      // 13: cutwater.AssignmentResponse
 	(*PinRequest)(nil),              // 14: cutwater.PinRequest
 	(*AdvanceOracleRequest)(nil),    // 15: cutwater.AdvanceOracleRequest
-	(*RetireStoreRequest)(nil),      // 16: cutwater.RetireStoreRequest
-	(*FenceStoresRequest)(nil),      // 17: cutwater.FenceStoresRequest
-	(*FenceStoresResponse)(nil),     // 18: cutwater.FenceStoresResponse
-	(*ShardTerms)(nil),              // 19: cutwater.ShardTerms
-	(*ClusterStatus)(nil),           // 20: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 21: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 22: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 23: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 24: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 25: cutwater.CoordinatorState
-	(*Rebuild)(nil),                 // 26: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 27: cutwater.CoordinatorCommand
-	nil,                             // 28: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 29: cutwater.ShardTerms.TermsEntry
-	nil,                             // 30: cutwater.StoreStatus.EventsEntry
-	nil,                             // 31: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 32: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 33: cutwater.ShardLocation
-	(*ShardDescriptor)(nil),         // 34: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 35: cutwater.Membership
-	(*TimestampRequest)(nil),        // 36: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),       // 37: cutwater.TimestampResponse
+	(*StartHistoryRequest)(nil),     // 16: cutwater.StartHistoryRequest
+	(*RetireStoreRequest)(nil),      // 17: cutwater.RetireStoreRequest
+	(*FenceStoresRequest)(nil),      // 18: cutwater.FenceStoresRequest
+	(*FenceStoresResponse)(nil),     // 19: cutwater.FenceStoresResponse
+	(*ShardTerms)(nil),              // 20: cutwater.ShardTerms
+	(*ClusterStatus)(nil),           // 21: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 22: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 23: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 24: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 25: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 26: cutwater.CoordinatorState
+	(*Rebuild)(nil),                 // 27: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 28: cutwater.CoordinatorCommand
+	nil,                             // 29: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 30: cutwater.ShardTerms.TermsEntry
+	nil,                             // 31: cutwater.StoreStatus.EventsEntry
+	nil,                             // 32: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 33: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 34: cutwater.ShardLocation
+	(*History)(nil),                 // 35: cutwater.History
+	(*ShardDescriptor)(nil),         // 36: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 37: cutwater.Membership
+	(*TimestampRequest)(nil),        // 38: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),       // 39: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	3,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	33, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	34, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	4,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	34, // 4: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	3,  // 5: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	8,  // 6: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	28, // 7: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	2,  // 8: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	4,  // 9: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	34, // 10: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	34, // 11: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	12, // 12: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	2,  // 13: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	4,  // 14: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	29, // 15: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	22, // 16: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	23, // 17: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	24, // 18: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	21, // 19: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	2,  // 20: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	2,  // 21: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 22: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	30, // 23: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	2,  // 24: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	8,  // 25: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	35, // 26: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	4,  // 27: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	34, // 28: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	34, // 29: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	31, // 30: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	26, // 31: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	3,  // 32: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	34, // 33: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	34, // 34: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	32, // 35: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	26, // 36: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	0,  // 37: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	36, // 38: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 39: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	0,  // 40: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	9,  // 41: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	11, // 42: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	14, // 43: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	15, // 44: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	16, // 45: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	17, // 46: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	19, // 47: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	0,  // 48: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,  // 49: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	37, // 50: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	6,  // 51: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	7,  // 52: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	10, // 53: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	13, // 54: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	0,  // 55: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	0,  // 56: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	0,  // 57: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	18, // 58: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	19, // 59: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	20, // 60: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	49, // [49:61] is the sub-list for method output_type
-	37, // [37:49] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	35, // 4: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	36, // 5: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	3,  // 6: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	8,  // 7: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	29, // 8: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	2,  // 9: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	4,  // 10: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	36, // 11: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	36, // 12: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	12, // 13: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	2,  // 14: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	4,  // 15: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	35, // 16: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	30, // 17: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	23, // 18: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	24, // 19: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	25, // 20: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	22, // 21: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	35, // 22: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	2,  // 23: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	2,  // 24: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 25: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	31, // 26: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	2,  // 27: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	8,  // 28: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	37, // 29: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	4,  // 30: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	36, // 31: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	36, // 32: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	32, // 33: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	27, // 34: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	3,  // 35: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	36, // 36: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	36, // 37: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	33, // 38: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	27, // 39: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	0,  // 40: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	38, // 41: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 42: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	0,  // 43: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	9,  // 44: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	11, // 45: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	14, // 46: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	15, // 47: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	16, // 48: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	17, // 49: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	18, // 50: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	20, // 51: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	0,  // 52: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,  // 53: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	39, // 54: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	6,  // 55: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	7,  // 56: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	10, // 57: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	13, // 58: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	0,  // 59: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	0,  // 60: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	0,  // 61: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	0,  // 62: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	19, // 63: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	20, // 64: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	21, // 65: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	53, // [53:66] is the sub-list for method output_type
+	40, // [40:53] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -2360,7 +2470,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Coordinator_AssignStores_FullMethodName       = "/cutwater.Coordinator/AssignStores"
 	Coordinator_PinSnapshot_FullMethodName        = "/cutwater.Coordinator/PinSnapshot"
 	Coordinator_AdvanceOracle_FullMethodName      = "/cutwater.Coordinator/AdvanceOracle"
+	Coordinator_StartHistory_FullMethodName       = "/cutwater.Coordinator/StartHistory"
 	Coordinator_RetireStore_FullMethodName        = "/cutwater.Coordinator/RetireStore"
 	Coordinator_FenceStores_FullMethodName        = "/cutwater.Coordinator/FenceStores"
 	Coordinator_RegisterTerms_FullMethodName      = "/cutwater.Coordinator/RegisterTerms"
@@ -50,6 +51,8 @@ type CoordinatorClient interface {
 	PinSnapshot(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(ctx context.Context, in *AdvanceOracleRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Raises History.start_timestamp to a timestamp that has been allocated.
+	StartHistory(ctx context.Context, in *StartHistoryRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*FenceStoresResponse, error)
 	// Raises the registered terms of shards, and returns them.
@@ -148,6 +151,16 @@ func (c *coordinatorClient) AdvanceOracle(ctx context.Context, in *AdvanceOracle
 	return out, nil
 }
 
+func (c *coordinatorClient) StartHistory(ctx context.Context, in *StartHistoryRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_StartHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -205,6 +218,8 @@ type CoordinatorServer interface {
 	PinSnapshot(context.Context, *PinRequest) (*Empty, error)
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error)
+	// Raises History.start_timestamp to a timestamp that has been allocated.
+	StartHistory(context.Context, *StartHistoryRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
 	FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error)
 	// Raises the registered terms of shards, and returns them.
@@ -243,6 +258,9 @@ func (UnimplementedCoordinatorServer) PinSnapshot(context.Context, *PinRequest) 
 }
 func (UnimplementedCoordinatorServer) AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdvanceOracle not implemented")
+}
+func (UnimplementedCoordinatorServer) StartHistory(context.Context, *StartHistoryRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartHistory not implemented")
 }
 func (UnimplementedCoordinatorServer) RetireStore(context.Context, *RetireStoreRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireStore not implemented")
@@ -410,6 +428,24 @@ func _Coordinator_AdvanceOracle_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_StartHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).StartHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_StartHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).StartHistory(ctx, req.(*StartHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_RetireStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RetireStoreRequest)
 	if err := dec(in); err != nil {
@@ -516,6 +552,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AdvanceOracle",
 			Handler:    _Coordinator_AdvanceOracle_Handler,
+		},
+		{
+			MethodName: "StartHistory",
+			Handler:    _Coordinator_StartHistory_Handler,
 		},
 		{
 			MethodName: "RetireStore",

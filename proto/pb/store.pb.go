@@ -249,8 +249,10 @@ func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
 }
 
 type RequestBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Unless it is zero, a store of another cluster ends the stream.
+	ClusterId     uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,11 +294,20 @@ func (x *RequestBatch) GetRequests() []*Request {
 	return nil
 }
 
+func (x *RequestBatch) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	// The greatest History.start_timestamp that the store knew once the responses were complete.
+	HistoryStartTimestamp uint64 `protobuf:"varint,2,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -334,6 +345,13 @@ func (x *ResponseBatch) GetResponses() []*Response {
 		return x.Responses
 	}
 	return nil
+}
+
+func (x *ResponseBatch) GetHistoryStartTimestamp() uint64 {
+	if x != nil {
+		return x.HistoryStartTimestamp
+	}
+	return 0
 }
 
 type Request struct {
@@ -3296,11 +3314,14 @@ var File_cutwater_store_proto protoreflect.FileDescriptor
 
 const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14cutwater/store.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"=\n" +
+	"\x14cutwater/store.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\\\n" +
 	"\fRequestBatch\x12-\n" +
-	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\"A\n" +
+	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"y\n" +
 	"\rResponseBatch\x120\n" +
-	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\"\xd6\r\n" +
+	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
+	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xd6\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -107,6 +107,7 @@ type TimestampResponse struct {
 	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	// If set, it replaces the sender's list.
 	RelayList     *RelayList `protobuf:"bytes,2,opt,name=relay_list,json=relayList,proto3" json:"relay_list,omitempty"`
+	History       *History   `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +156,70 @@ func (x *TimestampResponse) GetRelayList() *RelayList {
 	return nil
 }
 
+func (x *TimestampResponse) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// History identifies an unbroken sequence of commits. What a process has read or
+// confirmed in one history need not hold in another.
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the stores. Zero while a rebuilt coordinator group has heard from none.
+	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The timestamp of the last restore, recovery of shards or rebuild of the
+	// coordinators, or zero. Within one cluster it only increases.
+	StartTimestamp uint64 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_cutwater_timestamp_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_timestamp_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *History) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *History) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
 // RelayList names the stores through which clients should request timestamps. While
 // it is empty they ask the coordinators.
 type RelayList struct {
@@ -168,7 +233,7 @@ type RelayList struct {
 
 func (x *RelayList) Reset() {
 	*x = RelayList{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[2]
+	mi := &file_cutwater_timestamp_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +245,7 @@ func (x *RelayList) String() string {
 func (*RelayList) ProtoMessage() {}
 
 func (x *RelayList) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[2]
+	mi := &file_cutwater_timestamp_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +258,7 @@ func (x *RelayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
 func (*RelayList) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{2}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayList) GetVersion() uint64 {
@@ -220,7 +285,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[3]
+	mi := &file_cutwater_timestamp_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +297,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[3]
+	mi := &file_cutwater_timestamp_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +310,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -272,11 +337,16 @@ const file_cutwater_timestamp_proto_rawDesc = "" +
 	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12!\n" +
 	"\fclient_count\x18\x03 \x01(\x04R\vclientCount\x12,\n" +
 	"\x12relay_list_version\x18\x04 \x01(\x06R\x10relayListVersion\x12\"\n" +
-	"\rrelay_node_id\x18\x05 \x01(\x06R\vrelayNodeId\"]\n" +
+	"\rrelay_node_id\x18\x05 \x01(\x06R\vrelayNodeId\"\x8a\x01\n" +
 	"\x11TimestampResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x122\n" +
 	"\n" +
-	"relay_list\x18\x02 \x01(\v2\x13.cutwater.RelayListR\trelayList\"N\n" +
+	"relay_list\x18\x02 \x01(\v2\x13.cutwater.RelayListR\trelayList\x12+\n" +
+	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\"Q\n" +
+	"\aHistory\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
+	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\"N\n" +
 	"\tRelayList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12'\n" +
 	"\x06relays\x18\x02 \x03(\v2\x0f.cutwater.RelayR\x06relays\":\n" +
@@ -296,21 +366,23 @@ func file_cutwater_timestamp_proto_rawDescGZIP() []byte {
 	return file_cutwater_timestamp_proto_rawDescData
 }
 
-var file_cutwater_timestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cutwater_timestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cutwater_timestamp_proto_goTypes = []any{
 	(*TimestampRequest)(nil),  // 0: cutwater.TimestampRequest
 	(*TimestampResponse)(nil), // 1: cutwater.TimestampResponse
-	(*RelayList)(nil),         // 2: cutwater.RelayList
-	(*Relay)(nil),             // 3: cutwater.Relay
+	(*History)(nil),           // 2: cutwater.History
+	(*RelayList)(nil),         // 3: cutwater.RelayList
+	(*Relay)(nil),             // 4: cutwater.Relay
 }
 var file_cutwater_timestamp_proto_depIdxs = []int32{
-	2, // 0: cutwater.TimestampResponse.relay_list:type_name -> cutwater.RelayList
-	3, // 1: cutwater.RelayList.relays:type_name -> cutwater.Relay
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: cutwater.TimestampResponse.relay_list:type_name -> cutwater.RelayList
+	2, // 1: cutwater.TimestampResponse.history:type_name -> cutwater.History
+	4, // 2: cutwater.RelayList.relays:type_name -> cutwater.Relay
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_timestamp_proto_init() }
@@ -324,7 +396,7 @@ func file_cutwater_timestamp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_timestamp_proto_rawDesc), len(file_cutwater_timestamp_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
