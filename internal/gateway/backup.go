@@ -6,9 +6,8 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"io"
+	"strconv"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -19,12 +18,6 @@ const (
 	// backupTimeout bounds a request for one chunk.
 	backupTimeout    = time.Minute
 	maxBackupIDBytes = 64
-)
-
-// These constructors fail only for invalid options. Each frame has a checksum.
-var (
-	chunkEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	chunkDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(api.MaxChunkBytes))
 )
 
 func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error) {
@@ -77,10 +70,11 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	header, output := incoming.writer.Header(), &streamWriter{writer: incoming.writer}
 	header.Set("Content-Type", "application/zstd")
 	header.Set(api.HeaderNextCursor, cmp.Or(base64.RawURLEncoding.EncodeToString(nextCursor), api.BackupEnd))
+	header.Set(api.HeaderChunkBytes, strconv.Itoa(len(chunk)))
 	// With the headers, the client can request the next chunk while this one is compressed.
-	// A write fails only if the connection has, and the client then sees a truncated body.
+	// A write fails only if the connection has, and the body then does not decode to that size.
 	if _, err := output.Write(nil); err == nil && len(chunk) > 0 {
-		_, _ = output.Write(chunkEncoder.EncodeAll(chunk, make([]byte, 0, len(chunk)/2)))
+		_, _ = output.Write(api.CompressChunk(chunk))
 	}
 	return nil, nil
 }
@@ -116,7 +110,7 @@ func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (an
 	if err != nil {
 		return nil, err
 	}
-	chunk, err := chunkDecoder.DecodeAll(content, nil)
+	chunk, err := api.DecompressChunk(content)
 	if err != nil {
 		return nil, newInvalidRequestError("request body is not a Zstandard frame of at most %d bytes: %v", api.MaxChunkBytes, err)
 	}

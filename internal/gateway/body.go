@@ -9,6 +9,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/transfer"
 )
 
 const (
@@ -26,10 +29,34 @@ func discardBody(incoming *request) {
 	if incoming.ContentLength <= 0 || incoming.ContentLength > maxDiscardedBodyBytes || incoming.Header.Get("Expect") != "" {
 		return
 	}
-	if http.NewResponseController(incoming.writer).SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
+	if incoming.setReadDeadline(time.Now().Add(discardTimeout)) == nil {
 		// After an error the server closes the connection.
 		_, _ = io.Copy(io.Discard, incoming.Body)
 	}
+}
+
+// assembleBody is transfer.Uploads.AssembleBody with the gateway's timeouts and error codes.
+func (r *request) assembleBody(uploads *transfer.Uploads) (isComplete bool, failure *api.Error) {
+	isComplete, err := uploads.AssembleBody(r.writer, r.Request, newBodyReader(r))
+	code := api.CodeUnavailable
+	switch {
+	case err == nil:
+		return isComplete, nil
+	case errors.Is(err, transfer.ErrInvalidUpload):
+		code = api.CodeInvalidRequest
+	case errors.Is(err, transfer.ErrUploadsFull):
+		code = api.CodeOverloaded
+	}
+	return false, newError(code, "%v", err)
+}
+
+// setReadDeadline bounds the reads of the body. Once the connection has delivered all of
+// it, an expired deadline would cancel the request.
+func (r *request) setReadDeadline(deadline time.Time) error {
+	if _, isDelivered := r.Body.(transfer.AssembledBody); isDelivered || r.ContentLength == 0 {
+		return nil
+	}
+	return http.NewResponseController(r.writer).SetReadDeadline(deadline)
 }
 
 // checkContentEncoding refuses a body that is compressed other than with one of
@@ -46,8 +73,7 @@ func (r *request) checkContentEncoding(accepted ...string) error {
 // bodyReader reads a request body and fails if no byte arrives for idleTimeout.
 // One goroutine may read while another calls Close.
 type bodyReader struct {
-	body       io.Reader
-	controller *http.ResponseController
+	incoming *request
 
 	mutex sync.Mutex
 	// readDone is not nil during a read, and is closed at its end.
@@ -55,27 +81,20 @@ type bodyReader struct {
 	err      error
 }
 
-func newBodyReader(incoming *request) *bodyReader {
-	reader := &bodyReader{body: incoming.Body, controller: http.NewResponseController(incoming.writer)}
-	if incoming.ContentLength == 0 {
-		// Past the end of the body, an expired read deadline would cancel the request.
-		reader.err = io.EOF
-	}
-	return reader
-}
+func newBodyReader(incoming *request) *bodyReader { return &bodyReader{incoming: incoming} }
 
 func (r *bodyReader) Read(buffer []byte) (int, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.err == nil {
-		r.err = r.controller.SetReadDeadline(time.Now().Add(idleTimeout))
+		r.err = r.incoming.setReadDeadline(time.Now().Add(idleTimeout))
 	}
 	if r.err != nil {
 		return 0, r.err
 	}
 	r.readDone = make(chan struct{})
 	r.mutex.Unlock()
-	byteCount, err := r.body.Read(buffer)
+	byteCount, err := r.incoming.Body.Read(buffer)
 	r.mutex.Lock()
 	close(r.readDone)
 	r.readDone = nil
@@ -95,7 +114,7 @@ func (r *bodyReader) Close() error {
 	if readDone == nil {
 		return nil
 	}
-	err := r.controller.SetReadDeadline(time.Now())
+	err := r.incoming.setReadDeadline(time.Now())
 	<-readDone
 	return err
 }

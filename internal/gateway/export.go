@@ -71,9 +71,13 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 		return nil, newError(api.CodeNotFound, "no export file is named %.100q; the files are: %s, and each of them with the extension .parquet",
 			fileName, strings.Join(api.ListExportFiles(), ", "))
 	}
-	options, err := incoming.getReadOptions()
-	if err != nil {
+	options, optionsErr := incoming.getReadOptions()
+	endsWithRowCount, rowCountErr := incoming.getBool("row_count")
+	if err := cmp.Or(optionsErr, rowCountErr); err != nil {
 		return nil, err
+	}
+	if endsWithRowCount && api.GetExportFormat(fileName) != api.FormatJSONLines {
+		return nil, newInvalidRequestError("parameter row_count applies only to JSON Lines; the footer of %s has its number of rows", fileName)
 	}
 	snapshot, release, err := s.openPinnedSnapshot(ctx, options)
 	if err != nil {
@@ -92,6 +96,9 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	// The client opens its other files once the headers tell it the snapshot.
 	if _, err = output.Write(nil); err == nil {
 		rowCount, err = export(ctx, s.index, snapshot, output)
+	}
+	if err == nil && endsWithRowCount {
+		_, err = fmt.Fprintf(output, `{"row_count":%d}`+"\n", rowCount)
 	}
 	if err != nil {
 		s.logger.Warn("export failed", "file", fileName, "snapshot", description.Timestamp, "error", err)

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/transfer"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/security"
@@ -88,7 +89,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	requestContext, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancelRequests(errShuttingDown)
 	policy := accessPolicy{isLoopback: security.IsLoopback(listener.Addr().String())}
-	listener = netutil.LimitListener(listener, maxConnections)
+	listener = netutil.LimitListener(transfer.NewListener(listener), maxConnections)
 	if config.Credentials != nil {
 		listener, policy.tokens = tls.NewListener(listener, config.Credentials.TLS), config.Credentials.Tokens
 	}

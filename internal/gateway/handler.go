@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/transfer"
 	"github.com/cutwater/cutwater/internal/security"
 )
 
@@ -26,7 +27,7 @@ type request struct {
 // is nil, except to declare-lost, which the index may be waiting for. It refuses
 // the requests that a page of another origin makes a browser send.
 func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
-	mux := http.NewServeMux()
+	mux, uploads := http.NewServeMux(), transfer.NewUploads(api.MaxChunkBytes)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
 		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q; /openapi.yaml lists them", incoming.URL.Path))
 	})
@@ -41,7 +42,7 @@ func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy
 			if s == nil && route.path == declareLostPath {
 				s = &service{cluster: cluster}
 			}
-			response, failure := route.serveRequest(s, policy, &request{Request: incoming, writer: writer})
+			response, failure := route.serveRequest(s, policy, uploads, &request{Request: incoming, writer: writer})
 			recordRequest(startTime, failure)
 			switch {
 			case failure != nil:
@@ -69,12 +70,12 @@ func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy
 		} else if err := security.CheckOrigin(incoming); err != nil {
 			writeError(writer, newError(api.CodeForbidden, "%v", err))
 		} else {
-			mux.ServeHTTP(writer, incoming)
+			transfer.ServeResponse(writer, incoming, mux)
 		}
 	})
 }
 
-func (r *route) serveRequest(s *service, policy accessPolicy, incoming *request) (any, *api.Error) {
+func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.Uploads, incoming *request) (any, *api.Error) {
 	if failure := policy.checkScope(incoming, r.scope); failure != nil {
 		return nil, failure
 	}
@@ -89,6 +90,9 @@ func (r *route) serveRequest(s *service, policy accessPolicy, incoming *request)
 	if s == nil {
 		discardBody(incoming)
 		return nil, newError(api.CodeUnavailable, "gateway is starting: the index is not open yet")
+	}
+	if isComplete, failure := incoming.assembleBody(uploads); !isComplete {
+		return nil, failure
 	}
 	if limit := r.concurrency; limit != nil {
 		if limit.waiting != nil && incoming.parameters.Has("indexed_through") {

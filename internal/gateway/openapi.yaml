@@ -230,6 +230,10 @@ paths:
             type: string
             enum: [inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl, pages.jsonl,
               inlink_counts.parquet, inlinks.parquet, clusters.parquet, domains.parquet, pages.parquet]
+        - name: row_count
+          in: query
+          description: End a complete JSON Lines stream with a line that has only `row_count`. Unlike the trailer, it passes every proxy.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/fresh"
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
@@ -254,6 +258,7 @@ paths:
                     - $ref: "#/components/schemas/ClusterRow"
                     - $ref: "#/components/schemas/DomainSummary"
                     - $ref: "#/components/schemas/PageChange"
+                    - {type: object, required: [row_count], properties: {row_count: {type: integer, minimum: 0}}}
                     - $ref: "#/components/schemas/ErrorResponse"
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
@@ -413,6 +418,7 @@ paths:
           description: One Zstandard frame, or nothing.
           headers:
             Cutwater-Next-Cursor: {required: true, description: "The cursor of the rest of the range, or `end`.", schema: {type: string}}
+            Cutwater-Chunk-Bytes: {required: true, description: "The decompressed size. Repeat the request if the body has another.", schema: {type: integer, minimum: 0}}
           content: {application/zstd: {}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}

@@ -224,7 +224,7 @@ func TestWaitingQueriesLeaveSlotsForOthers(t *testing.T) {
 		require.True(t, route.concurrency.waiting.slots.TryAcquire(route.concurrency.waiting.limit))
 		route.handle = func(*service, context.Context, *request) (any, error) { return nil, nil }
 		serve := func(query string) *api.Error {
-			_, failure := route.serveRequest(&service{}, accessPolicy{}, &request{Request: httptest.NewRequest(route.method, route.path+query, nil)})
+			_, failure := route.serveRequest(&service{}, accessPolicy{}, nil, &request{Request: httptest.NewRequest(route.method, route.path+query, nil)})
 			return failure
 		}
 		require.Contains(t, serve("?indexed_through=1").Message, "with indexed_through")

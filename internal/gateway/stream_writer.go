@@ -7,18 +7,24 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/transfer"
 )
 
 // streamWriter sends each write at once and in one piece. It is safe for concurrent use.
 type streamWriter struct {
-	mutex  sync.Mutex
-	writer http.ResponseWriter
-	format api.ExportFormat
+	mutex      sync.Mutex
+	writer     http.ResponseWriter
+	format     api.ExportFormat
+	hasWritten bool
 }
 
 func (w *streamWriter) Write(content []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if !w.hasWritten {
+		w.hasWritten = true
+		transfer.DisableProxyBuffering(w.writer.Header())
+	}
 	// The deadline keeps a client that stops reading from holding the pin forever.
 	controller := http.NewResponseController(w.writer)
 	if err := controller.SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil {

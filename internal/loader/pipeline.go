@@ -13,13 +13,14 @@ import (
 
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/transfer"
 )
 
 const (
-	// A batch is sent once it has batchBytes of lines or maxBatchRecords records,
+	// A batch is sent before it would exceed batchBytes or maxBatchRecords records,
 	// which is as many rejections as the gateway lists, and at the latest after
 	// flushInterval, so that a slow stream stays fresh.
-	batchBytes      = 1 << 20
+	batchBytes      = transfer.MaxPartBytes
 	maxBatchRecords = api.MaxReportedRejections
 	flushInterval   = 50 * time.Millisecond
 	// maxUnsettledBatches bounds how far sending runs ahead of one slow batch.
@@ -147,6 +148,9 @@ func (p *pipeline) run(ctx context.Context, produce func(context.Context) error)
 // addLine adds one JSON line, without its newline, from which the parser dropped
 // droppedLinks links. Like the other add methods, it fails only when ctx ends.
 func (p *pipeline) addLine(ctx context.Context, source recordSource, line []byte, droppedLinks int) error {
+	if err := p.flushIfAbove(ctx, batchBytes-len(line)-len("\n")); err != nil {
+		return err
+	}
 	return p.addRecord(ctx, source.file, fileProgress{RecordCount: 1}, func(batch *ingestBatch) {
 		source.index = batch.recordCount
 		batch.lineSources = append(batch.lineSources, source)
@@ -216,6 +220,16 @@ func (p *pipeline) flushPeriodically(ctx context.Context) {
 			p.flushIfIdle(ctx)
 		}
 	}
+}
+
+// flushIfAbove sends the pending batch if its body has more than maxBodyBytes.
+func (p *pipeline) flushIfAbove(ctx context.Context, maxBodyBytes int) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.pending.body) <= maxBodyBytes {
+		return nil
+	}
+	return p.flushLocked(ctx)
 }
 
 // flushIfIdle sends a partial batch, unless it would wait for room: the batch can

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/cutwater/cutwater/client"
 )
@@ -15,12 +18,28 @@ import (
 const (
 	// HeaderNextCursor holds the cursor of the rest of a range, or BackupEnd.
 	HeaderNextCursor = "Cutwater-Next-Cursor"
+	// HeaderChunkBytes holds the decompressed size of a chunk.
+	HeaderChunkBytes = "Cutwater-Chunk-Bytes"
 	// BackupEnd is the cursor that follows the last chunk of a range.
 	BackupEnd = "end"
 	// MaxChunkBytes bounds a chunk, compressed or not. One has about 2 MiB, plus the
 	// size of its last cell.
 	MaxChunkBytes = 64 << 20
 )
+
+// These constructors fail only for invalid options.
+var (
+	chunkEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	chunkDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxChunkBytes))
+)
+
+// CompressChunk returns chunk as one Zstandard frame with a checksum.
+func CompressChunk(chunk []byte) []byte {
+	return chunkEncoder.EncodeAll(chunk, make([]byte, 0, len(chunk)/2))
+}
+
+// DecompressChunk inverts CompressChunk. It fails if the result exceeds MaxChunkBytes.
+func DecompressChunk(content []byte) ([]byte, error) { return chunkDecoder.DecodeAll(content, nil) }
 
 // BackupResponse starts one pass of a backup, as client.Client.ReadBackupChunk defines them.
 type BackupResponse struct {
@@ -53,8 +72,8 @@ type FinishRestoreRequest struct {
 // BackupChunk is a part of a backup, whose content may still be on its way.
 type BackupChunk struct {
 	NextCursor string
-	// ReadContent returns one Zstandard frame, or nothing. Call it once, or end the
-	// request's context.
+	// ReadContent returns one Zstandard frame, or nothing if the chunk is empty. It fails
+	// with *ConnectionError if the content is damaged. Call it once, or end the request's context.
 	ReadContent func() ([]byte, error)
 }
 
@@ -74,12 +93,23 @@ func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, since, snap
 	}
 	return BackupChunk{NextCursor: response.Header.Get(HeaderNextCursor), ReadContent: func() ([]byte, error) {
 		defer func() { _ = response.Body.Close() }()
-		content, err := io.ReadAll(response.Body)
+		content, err := io.ReadAll(io.LimitReader(response.Body, MaxChunkBytes))
+		if err == nil {
+			err = verifyChunk(content, response.Header.Get(HeaderChunkBytes))
+		}
 		if err != nil {
-			return nil, c.wrapConnectionError(ctx, err)
+			return nil, c.wrapConnectionError(ctx, fmt.Errorf("backup chunk is incomplete: %w", err))
 		}
 		return content, nil
 	}}, nil
+}
+
+func verifyChunk(content []byte, expectedByteCount string) error {
+	chunk, err := DecompressChunk(content)
+	if err == nil && strconv.Itoa(len(chunk)) != expectedByteCount {
+		err = fmt.Errorf("it has %d bytes, but header %s is %.20q", len(chunk), HeaderChunkBytes, expectedByteCount)
+	}
+	return err
 }
 
 // BeginRestore closes an empty cluster to all but the chunks of one backup. It fails

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/transfer"
 	"github.com/cutwater/cutwater/internal/security"
 )
 
@@ -71,7 +72,7 @@ func NewClientWithCredentials(endpoint string, credentials Credentials) (*Client
 	}
 	// A redirect could take the token to a URL in clear text.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	httpClient := &http.Client{Transport: transport, CheckRedirect: refuseRedirect}
+	httpClient := &http.Client{Transport: transfer.NewTransport(transport), CheckRedirect: refuseRedirect}
 	return &Client{endpoint: strings.TrimRight(endpoint, "/"), token: credentials.Token, httpClient: httpClient}, nil
 }
 
@@ -216,10 +217,19 @@ func call[Response any](ctx context.Context, c *Client, method, path string, que
 	}
 	result := new(Response)
 	if err := json.Unmarshal(content, result); err != nil {
+		if isTruncatedJSON(content) {
+			return nil, c.wrapConnectionError(ctx, fmt.Errorf("response of %s ends after %d bytes: %w", path, len(content), io.ErrUnexpectedEOF))
+		}
 		return nil, &Error{StatusCode: response.StatusCode, Code: CodeInternal,
 			Message: fmt.Sprintf("response of %s%s is not the expected JSON: %v", c.endpoint, path, err)}
 	}
 	return result, nil
+}
+
+// isTruncatedJSON reports whether content is a proper prefix of a JSON value.
+func isTruncatedJSON(content []byte) bool {
+	err := json.NewDecoder(bytes.NewReader(content)).Decode(new(json.RawMessage))
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // sendRequest returns a response only if its status is 200.

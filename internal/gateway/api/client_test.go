@@ -32,7 +32,7 @@ func TestNewClientRefusesEndpointWithoutScheme(t *testing.T) {
 }
 
 func TestErrorsAreClassifiedByStatus(t *testing.T) {
-	for statusCode, isRetryable := range map[int]bool{400: false, 409: false, 429: true, 500: false, 502: true, 503: true, 504: false} {
+	for statusCode, isRetryable := range map[int]bool{400: false, 408: true, 409: false, 429: true, 500: false, 502: true, 503: true, 504: true} {
 		err := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Retry-After", "3")
 			http.Error(writer, "page of a proxy", statusCode)

@@ -89,13 +89,18 @@ func (e *ConnectionError) Error() string {
 func (e *ConnectionError) Unwrap() error { return e.Cause }
 
 // IsRetryable reports whether repeating the request that failed with err may
-// succeed: err is a *ConnectionError, or an *Error with status 429, 502 or 503.
-// Every request of the API is safe to repeat.
+// succeed: err is a *ConnectionError, or an *Error with status 429, 502 or 503, or the
+// 408 or 504 of a proxy's timeout. Every request of the API is safe to repeat.
 func IsRetryable(err error) bool {
 	if failure, ok := errors.AsType[*Error](err); ok {
-		return failure.StatusCode == http.StatusTooManyRequests ||
-			failure.StatusCode == http.StatusBadGateway ||
-			failure.StatusCode == http.StatusServiceUnavailable
+		switch failure.StatusCode {
+		case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable:
+			return true
+		case http.StatusRequestTimeout, http.StatusGatewayTimeout:
+			return failure.Code == ""
+		default:
+			return false
+		}
 	}
 	_, ok := errors.AsType[*ConnectionError](err)
 	return ok

@@ -1,0 +1,45 @@
+package transfer
+
+import (
+	"net"
+	"net/http"
+)
+
+// NewListener lets ServeResponse set options on the TCP connections of listener.
+func NewListener(listener net.Listener) net.Listener { return socketListener{listener} }
+
+type socketListener struct{ net.Listener }
+
+func (l socketListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		connection = socketConnection{socket}
+	}
+	return connection, err
+}
+
+// socketConnection exposes its socket in its local address, which alone reaches a
+// handler through the wrappers of TLS and of netutil.LimitListener.
+type socketConnection struct{ *net.TCPConn }
+
+func (c socketConnection) LocalAddr() net.Addr {
+	return socketAddress{c.TCPConn.LocalAddr(), c.TCPConn}
+}
+
+type socketAddress struct {
+	net.Addr
+	socket *net.TCPConn
+}
+
+// serveUnframed runs handler for any HTTP client. In HTTP/1.0, which nginx uses upstream,
+// an orderly close ends a streamed body. So until the response is complete, SO_LINGER is
+// zero: the kernel then resets the connection if the handler aborts or the process dies.
+func serveUnframed(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+	address, isTCP := request.Context().Value(http.LocalAddrContextKey).(socketAddress)
+	resetsOnClose := isTCP && !request.ProtoAtLeast(1, 1) && address.socket.SetLinger(0) == nil
+	handler.ServeHTTP(writer, request)
+	if resetsOnClose && http.NewResponseController(writer).Flush() == nil {
+		// After a failure the client sees a reset, and repeats the request.
+		_ = address.socket.SetLinger(-1)
+	}
+}
