@@ -1,5 +1,5 @@
 // Package backup writes and reads the directory of a backup, which docs/format.md
-// describes. It does not decode the chunks.
+// describes.
 package backup
 
 import (

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -70,25 +71,90 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	}
 	defer os.RemoveAll(stagingDirectory)
 
-	var byteCount atomic.Int64
-	defer connection.stderr.showProgress(func() string { return "exported " + humanize.IBytes(uint64(byteCount.Load())) })()
-	result := &exportResult{OutputDirectory: outputDirectory, RowCounts: map[string]int64{}}
-	var resultMutex sync.Mutex
-	// A retry writes every file again, at a snapshot of its own.
-	result.Snapshot, err = callGateway(ctx, connection, func(ctx context.Context) (api.Snapshot, error) {
-		byteCount.Store(0)
-		return connection.gateway.ExportFiles(ctx, fileNames, options, func(fileName string, stream *api.ExportStream) error {
-			err := writeSyncedFile(filepath.Join(stagingDirectory, fileName), fileio.NewCountingReader(stream, &byteCount))
-			resultMutex.Lock()
-			defer resultMutex.Unlock()
-			result.RowCounts[fileName] = stream.GetRowCount()
-			return err
-		})
-	})
+	run := &exportRun{connection: connection, stagingDirectory: stagingDirectory, fileNames: fileNames, options: options, byteCounts: make([]atomic.Int64, len(fileNames))}
+	defer connection.stderr.showProgress(run.formatProgress)()
+	if connection.timeout > 0 {
+		var cancel context.CancelFunc
+		// The timeout of each call expires first, and names its last error.
+		ctx, cancel = context.WithTimeoutCause(ctx, connection.timeout+maxRetryDelay, fmt.Errorf("timed out after %s", connection.timeout))
+		defer cancel()
+	}
+	result, err := run.writeFiles(ctx)
+	// The pin of the snapshot ends with a failed request. If it is lost, start over at a new one.
+	for hasErrorCode(err, api.CodeSnapshotTooOld) && options.Exact == 0 && run.hasRetried.Swap(false) {
+		result, err = run.writeFiles(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
+	result.OutputDirectory = outputDirectory
 	return result, publishExport(stagingDirectory, directory, fileNames)
+}
+
+// exportRun is one export in progress.
+type exportRun struct {
+	connection       *connection
+	stagingDirectory string
+	fileNames        []string
+	options          api.ReadOptions
+	// byteCounts has the progress of each of fileNames.
+	byteCounts []atomic.Int64
+	hasRetried atomic.Bool
+}
+
+func (r *exportRun) formatProgress() string {
+	var byteCount int64
+	for index := range r.byteCounts {
+		byteCount += r.byteCounts[index].Load()
+	}
+	return "exported " + humanize.IBytes(uint64(byteCount))
+}
+
+// writeFiles stages all files concurrently, at the snapshot of the first one's first
+// response. A failed request is repeated alone: behind a load balancer with a stopped
+// gateway, five in a row may never succeed.
+func (r *exportRun) writeFiles(ctx context.Context) (*exportResult, error) {
+	result, hasSnapshot := &exportResult{RowCounts: map[string]int64{}}, make(chan struct{})
+	openFile := func(ctx context.Context, index int) (*api.ExportStream, error) {
+		if index == 0 && result.Timestamp == 0 {
+			stream, err := r.connection.gateway.OpenExport(ctx, r.fileNames[index], r.options)
+			if err == nil {
+				result.Snapshot = stream.Snapshot
+				close(hasSnapshot)
+			}
+			return stream, err
+		}
+		select {
+		case <-hasSnapshot:
+			return r.connection.gateway.OpenExport(ctx, r.fileNames[index], api.ReadOptions{Exact: result.Timestamp})
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	var resultMutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for index, fileName := range r.fileNames {
+		group.Go(func() error {
+			attemptCount := 0
+			return r.connection.sendRequest(ctx, func(ctx context.Context) error {
+				if attemptCount++; attemptCount > 1 {
+					r.hasRetried.Store(true)
+				}
+				r.byteCounts[index].Store(0)
+				stream, err := openFile(ctx, index)
+				if err != nil {
+					return err
+				}
+				defer stream.Close()
+				err = writeSyncedFile(filepath.Join(r.stagingDirectory, fileName), fileio.NewCountingReader(stream, &r.byteCounts[index]))
+				resultMutex.Lock()
+				defer resultMutex.Unlock()
+				result.RowCounts[fileName] = stream.GetRowCount()
+				return err
+			})
+		})
+	}
+	return result, group.Wait()
 }
 
 // publishExport moves the staged files into directory. It removes the earlier

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// ErrInconsistent reports a backup whose files are intact, but whose link index has
+// tables that disagree.
+var ErrInconsistent = errors.New("the backup is inconsistent")
+
+// CheckContent verifies the checksum of every file and decodes every chunk, parallelism
+// files at a time. Only if all are intact can it fail with ErrInconsistent. It adds its
+// progress to checkedBytes.
+func (r *Reader) CheckContent(ctx context.Context, parallelism int, checkedBytes *atomic.Int64) error {
+	tally := new(linkindex.Tally)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelism)
+	for _, file := range r.Files {
+		group.Go(func() error {
+			return tally.AddRange(func(rows *linkindex.RangeTally) error { return r.checkFile(ctx, file, rows, checkedBytes) })
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	hasNotifications := slices.ContainsFunc(r.Observers, func(observer api.Observer) bool {
+		return observer.Name == linkindex.ObserverName && !observer.IsBackfilling
+	})
+	if err := tally.CheckTotals(hasNotifications); err != nil {
+		return fmt.Errorf("%w: %w", ErrInconsistent, err)
+	}
+	return nil
+}
+
+func (r *Reader) checkFile(ctx context.Context, file File, rows *linkindex.RangeTally, checkedBytes *atomic.Int64) error {
+	var chunkCount int64
+	for content, err := range r.ReadChunks(file) {
+		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		chunkCount++
+		chunk, err := decodeChunk(content)
+		if err != nil {
+			return fmt.Errorf("the backup is damaged: chunk %d of %s: %w", chunkCount, file.Name, err)
+		}
+		tallyChunk(chunk, rows)
+		checkedBytes.Add(int64(len(content)))
+	}
+	if chunkCount != file.ChunkCount {
+		return fmt.Errorf("the backup is damaged: %s has %d chunks, expected %d", file.Name, chunkCount, file.ChunkCount)
+	}
+	return nil
+}
+
+// decodeChunk makes every check that the gateway and the stores make on an import.
+func decodeChunk(content []byte) (*pb.BackupChunk, error) {
+	encoded, err := api.DecompressChunk(content)
+	if err != nil {
+		return nil, err
+	}
+	chunk := &pb.BackupChunk{}
+	return chunk, cmp.Or(chunk.UnmarshalVTUnsafe(encoded), mvcc.ValidateChunk(chunk, nil, mvcc.MaxRow))
+}
+
+func tallyChunk(chunk *pb.BackupChunk, rows *linkindex.RangeTally) {
+	for rowKey, mutations := range mvcc.Batch(chunk.Cells).All() {
+		table, row := splitRowKey(rowKey)
+		for mutation := range mutations.All() {
+			rows.AddCell(table, row, mutation.Column, mutation.Value, mutation.Operation == mvcc.OperationCopy)
+		}
+	}
+	var values mvcc.Vector
+	for rowKey, mutations := range mvcc.Batch(chunk.Counters).All() {
+		table, _ := splitRowKey(rowKey)
+		for mutation := range mutations.All() {
+			values = values[:0].AddEncoded(mutation.Value)
+			rows.AddCounter(table, mutation.Column, values)
+		}
+	}
+	for _, notification := range chunk.Notifications {
+		table, row := splitRowKey(notification.Row)
+		rows.AddNotification(notification.Observer, table, row)
+	}
+}
+
+func splitRowKey(rowKey []byte) (table, row []byte) {
+	table, row, _ = bytes.Cut(rowKey, []byte(":"))
+	return table, row
+}
