@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -158,15 +159,15 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 }
 
 func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) {
-	proposed, isProposer := entry.Attachment.([]*heldLock)
+	proposed, isProposer := entry.Attachment.([]*lockChange)
 	for index, record := range command.Locks {
 		switch err := checkNewLock(a.state, record.StartTimestamp); {
 		case isProposer && err != nil:
 			proposed[index].refusal = err
 		case isProposer:
-			held := proposed[index]
-			a.writer.Locks.Add(held.Lock)
-			a.updateLeader(func(*leader) { held.markApplied() })
+			lock := proposed[index].Lock
+			a.writer.Locks.Add(lock.Lock)
+			a.updateLeader(func(l *leader) { l.concurrency.ApplyLock(lock, time.Now()) })
 		case err == nil:
 			a.writer.Locks.Add(mvcc.NewLock(record))
 		}
@@ -182,7 +183,15 @@ func (a *applier) applyRelease(command *pb.ReleaseCommand) {
 	if slices.ContainsFunc(releases, func(release mvcc.Release) bool { return release.HasReadLocks }) {
 		a.state.MaxReadLockTimestamp = max(a.state.MaxReadLockTimestamp, command.CommitTimestamp)
 	}
-	a.updateLeader(func(l *leader) { l.finishRelease(command, releases) })
+	a.updateLeader(func(l *leader) {
+		l.concurrency.ApplyRelease(command, releases, time.Now())
+		for _, release := range releases {
+			l.addNotifications(release.Notifications)
+			for _, notification := range release.Notifications {
+				l.store.events.recordForObserver(pb.EventNotifiedChanges, notification.Observer, 1)
+			}
+		}
+	})
 }
 
 func (a *applier) applyMaintenance(command *pb.MaintenanceCommand) error {

@@ -43,7 +43,7 @@ func (l *leader) inspect(c call, request *pb.InspectRequest) (*pb.InspectRespons
 
 func (l *leader) listLockEntries(c call) (entries []*pb.InspectedEntry) {
 	l.mutex.Lock()
-	locks := slices.Collect(l.locks.listAll())
+	locks := slices.Collect(l.concurrency.ListLocks())
 	l.mutex.Unlock()
 	for _, held := range locks {
 		inside, _ := held.Partition(c.Start, c.End)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -42,14 +43,14 @@ type leader struct {
 	activeRoundsLeft atomic.Int32
 	// Each of these is set while its background job is running.
 	isAdvancingStable, isRollingUp, isReshaping, isBackfilling atomic.Bool
-	latches                                                    latchTable
+
 	// writeBatchMutex guards no data; see runWrites.
 	writeBatchMutex sync.Mutex
 
 	// readMutex is all that a read at the stable timestamp needs, so it does not wait
 	// while the locks of a large transaction are added or released. It is taken after mutex.
 	readMutex sync.Mutex
-	// stableTimestamp is written with both mutexes held.
+	// stableTimestamp is a copy of that of concurrency, written with both mutexes held.
 	stableTimestamp uint64
 	// stableSums has long sums at stableTimestamp, where they cannot change. A hot
 	// counter has thousands of deltas above its last rollup.
@@ -57,11 +58,11 @@ type leader struct {
 	rollups    map[counterAddress]struct{}
 	load       loadMeter
 
-	mutex         sync.Mutex
-	locks         lockIndex
-	history       commitHistory
-	retryQueues   map[cellHash]*retryQueue
-	notifications map[string]*notificationQueue
+	mutex       sync.Mutex
+	concurrency *concurrency.Manager
+	// isExpiringAdmissions is set while expireAdmissions runs.
+	isExpiringAdmissions bool
+	notifications        map[string]*notificationQueue
 	// observedColumns follows the state together with notifications.
 	observedColumns []*pb.ObservedColumn
 }
@@ -73,20 +74,11 @@ func newLeader(r *replica, term uint64) *leader {
 		hasStable:       make(chan struct{}),
 		reshapeSlot:     make(chan struct{}, 1),
 		stableSums:      map[counterAddress]*pb.Cell{},
-		locks:           newLockIndex(),
-		history:         newCommitHistory(state.MaxTimestamp),
-		retryQueues:     map[cellHash]*retryQueue{},
+		concurrency:     concurrency.NewManager(state, r.writer.Locks, time.Now()),
 		notifications:   map[string]*notificationQueue{},
 		observedColumns: state.ObservedColumns,
 		rollups:         map[counterAddress]struct{}{},
 		load:            newLoadMeter(),
-	}
-	for _, locks := range r.writer.Locks {
-		for _, lock := range locks {
-			held := newHeldLock(lock)
-			l.locks.add(held)
-			held.markApplied()
-		}
 	}
 	l.addNotifications(r.writer.ListNotifications())
 	l.restoreClaims()
@@ -130,9 +122,7 @@ func (l *leader) await(c call, done <-chan struct{}) error {
 		return nil
 	default:
 	}
-	if c.isShared {
-		return errMustWait
-	}
+	c.prepareToWait()
 	timer := time.NewTimer(time.Until(c.deadline))
 	defer timer.Stop()
 	select {

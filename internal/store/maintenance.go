@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/proto/pb"
@@ -10,7 +11,7 @@ func (l *leader) maintain(now time.Time) {
 	state, byteCount := l.replica.state.Load(), l.replica.tree.GetStatus().Total.ByteCount
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.history.rotateIfOld(now)
+	l.concurrency.ForgetOldCommits(now)
 	l.sweepLocks(now)
 	for _, q := range l.notifications {
 		q.expire(now)
@@ -47,17 +48,12 @@ func (l *leader) advanceSafePoint(c call, command *pb.SafePointCommand) error {
 	if err := l.propose(&pb.Command{Effect: &pb.Command_SafePoint{SafePoint: command}}, nil); err != nil {
 		return err
 	}
-	var oldLocks []*heldLock
 	l.mutex.Lock()
-	for held := range l.locks.listAll() {
-		if held.StartTimestamp < command.Fence {
-			oldLocks = append(oldLocks, held)
-		}
-	}
+	locks := slices.Collect(l.concurrency.ListLocks())
 	l.mutex.Unlock()
-	for _, held := range oldLocks {
-		for ; held != nil; held = held.remainder {
-			if err := l.await(c, held.released); err != nil {
+	for _, lock := range locks {
+		for ; lock != nil && lock.StartTimestamp < command.Fence; lock = lock.FindUnreleased() {
+			if err := l.await(c, lock.Released()); err != nil {
 				return err
 			}
 		}

@@ -27,9 +27,7 @@ func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressR
 // [start, end). The caller holds the mutex.
 func (l *leader) computeProgress(column *pb.ObservedColumn, start, end []byte) *pb.ProgressResponse {
 	response := &pb.ProgressResponse{StableTimestamp: l.stableTimestamp, ProcessedTimestamp: l.stableTimestamp, ProcessedExceptQuarantined: l.stableTimestamp}
-	for held := range l.locks.listAll() {
-		response.LockedRowCount += uint64(held.RowCount)
-	}
+	response.LockedRowCount = uint64(l.concurrency.CountLockedRows())
 	if q := l.notifications[column.GetObserver()]; q != nil {
 		q.fillProgress(string(start), string(end), response)
 	}

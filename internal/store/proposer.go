@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -22,20 +23,21 @@ const (
 	maxSharedEntryBytes = 1 << 20
 )
 
-// lockChange is a new lock or a release. With neither held nor release, it only
-// waits for its entry.
+// lockChange is a change on its way into the log. With neither a lock nor a release, it
+// only waits for its entry.
 type lockChange struct {
-	held    *heldLock
-	release *pb.ReleaseCommand
+	concurrency.Change
+	// refusal is set by apply if the lock had no effect.
+	refusal error
 	// onDone is called once the change is applied or has failed, and must not block.
 	onDone func(error)
 }
 
-func (c lockChange) countBytes() int {
-	if c.held == nil {
+func (c *lockChange) countBytes() int {
+	if c.Lock == nil {
 		return 0
 	}
-	return len(c.held.Rows)
+	return len(c.Lock.Rows)
 }
 
 // proposer packs the lock changes of concurrent requests into shared log entries. It
@@ -43,17 +45,17 @@ func (c lockChange) countBytes() int {
 // fsyncs, and grow with the load. Changes in flight together are applied in any order.
 type proposer struct {
 	mutex     sync.Mutex
-	queued    map[*leader][]lockChange
+	queued    map[*leader][]*lockChange
 	isRunning bool
 	// usualLatency is a moving average, and belongs to the running goroutine.
 	usualLatency time.Duration
 }
 
-func (p *proposer) enqueue(l *leader, change lockChange) {
+func (p *proposer) enqueue(l *leader, change *lockChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.queued == nil {
-		p.queued = map[*leader][]lockChange{}
+		p.queued = map[*leader][]*lockChange{}
 	}
 	p.queued[l] = append(p.queued[l], change)
 }
@@ -65,13 +67,13 @@ func (p *proposer) joinEntry(l *leader, onDone func(error)) bool {
 	defer p.mutex.Unlock()
 	changes, isQueued := p.queued[l]
 	if isQueued {
-		p.queued[l] = append(changes, lockChange{onDone: onDone})
+		p.queued[l] = append(changes, &lockChange{onDone: onDone})
 	}
 	return isQueued
 }
 
 // takeRound returns the changes of the next round. If there are none, the caller must stop.
-func (p *proposer) takeRound() (round map[*leader][]lockChange) {
+func (p *proposer) takeRound() (round map[*leader][]*lockChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	round, p.queued, p.isRunning = p.queued, nil, p.queued != nil
@@ -100,7 +102,7 @@ func (s *store) runProposalRounds() {
 
 // runProposalRound waits until all entries are done or timeout has passed. It returns
 // the latency of the first that was done, or timeout.
-func (s *store) runProposalRound(round map[*leader][]lockChange, timeout time.Duration) time.Duration {
+func (s *store) runProposalRound(round map[*leader][]*lockChange, timeout time.Duration) time.Duration {
 	startTime, firstLatency := time.Now(), new(atomic.Int64)
 	// This goroutine counts as one, until every entry has been started.
 	pendingCount, done := new(atomic.Int64), make(chan struct{})
@@ -112,7 +114,7 @@ func (s *store) runProposalRound(round map[*leader][]lockChange, timeout time.Du
 	}
 	for l, changes := range round {
 		for len(changes) > 0 {
-			count := queue.CountPrefix(changes[:min(len(changes), maxChangesPerEntry)], maxSharedEntryBytes, lockChange.countBytes)
+			count := queue.CountPrefix(changes[:min(len(changes), maxChangesPerEntry)], maxSharedEntryBytes, (*lockChange).countBytes)
 			entry := changes[:count]
 			changes = changes[count:]
 			pendingCount.Add(1)
@@ -144,37 +146,37 @@ func (l *leader) confirmWithWrites() error {
 	return nil
 }
 
-// submitChange replicates the change of a call, and returns errSubmitted. The changes
-// of shared calls wait for the startProposals that follows their batch.
-func (l *leader) submitChange(c call, change lockChange) error {
-	if !c.isShared && change.countBytes() > maxSharedLockBytes {
-		l.proposeChanges([]lockChange{change})
-		return errSubmitted
+// submitChange replicates the change of a call. The changes of inline calls wait for the
+// startProposals that follows their batch.
+func (l *leader) submitChange(c call, change *lockChange) {
+	if !c.isInline && change.countBytes() > maxSharedLockBytes {
+		l.proposeChanges([]*lockChange{change})
+		return
 	}
 	l.store.proposer.enqueue(l, change)
-	if !c.isShared {
+	if !c.isInline {
 		l.store.startProposals()
 	}
-	return errSubmitted
 }
 
 // proposeChanges replicates one entry, and calls onDone of each change.
-func (l *leader) proposeChanges(changes []lockChange) {
+func (l *leader) proposeChanges(changes []*lockChange) {
 	command := &pb.LockCommand{}
-	var locks []*heldLock
+	var lockChanges []*lockChange
 	for _, change := range changes {
-		if change.held != nil {
-			locks, command.Locks = append(locks, change.held), append(command.Locks, change.held.GetRecord())
-		} else if change.release != nil {
-			command.Releases = append(command.Releases, change.release)
+		if change.Lock != nil {
+			lockChanges, command.Locks = append(lockChanges, change), append(command.Locks, change.Lock.GetRecord())
+		} else if change.Release != nil {
+			command.Releases = append(command.Releases, change.Release)
 		}
 	}
-	err := l.propose(&pb.Command{Effect: &pb.Command_Locking{Locking: command}}, locks)
+	err := l.propose(&pb.Command{Effect: &pb.Command_Locking{Locking: command}}, lockChanges)
+	l.mutex.Lock()
 	for _, change := range changes {
-		if change.held != nil {
-			change.onDone(cmp.Or(err, change.held.refusal))
-		} else {
-			change.onDone(err)
-		}
+		l.concurrency.FinishChange(change.Change, cmp.Or(err, change.refusal))
+	}
+	l.mutex.Unlock()
+	for _, change := range changes {
+		change.onDone(cmp.Or(err, change.refusal))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -41,18 +42,17 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		if err := c.confirm(); err != nil {
 			return nil, err
 		}
-		// Locks are checked before the engine is read. The other way round, a commit
-		// could apply and unlock between the two.
-		for _, held := range l.listCandidateLocks(c, request, response.Timestamp) {
-			for held = skipReleased(held); held != nil && blocksRead(held.Lock, c, request); held = skipReleased(held) {
+		read := concurrency.Read{Request: request, Start: c.Start, End: c.End, Timestamp: response.Timestamp}
+		l.mutex.Lock()
+		candidates := l.concurrency.ListCandidateLocks(read)
+		l.mutex.Unlock()
+		for _, lock := range candidates {
+			for lock = read.FindBlocker(lock); lock != nil; lock = read.FindBlocker(lock) {
 				if request.MinTimestamp != 0 && lockFreeTimestamp < response.Timestamp {
 					return &pb.ReadResponse{Timestamp: lockFreeTimestamp, IsRestart: true}, nil
 				}
-				if c.isShared {
-					return nil, errMustWait
-				}
 				l.store.events.record(eventLockWait, 1)
-				if err := l.await(c, held.released); err != nil {
+				if err := l.await(c, lock.Released()); err != nil {
 					return nil, err
 				}
 			}
@@ -147,83 +147,9 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 	}
 }
 
-// listCandidateLocks returns the locks that may commit to what the request reads,
-// at or below timestamp. A lock that is applied later commits above timestamp, so
-// a reader waits for these alone, and a hot row cannot starve it.
-func (l *leader) listCandidateLocks(c call, request *pb.ReadRequest, timestamp uint64) []*heldLock {
-	var candidates []*heldLock
-	consider := func(held *heldLock) {
-		if held != nil && held.isApplied && held.Bound < timestamp {
-			candidates = append(candidates, held)
-		}
-	}
-	isCellGet := len(request.Keys) > 0 && !request.IsCounter
-	l.mutex.Lock()
-	if isCellGet {
-		for _, key := range request.Keys {
-			if held := l.locks.byCell.get(hashCell(key.Row, key.Column)); !slices.Contains(candidates, held) {
-				consider(held)
-			}
-		}
-	} else {
-		for held := range l.locks.listAll() {
-			consider(held)
-		}
-	}
-	l.mutex.Unlock()
-	return slices.DeleteFunc(candidates, func(held *heldLock) bool { return !held.Overlaps(c.Start, c.End) })
-}
-
-// skipReleased returns the lock of the rows of held that are still locked, or nil. Most
-// locks of a hot row are released while a reader waits for the first few.
-func skipReleased(held *heldLock) *heldLock {
-	for held != nil {
-		select {
-		case <-held.released:
-			held = held.remainder
-		default:
-			return held
-		}
-	}
-	return nil
-}
-
-// blocksRead reports whether the lock holds a write that the request would read.
-func blocksRead(lock *mvcc.Lock, c call, request *pb.ReadRequest) bool {
-	for row, mutations := range lock.Rows.All() {
-		if bytes.Compare(row, c.Start) < 0 {
-			continue
-		}
-		if bytes.Compare(row, c.End) >= 0 {
-			break
-		}
-		for mutation := range mutations.All() {
-			if readsFamilyOf(request, mutation) && readsColumn(request, row, mutation.Column) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func getReadFamily(request *pb.ReadRequest) mvcc.Family {
 	if request.IsCounter {
 		return mvcc.FamilyCounter
 	}
 	return mvcc.FamilyCell
-}
-
-func readsFamilyOf(request *pb.ReadRequest, mutation mvcc.Mutation) bool {
-	if request.SinceTimestamp != 0 {
-		return mutation.ChangesFamily(mvcc.FamilyCell) || mutation.ChangesFamily(mvcc.FamilyCounter)
-	}
-	return mutation.ChangesFamily(getReadFamily(request))
-}
-
-func readsColumn(request *pb.ReadRequest, row, column []byte) bool {
-	if len(request.Keys) == 0 {
-		return len(request.Column) == 0 || bytes.Equal(column, request.Column)
-	}
-	_, isRead := slices.BinarySearchFunc(request.Keys, &pb.Cell{Row: row, Column: column}, (*pb.Cell).CompareAddress)
-	return isRead
 }

@@ -34,9 +34,8 @@ func (l *leader) readWithinBudget(c call, request *pb.ReadRequest, admittedResto
 		return nil, errPending
 	case err != nil || c.admitResponse(response):
 		return response, err
-	case c.isShared:
-		return nil, errMustWait
 	default:
+		c.prepareToWait()
 		_ = rpc.Sleep(c.ctx, discardDelay)
 		return nil, errPending
 	}

@@ -30,16 +30,16 @@ func checkNotRestoring(state *pb.ShardState) error {
 
 // admitDuringRestore refuses a request whose answer would depend on partly restored
 // rows. It returns the timestamp of a finished restore.
-func admitDuringRestore(c call, state *pb.ShardState) (restoreTimestamp uint64, err error) {
+func admitDuringRestore(c call, state *pb.ShardState) error {
 	if !isRestoring(state) {
-		return state.Restore.GetTimestamp(), nil
+		return nil
 	}
 	prefix := state.Restore.MetadataPrefix
 	readsMetadata := bytes.HasPrefix(c.Start, prefix) && bytes.HasPrefix(c.End, prefix)
 	if (c.GetRead() != nil && !readsMetadata) || c.GetPrewrite() != nil || c.GetBackup() != nil || c.GetObserve() != nil || c.GetProgress().GetObserver() != "" {
-		return 0, checkNotRestoring(state)
+		return checkNotRestoring(state)
 	}
-	return 0, nil
+	return nil
 }
 
 // checkOccupancy returns the restore state and a row with data. In a closed shard the answer is final.
@@ -54,7 +54,7 @@ func (l *leader) checkOccupancy(c call, request *pb.OccupancyRequest) (*pb.Occup
 			return response, nil
 		}
 		l.mutex.Lock()
-		hasLocks := len(l.locks.byTransaction) > 0
+		hasLocks := l.concurrency.CountLockedRows() > 0
 		l.mutex.Unlock()
 		if hasLocks {
 			return nil, errPending

@@ -76,43 +76,58 @@ func (s *store) locateRows(row []byte) []*pb.ShardLocation {
 	return locations
 }
 
-func (l *leader) serve(c call, response *pb.Response) (err error) {
-	l.recordRequest()
-	if freeze := c.GetFreeze(); freeze != nil {
-		if freeze.Step != pb.MergeCommand_FREEZE && freeze.Step != pb.MergeCommand_UNFREEZE {
-			return pb.NewFailure(pb.Failure_INVALID, "merge step %s is not for the right shard", freeze.Step)
-		}
-		return l.proposeMergeStep(freeze.Step, freeze.Intent)
+// isReady reports whether admitCall returns without waiting.
+func (l *leader) isReady() bool {
+	select {
+	case <-l.hasStable:
+		return !l.isFrozen
+	default:
+		return false
 	}
+}
+
+// admitCall waits until the shard may serve a call. It returns the restore state under
+// which the call was admitted.
+func (l *leader) admitCall(c call) (*pb.RestoreState, error) {
+	l.recordRequest()
 	if l.isFrozen {
 		if err := l.await(c, nil); !errors.Is(err, errPending) {
-			return err
+			return nil, err
 		}
 		// The shard may have been merged away without this replica learning of it.
-		return errWrongStore
+		return nil, errWrongStore
 	}
 	// These release locks, and must not depend on the oracle.
-	switch body := c.Body.(type) {
-	case *pb.Request_Decide:
-		response.Decide, err = l.decide(c, body.Decide)
-		return err
-	case *pb.Request_Resolve:
-		return l.releaseSecondaries(c, body.Resolve)
+	if c.GetDecide() != nil || c.GetResolve() != nil {
+		return nil, nil
 	}
 	// Waiting for the first stable timestamp keeps the bounds of new locks, and so
 	// the stable timestamp, from falling below those of the previous leader.
 	if err := l.await(c, l.hasStable); err != nil {
+		return nil, err
+	}
+	state := l.replica.state.Load()
+	return state.Restore, admitDuringRestore(c, state)
+}
+
+func (l *leader) serve(c call, response *pb.Response) error {
+	if freeze := c.GetFreeze(); freeze != nil {
+		if freeze.Step != pb.MergeCommand_FREEZE && freeze.Step != pb.MergeCommand_UNFREEZE {
+			return pb.NewFailure(pb.Failure_INVALID, "merge step %s is not for the right shard", freeze.Step)
+		}
+		l.recordRequest()
+		return l.proposeMergeStep(freeze.Step, freeze.Intent)
+	}
+	restore, err := l.admitCall(c)
+	if err != nil {
 		return err
 	}
-	admitted := l.replica.state.Load()
-	if response.RestoreTimestamp, err = admitDuringRestore(c, admitted); err != nil {
-		return err
+	if restore.GetPhase() == pb.RestoreState_FINISHED {
+		response.RestoreTimestamp = restore.Timestamp
 	}
 	switch body := c.Body.(type) {
 	case *pb.Request_Read:
-		response.Read, err = l.readWithinBudget(c, body.Read, admitted.Restore)
-	case *pb.Request_Prewrite:
-		err = l.prewrite(c, body.Prewrite)
+		response.Read, err = l.readWithinBudget(c, body.Read, restore)
 	case *pb.Request_AwaitRetry:
 		err = l.awaitRetry(c, body.AwaitRetry)
 	case *pb.Request_FinishClaim:

@@ -10,9 +10,8 @@ import (
 // runStableRounds advances the stable timestamp of every shard that the store
 // leads, with one timestamp for the store and at most one probe to each peer.
 //
-// The order is the proof. A transaction that commits at or below the timestamp
-// had all its locks applied before the timestamp was allocated. Leadership is
-// confirmed after that, so each such lock is in the index or has been released.
+// The timestamp is allocated first, then leadership is confirmed, and only then are the
+// locks read: see concurrency.Manager.AdvanceStableTimestamp.
 func (s *store) runStableRounds() {
 	// The Raft event loop must not wait for a leader's mutex.
 	advances := queue.New[stableAdvance]()
@@ -80,13 +79,10 @@ func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for held := range l.locks.listAll() {
-		timestamp = min(timestamp, held.Bound)
-	}
 	if l.stableTimestamp == 0 {
 		close(l.hasStable)
 	}
-	if timestamp = max(timestamp, 1); timestamp > l.stableTimestamp {
+	if timestamp = l.concurrency.AdvanceStableTimestamp(timestamp); timestamp > l.stableTimestamp {
 		l.readMutex.Lock()
 		defer l.readMutex.Unlock()
 		l.stableTimestamp = timestamp

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -35,22 +34,16 @@ const (
 	maxSharedGetCount = 32
 )
 
-var (
-	// errMustWait ends a shared call that would block. It has had no effect, and is
-	// repeated on a goroutine of its own.
-	errMustWait = errors.New("a shared call must not wait")
-	// errSubmitted ends a call that the onDone of its lockChange answers.
-	errSubmitted = errors.New("the call's change has been submitted")
-)
-
 // call is one request being served.
 type call struct {
 	*pb.Request
 	*clientStream
 	// deadline is when a waiting request is answered with errPending.
 	deadline time.Time
-	// isShared is set if other calls wait for this one's goroutine.
-	isShared bool
+	// isInline is set while an operation runs on the goroutine that reads the stream.
+	isInline bool
+	// detach, if set, moves the calls that wait for this one's goroutine to another.
+	detach func()
 	// confirm is leader.confirm. Gets that arrived together share its result.
 	confirm func() error
 }
@@ -122,7 +115,7 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 			continue
 		}
 		switch l := s.store.findLeader(request); {
-		case l != nil && isSmallWrite(request):
+		case l != nil && l.isReady() && isSmallWrite(request):
 			writes[l] = append(writes[l], c)
 		case l != nil && isSmallGet(request):
 			gets[l] = append(gets[l], c)
@@ -141,14 +134,7 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 }
 
 func isSmallWrite(request *pb.Request) bool {
-	switch body := request.Body.(type) {
-	case *pb.Request_Prewrite:
-		return len(body.Prewrite.GetRows()) <= maxSharedPrewriteBytes
-	case *pb.Request_Decide, *pb.Request_Resolve:
-		return true
-	default:
-		return false
-	}
+	return isOperation(request) && len(request.GetPrewrite().GetRows()) <= maxSharedPrewriteBytes
 }
 
 func isSmallGet(request *pb.Request) bool {
@@ -162,8 +148,8 @@ func (l *leader) runWrites(calls []call) {
 	l.writeBatchMutex.Lock()
 	defer l.writeBatchMutex.Unlock()
 	for _, c := range calls {
-		c.isShared = true
-		c.run(l)
+		c.isInline = true
+		l.serveOperation(c)
 	}
 }
 
@@ -172,39 +158,54 @@ func (l *leader) runWrites(calls []call) {
 func (l *leader) runGets(calls []call) {
 	stable := l.getStableTimestamp()
 	confirm := sync.OnceValue(l.confirmWithWrites)
+	ordered := make([]call, 0, len(calls))
 	for _, isAboveStable := range [...]bool{false, true} {
 		for _, c := range calls {
 			if read := c.GetRead(); isAboveStable == (max(read.Timestamp, read.MinTimestamp) > stable) {
-				// A sum above the stable timestamp scans the shard's locks, and would do so again
-				// after errMustWait.
-				if c.isShared, c.confirm = len(calls) > 1, confirm; c.isShared && isAboveStable && read.IsCounter {
-					c.start(l)
-				} else {
-					c.run(l)
-				}
+				c.confirm = confirm
+				ordered = append(ordered, c)
 			}
 		}
+	}
+	l.runInOrder(ordered)
+}
+
+// runInOrder runs calls on one goroutine, until one of them has to wait. The rest then
+// go on in a new one.
+func (l *leader) runInOrder(calls []call) {
+	detach := func() {
+		if rest := calls; len(rest) > 0 {
+			calls = nil
+			rest[0].tasks.Go(func() { l.runInOrder(rest) })
+		}
+	}
+	for len(calls) > 0 {
+		c := calls[0]
+		calls, c.detach = calls[1:], detach
+		c.run(l)
+	}
+}
+
+// prepareToWait must precede a wait, so that it delays no other call.
+func (c call) prepareToWait() {
+	if c.detach != nil {
+		c.detach()
 	}
 }
 
 // start runs the call on a goroutine of its own. l is the result of findLeader.
 func (c call) start(l *leader) {
-	c.isShared = false
-	if c.confirm == nil {
-		c.confirm = l.confirm
-	}
+	c.confirm = l.confirm
 	c.tasks.Go(func() { c.run(l) })
 }
 
 func (c call) run(l *leader) {
-	response := &pb.Response{}
-	switch err := c.store.serve(c, l, response); {
-	case errors.Is(err, errSubmitted):
-	case errors.Is(err, errMustWait):
-		c.start(l)
-	default:
-		c.respond(response, err)
+	if l != nil && isOperation(c.Request) {
+		l.serveOperation(c)
+		return
 	}
+	response := &pb.Response{}
+	c.respond(response, c.store.serve(c, l, response))
 }
 
 // respond answers the call, with a failure if err is not nil. It is called once.

@@ -1,4 +1,4 @@
-package store
+package concurrency
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package store
+package concurrency
 
 import (
 	"hash/maphash"
@@ -24,11 +24,8 @@ type commitHistory struct {
 type historyGeneration struct {
 	timestamps   cellTable[uint64]
 	maxTimestamp uint64
-	startTime    time.Time
-}
-
-func newCommitHistory(lowWaterMark uint64) commitHistory {
-	return commitHistory{lowWaterMark: lowWaterMark, current: historyGeneration{startTime: time.Now()}}
+	// startTime is zero until the first call of rotateIfOld.
+	startTime time.Time
 }
 
 // hashOutcome returns the entry that stands for a transaction's outcome record.
@@ -57,7 +54,7 @@ func (h *commitHistory) findSince(cell cellHash, minTimestamp uint64) uint64 {
 
 func (h *commitHistory) record(timestamp uint64, cells ...cellHash) {
 	if h.current.timestamps.count >= historyGenerationSize {
-		h.rotate(time.Now())
+		h.rotate(time.Time{})
 	}
 	h.current.timestamps.reserve(h.previous.timestamps.count)
 	h.current.timestamps.set(cells, timestamp)
@@ -75,7 +72,9 @@ func (h *commitHistory) recordReadLocks(timestamp uint64, cells []cellHash) {
 }
 
 func (h *commitHistory) rotateIfOld(now time.Time) {
-	if now.Sub(h.current.startTime) >= historyGenerationDuration {
+	if h.current.startTime.IsZero() {
+		h.current.startTime = now
+	} else if now.Sub(h.current.startTime) >= historyGenerationDuration {
 		h.rotate(now)
 	}
 }

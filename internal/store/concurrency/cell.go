@@ -1,0 +1,54 @@
+package concurrency
+
+import (
+	"hash/maphash"
+	"iter"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+)
+
+// cellHash stands for a cell in a leader's memory. The seed is secret and new in
+// each process, so a collision is a 2^-64 accident, and its effect a needless
+// conflict.
+type cellHash uint64
+
+var cellSeed = maphash.MakeSeed()
+
+func hashCell(row, column []byte) cellHash {
+	return cellHash(maphash.Bytes(cellSeed, row) + 0x9e3779b97f4a7c15*maphash.Bytes(cellSeed, column))
+}
+
+// asReadLock returns the entry of the history that stands for the cell's read locks.
+func (c cellHash) asReadLock() cellHash { return ^c }
+
+// lockedCells has the cells that a lock holds exclusively, and those that it shares
+// with other readers.
+type lockedCells struct{ writtenCells, readCells []cellHash }
+
+// listLockedCells yields the mutations of lockedCells with their rows. A row is valid
+// only until the next.
+func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, mvcc.Mutation] {
+	return func(yield func([]byte, mvcc.Mutation) bool) {
+		for row, mutations := range lock.Rows.All() {
+			for mutation := range mutations.All() {
+				if (mutation.WritesCell() || mutation.Operation == mvcc.OperationReadLock) && !yield(row, mutation) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func hashLockedCells(lock *mvcc.Lock) (cells lockedCells) {
+	for row, mutation := range listLockedCells(lock) {
+		list := &cells.writtenCells
+		if mutation.Operation == mvcc.OperationReadLock {
+			list = &cells.readCells
+		}
+		if *list == nil {
+			*list = make([]cellHash, 0, lock.RowCount)
+		}
+		*list = append(*list, hashCell(row, mutation.Column))
+	}
+	return cells
+}

@@ -1,0 +1,48 @@
+package concurrency
+
+import (
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+)
+
+// Lock is a lock record in a manager's index. It enters the index when it is
+// proposed, and so serves as the latch of its cells until it is applied. Its exported
+// methods and its record may be used concurrently with the manager.
+type Lock struct {
+	*mvcc.Lock
+	lockedCells
+	// settled is closed once the lock is applied or withdrawn; released, once it has
+	// left the index.
+	settled, released chan struct{}
+	// remainder, set before released is closed, has the rows that are still locked.
+	remainder *Lock
+
+	isApplied bool
+	// isDecided is set once a release has been proposed.
+	isDecided bool
+	// isBeingChecked is set from TakeOldLocks to FinishCheck.
+	isBeingChecked bool
+	// expiry is renewed only for a primary lock.
+	expiry, nextCheck time.Time
+}
+
+func newLock(record *mvcc.Lock) *Lock {
+	return &Lock{Lock: record, lockedCells: hashLockedCells(record), settled: make(chan struct{}), released: make(chan struct{})}
+}
+
+// Released returns a channel that is closed once some or all rows are released.
+func (l *Lock) Released() <-chan struct{} { return l.released }
+
+// FindUnreleased returns the lock of the rows of l that are still locked, or nil.
+func (l *Lock) FindUnreleased() *Lock {
+	for l != nil {
+		select {
+		case <-l.released:
+			l = l.remainder
+		default:
+			return l
+		}
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package concurrency
+
+import (
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Operation is a request that changes locks. It ends with a step whose action is
+// ActionReply or ActionPropose, or with Abort.
+type Operation interface {
+	// Advance returns the next step. The caller must have carried out the last.
+	Advance(m *Manager, inputs Inputs) Step
+	// Abort ends an operation whose last step could not be carried out. The operation
+	// has then had no effect.
+	Abort(m *Manager)
+}
+
+// Inputs is what the rules need to know of the world. It must be read anew for each step.
+type Inputs struct {
+	Now time.Time
+	// SafePoint is the shard's applied safe point.
+	SafePoint uint64
+	// LastTimestamp is any timestamp that has been allocated. A recent one keeps a new
+	// lock from holding back the stable timestamp.
+	LastTimestamp uint64
+}
+
+// Action is what a Step asks of the caller.
+type Action int
+
+const (
+	// ActionReply answers the request with Err, or else with Outcome.
+	ActionReply Action = iota
+	// ActionPropose replicates Change, passes the result to Manager.FinishChange, and then
+	// answers the request with that error, or else with Outcome.
+	ActionPropose
+	// ActionWait waits until Signal is closed.
+	ActionWait
+	// ActionRead calls Read with the committed versions of the rows [Start, End).
+	ActionRead
+	// ActionCheckHolder sends Manager.BuildCheck to the primary row of Holder, and applies
+	// a final outcome with NewResolve. It may give up at any point.
+	ActionCheckHolder
+)
+
+// Step is the result of Operation.Advance. Only the fields that Action names are set.
+type Step struct {
+	Action     Action
+	Err        error
+	Outcome    *pb.DecideResponse
+	Change     Change
+	Signal     <-chan struct{}
+	Start, End []byte
+	// Read may run concurrently with the manager.
+	Read   func(Versions)
+	Holder *Lock
+}
+
+// Versions is a view of the engine. *mvcc.Reader implements it.
+type Versions interface {
+	GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTimestamp uint64, found bool)
+	GetLatestCommit(family mvcc.Family, row, column []byte) uint64
+}
+
+// Change is a new lock or a release that is to be replicated. Changes that are in flight
+// together may be applied in any order.
+type Change struct {
+	Lock    *Lock
+	Release *pb.ReleaseCommand
+}
+
+// FinishChange reports that a change has been applied, or has failed with err.
+func (m *Manager) FinishChange(change Change, err error) {
+	switch lock := change.Lock; {
+	case lock != nil:
+		if err != nil && !lock.isApplied {
+			m.locks.remove(lock)
+		}
+		if lock.IsPrimary() {
+			m.releaseLatch(lock.StartTimestamp)
+		}
+	case change.Release.GetIsDecision():
+		m.releaseLatch(change.Release.StartTimestamp)
+	}
+}
+
+func newFailureStep(err error) Step           { return Step{Action: ActionReply, Err: err} }
+func newWaitStep(signal <-chan struct{}) Step { return Step{Action: ActionWait, Signal: signal} }

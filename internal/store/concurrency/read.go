@@ -1,0 +1,84 @@
+package concurrency
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Read is a get or a scan of the rows [Start, End) above the stable timestamp. It must
+// wait for the locks that block it before it opens the engine. The other way round, a
+// commit could apply and unlock between the two.
+type Read struct {
+	Request    *pb.ReadRequest
+	Start, End []byte
+	Timestamp  uint64
+}
+
+// ListCandidateLocks returns the locks that may block read. A lock that is applied later
+// commits above the read's timestamp, so a reader waits for these alone, and a hot row
+// cannot starve it.
+func (m *Manager) ListCandidateLocks(read Read) (candidates []*Lock) {
+	consider := func(lock *Lock) {
+		if lock != nil && lock.isApplied && lock.Bound < read.Timestamp {
+			candidates = append(candidates, lock)
+		}
+	}
+	if len(read.Request.Keys) == 0 || read.Request.IsCounter {
+		for lock := range m.locks.listAll() {
+			consider(lock)
+		}
+		return candidates
+	}
+	for _, key := range read.Request.Keys {
+		if lock := m.locks.byCell.get(hashCell(key.Row, key.Column)); !slices.Contains(candidates, lock) {
+			consider(lock)
+		}
+	}
+	return candidates
+}
+
+// FindBlocker returns what is left of candidate if that holds a write that the read would
+// see, and otherwise nil. It needs no manager.
+func (r Read) FindBlocker(candidate *Lock) *Lock {
+	lock := candidate.FindUnreleased()
+	if lock == nil || !lock.Overlaps(r.Start, r.End) {
+		return nil
+	}
+	for row, mutations := range lock.Rows.All() {
+		if bytes.Compare(row, r.Start) < 0 {
+			continue
+		}
+		if bytes.Compare(row, r.End) >= 0 {
+			break
+		}
+		for mutation := range mutations.All() {
+			if r.includesFamilyOf(mutation) && r.includesColumn(row, mutation.Column) {
+				return lock
+			}
+		}
+	}
+	return nil
+}
+
+func (r Read) includesFamilyOf(mutation mvcc.Mutation) bool {
+	isCell, isCounter := mutation.ChangesFamily(mvcc.FamilyCell), mutation.ChangesFamily(mvcc.FamilyCounter)
+	switch {
+	case r.Request.SinceTimestamp != 0:
+		return isCell || isCounter
+	case r.Request.IsCounter:
+		return isCounter
+	default:
+		return isCell
+	}
+}
+
+func (r Read) includesColumn(row, column []byte) bool {
+	if len(r.Request.Keys) == 0 {
+		return len(r.Request.Column) == 0 || bytes.Equal(column, r.Request.Column)
+	}
+	_, isRead := slices.BinarySearchFunc(r.Request.Keys, &pb.Cell{Row: row, Column: column}, (*pb.Cell).CompareAddress)
+	return isRead
+}

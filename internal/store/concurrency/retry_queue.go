@@ -1,0 +1,125 @@
+package concurrency
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// An admitted retry has twice the time of its last attempt to lock the cell, within
+// these bounds.
+const (
+	minAdmissionTimeout = 10 * time.Millisecond
+	maxAdmissionTimeout = 100 * time.Millisecond
+)
+
+// AdmissionCheckInterval is the time between two calls of ExpireAdmissions.
+const AdmissionCheckInterval = minAdmissionTimeout / 2
+
+// retryQueue holds the transactions that lost a conflict on one cell. It admits one
+// each time a lock on the cell is decided, so that they do not all race again and the
+// cell is never idle. It only paces retries: no safety property depends on it.
+type retryQueue struct {
+	// retries is sorted by first start timestamp.
+	retries []*Retry
+	// admittedCount is the size of the last admission. Retries need not write the cell
+	// again, so it doubles when the cell is unlocked at the deadline, and after a read lock.
+	admittedCount int
+	deadline      time.Time
+}
+
+func (q *retryQueue) getDoubledCount() int { return max(2*q.admittedCount, 1) }
+
+// Retry is a transaction that waits to run again.
+type Retry struct {
+	request  *pb.AwaitRetryRequest
+	queue    *retryQueue
+	admitted chan struct{}
+}
+
+// Admitted returns a channel that is closed when the transaction should run again.
+func (r *Retry) Admitted() <-chan struct{} { return r.admitted }
+
+// EnqueueRetry queues a transaction that lost a conflict on a cell of row.
+func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now time.Time) *Retry {
+	cell := hashCell(row, request.Column)
+	q, exists := m.retryQueues[cell]
+	if !exists {
+		q = &retryQueue{deadline: now.Add(maxAdmissionTimeout)}
+		m.retryQueues[cell] = q
+	}
+	retry := &Retry{request: request, queue: q, admitted: make(chan struct{})}
+	index, _ := slices.BinarySearchFunc(q.retries, retry, func(first, second *Retry) int {
+		return cmp.Compare(first.request.FirstStartTimestamp, second.request.FirstStartTimestamp)
+	})
+	q.retries = slices.Insert(q.retries, index, retry)
+	if !exists && !m.hasUndecidedLock(cell) {
+		m.admitFromQueue(cell, 1, now)
+	}
+	return retry
+}
+
+// CancelRetry removes a retry from its queue, unless it has been admitted.
+func (m *Manager) CancelRetry(retry *Retry) (isAdmitted bool) {
+	index := slices.Index(retry.queue.retries, retry)
+	if index >= 0 {
+		retry.queue.retries = slices.Delete(retry.queue.retries, index, index+1)
+	}
+	return index < 0
+}
+
+// ExpireAdmissions admits more retries where the last ones have not locked their cell in
+// time. It reports whether any queue remains.
+func (m *Manager) ExpireAdmissions(now time.Time) (hasQueues bool) {
+	for cell, q := range m.retryQueues {
+		switch {
+		case now.Before(q.deadline):
+		case m.hasUndecidedLock(cell):
+			q.deadline = now.Add(maxAdmissionTimeout)
+		default:
+			m.admitFromQueue(cell, q.getDoubledCount(), now)
+		}
+	}
+	return len(m.retryQueues) > 0
+}
+
+func (m *Manager) hasUndecidedLock(cell cellHash) bool {
+	holder := m.locks.findHolder(lockedCells{writtenCells: []cellHash{cell}})
+	return holder != nil && !holder.isDecided
+}
+
+// admitRetries is called before lock is marked as decided. A retry that begins now
+// starts above its commit timestamp, and gets a timestamp while the decision replicates.
+func (m *Manager) admitRetries(lock *Lock, now time.Time) {
+	if lock.isDecided || len(m.retryQueues) == 0 {
+		return
+	}
+	for _, cell := range lock.writtenCells {
+		if m.retryQueues[cell] != nil {
+			m.admitFromQueue(cell, 1, now)
+		}
+	}
+	for _, cell := range lock.readCells {
+		if q := m.retryQueues[cell]; q != nil {
+			m.admitFromQueue(cell, q.getDoubledCount(), now)
+		}
+	}
+}
+
+// admitFromQueue admits up to count retries, or removes a queue that has none.
+func (m *Manager) admitFromQueue(cell cellHash, count int, now time.Time) {
+	q := m.retryQueues[cell]
+	if len(q.retries) == 0 {
+		delete(m.retryQueues, cell)
+		return
+	}
+	attemptDuration := time.Duration(q.retries[0].request.AttemptMicroseconds) * time.Microsecond
+	q.deadline = now.Add(min(max(2*attemptDuration, minAdmissionTimeout), maxAdmissionTimeout))
+	q.admittedCount = min(count, len(q.retries))
+	for _, retry := range q.retries[:q.admittedCount] {
+		close(retry.admitted)
+	}
+	q.retries = slices.Delete(q.retries, 0, q.admittedCount)
+}
