@@ -68,7 +68,7 @@ func TestParseLineRejects(t *testing.T) {
 		{linePrefix + `"Links":[]}`, crawl.ReasonMissingField, "found none"},
 		{linePrefix + `"links":null,"deleted":false}`, crawl.ReasonMissingField, "found none"},
 		{linePrefix + `"links":[{"href":"/a"}]}`, crawl.ReasonMissingField, "links[].url"},
-		{linePrefix + `"links":[],"deleted":true}`, crawl.ReasonConflictingFields, "found 2"},
+		{linePrefix + `"links":["mailto:a"],"deleted":true}`, crawl.ReasonConflictingFields, "found 2"},
 		{linePrefix + `"html":"","redirect_to":"/a"}`, crawl.ReasonConflictingFields, "found 2"},
 		{linePrefix + `"links":["a"],"links":[]}`, crawl.ReasonConflictingFields, "twice"},
 		{linePrefix + `"links":"a"}`, crawl.ReasonInvalidField, `"links" has type string, expected array`},
@@ -80,7 +80,14 @@ func TestParseLineRejects(t *testing.T) {
 		{linePrefix + `"links":[],"content_hash":"` + strings.Repeat("a", 257) + `"}`, crawl.ReasonContentHashTooLong, "257"},
 		{`{"url":"example.com/a"}`, crawl.ReasonInvalidURL, "absolute URL"},
 		{`{"url":"https://example.com/` + strings.Repeat("a", 4096) + `"}`, crawl.ReasonURLTooLong, "4096"},
-		{formatTimeLine(`1798761600`), crawl.ReasonInvalidField, "fetched_at"},
+		{linePrefix + `"deleted":2}`, crawl.ReasonInvalidField, `"deleted" has type number`},
+		{linePrefix + `"links":[],"content_hash":123.0}`, crawl.ReasonInvalidField, "dtype=False"},
+		{linePrefix + `"links":[{"url":"a","nofollow":"yes"}]}`, crawl.ReasonInvalidField, "links[].nofollow"},
+		{formatTimeLine(`true`), crawl.ReasonInvalidField, "fetched_at"},
+		{formatTimeLine(`20260304`), crawl.ReasonInvalidTime, "20260304 is not a Unix time"},
+		{formatTimeLine(`20260304100000`), crawl.ReasonInvalidTime, "Unix time"},
+		{formatTimeLine(`1e999999999`), crawl.ReasonInvalidTime, "Unix time"},
+		{formatTimeLine(`"2016-12-31T12:00:60Z"`), crawl.ReasonInvalidTime, "RFC 3339"},
 		{formatTimeLine(`"2027-01-01T00:00:00"`), crawl.ReasonInvalidTime, "time zone"},
 		{formatTimeLine(`"2027-01-02T00:00:01Z"`), crawl.ReasonFutureTime, "24 hours"},
 		{formatTimeLine(`"0001-01-01T00:00:00Z"`), crawl.ReasonTimeOutOfRange, "1677"},
@@ -136,7 +143,7 @@ func FuzzParseLine(f *testing.F) {
 			require.NotEqual(t, crawl.ReasonUnknown, crawl.GetReason(err))
 			return
 		}
-		require.True(t, json.Valid(line))
+		require.True(t, json.Valid(bytes.ReplaceAll(line, []byte("NaN"), []byte("null"))))
 		requireRoundTrip(t, change)
 	})
 }

@@ -1,6 +1,8 @@
 package jsonl
 
 import (
+	"cmp"
+	"strings"
 	"unsafe"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -12,10 +14,14 @@ func (p *Parser) decodeLinks() error {
 	p.builder.Reset(p.url)
 	base := urlnorm.NewBase(p.url, nil)
 	return p.scanner.readList(']', func() (err error) {
+		p.hasLinkItem = true
 		var link crawl.Link
 		switch p.scanner.peekByte() {
 		case '"':
 			link.URL, err = p.decodeString("links[]")
+			if isEmbeddedJSON(link.URL, "{") && strings.Contains(link.URL, `"url"`) {
+				link, err = decodeEmbeddedJSON(p, link.URL, p.decodeLinkObject)
+			}
 		case '{':
 			link, err = p.decodeLinkObject()
 		default:
@@ -28,10 +34,12 @@ func (p *Parser) decodeLinks() error {
 	})
 }
 
-// decodeLinkObject returns a link whose URL is not resolved yet.
+// decodeLinkObject returns a link whose URL is not resolved yet. "text" and "nofollow"
+// are the fields of Scrapy's Link class.
 func (p *Parser) decodeLinkObject() (crawl.Link, error) {
 	var link crawl.Link
-	hasURL := false
+	var text string
+	var hasURL, isNofollow bool
 	err := p.scanner.readList('}', func() error {
 		name, err := p.readLinkFieldName()
 		if err != nil {
@@ -48,6 +56,10 @@ func (p *Parser) decodeLinkObject() (crawl.Link, error) {
 			link.Anchor, err = p.decodeString("links[].anchor")
 		case "rel":
 			link.Rel, err = p.decodeRel()
+		case "text":
+			text, err = p.decodeString("links[].text")
+		case "nofollow":
+			isNofollow, err = p.decodeBool("links[].nofollow")
 		default:
 			err = p.scanner.skipValue()
 		}
@@ -56,6 +68,10 @@ func (p *Parser) decodeLinkObject() (crawl.Link, error) {
 	if err == nil && !hasURL {
 		// Dropping the item instead would let a misspelt field erase every link.
 		err = crawl.NewRejection(crawl.ReasonMissingField, `required field "links[].url" is missing`)
+	}
+	link.Anchor = cmp.Or(link.Anchor, text)
+	if isNofollow {
+		link.Rel |= crawl.RelNofollow
 	}
 	return link, err
 }
@@ -82,6 +98,9 @@ func (p *Parser) decodeRel() (crawl.Rel, error) {
 	}
 	if p.scanner.peekByte() != '[' {
 		names, err := p.decodeString("links[].rel")
+		if isEmbeddedJSON(names, "[") {
+			return decodeEmbeddedJSON(p, names, p.decodeRel)
+		}
 		return crawl.ParseRel(names), err
 	}
 	var rel crawl.Rel
@@ -91,13 +110,4 @@ func (p *Parser) decodeRel() (crawl.Rel, error) {
 		return err
 	})
 	return rel, err
-}
-
-// decodeString returns a string that may alias the line.
-func (p *Parser) decodeString(fieldName string) (string, error) {
-	if p.scanner.peekByte() != '"' {
-		return "", p.rejectType(fieldName, "string")
-	}
-	value, err := p.scanner.readString()
-	return unsafe.String(unsafe.SliceData(value), len(value)), err
 }

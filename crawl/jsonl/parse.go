@@ -58,6 +58,10 @@ type lineFields struct {
 	contentHash string
 	redirectTo  string
 	html        []byte
+	// isUnixTime says that fetchedAt is a JSON number.
+	isUnixTime bool
+	// hasLinkItem says that "links" is not empty, even if all its items are dropped.
+	hasLinkItem bool
 	// deferredLinks is the value of a "links" field that precedes "url".
 	deferredLinks []byte
 }
@@ -125,49 +129,50 @@ func describeSyntaxError(line []byte, decodeError error) error {
 	return crawl.NewRejection(crawl.ReasonInvalidJSON, "invalid JSON: %w", decodeError)
 }
 
-// decodeField treats a null value, and a false one, as an absent field.
+// decodeField treats false, null and NaN, which is how Python writes a missing value of
+// a data frame, as an absent field.
 func (p *Parser) decodeField() error {
 	name, err := p.scanner.readFieldName()
 	if err != nil {
 		return err
 	}
-	field, actualType := fieldsByName[string(name)], jx.Raw(p.scanner.unread).Type()
-	if field == 0 || actualType == jx.Null {
+	if p.scanner.peekByte() == 'N' && p.scanner.skipText("NaN") {
+		return nil
+	}
+	field, valueType := fieldsByName[string(name)], jx.Raw(p.scanner.unread).Type()
+	if field == 0 || valueType == jx.Null {
 		return p.scanner.skipValue()
 	}
 	if p.fields&field != 0 {
 		return crawl.NewRejection(crawl.ReasonConflictingFields, "field %q occurs twice", name)
 	}
-	expectedType := jx.String
-	switch field {
-	case fieldLinks:
-		expectedType = jx.Array
-	case fieldDeleted, fieldTruncated:
-		expectedType = jx.Bool
-	}
-	if actualType != expectedType {
-		return p.rejectType(string(name), expectedType.String())
-	}
-	isPresent := p.scanner.peekByte() != 'f'
+	isPresent := true
 	switch field {
 	case fieldURL:
 		err = p.decodePageURL()
 	case fieldFetchedAt:
-		p.fetchedAt, err = p.decodeString("fetched_at")
+		err = p.decodeFetchTime(valueType)
 	case fieldContentHash:
-		p.contentHash, err = p.decodeString("content_hash")
+		if p.contentHash, err = p.decodeString("content_hash"); valueType == jx.Number {
+			// The digits are not the hash: leading zeros and precision are lost.
+			err = crawl.NewRejection(crawl.ReasonInvalidField, `field "content_hash" has type number, expected string; pandas keeps it with read_json(dtype=False)`)
+		}
 	case fieldRedirectTo:
 		p.redirectTo, err = p.decodeString("redirect_to")
 	case fieldHTML:
-		p.html, err = p.scanner.readString()
+		p.html, err = p.decodeBytes("html")
 	case fieldLinks:
-		if p.fields&fieldURL != 0 {
+		if valueType != jx.Array {
+			err = p.rejectType("links", "array")
+		} else if p.fields&fieldURL != 0 {
 			err = p.decodeLinks()
 		} else {
 			p.deferredLinks, err = p.scanner.readRaw()
 		}
-	default:
-		err = p.scanner.skipValue()
+	case fieldDeleted:
+		isPresent, err = p.decodeBool("deleted")
+	case fieldTruncated:
+		isPresent, err = p.decodeBool("truncated")
 	}
 	if isPresent {
 		p.fields |= field
@@ -175,14 +180,14 @@ func (p *Parser) decodeField() error {
 	return err
 }
 
-// rejectType returns the error for a next value that is not of expectedType.
-func (p *Parser) rejectType(fieldName, expectedType string) error {
-	value, err := p.scanner.readRaw()
-	if err != nil {
+func (p *Parser) decodeFetchTime(valueType jx.Type) (err error) {
+	if p.isUnixTime = valueType == jx.Number; !p.isUnixTime {
+		p.fetchedAt, err = p.decodeString("fetched_at")
 		return err
 	}
-	return crawl.NewRejection(crawl.ReasonInvalidField,
-		"field %q has type %s, expected %s", fieldName, value.Type(), expectedType)
+	number, err := p.scanner.readRaw()
+	p.fetchedAt = string(number)
+	return err
 }
 
 func (p *Parser) decodePageURL() error {
@@ -198,10 +203,14 @@ func (p *Parser) decodePageURL() error {
 
 func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, error) {
 	var stats crawl.LinkStats
+	if !p.hasLinkItem && p.fields&kindFields != fieldLinks {
+		// A table has a list in every row, also in those of deletions and redirects.
+		p.fields &^= fieldLinks
+	}
 	if err := p.validateFields(); err != nil {
 		return crawl.Change{}, stats, err
 	}
-	fetchedAt, err := parseFetchTime(p.fetchedAt, now)
+	fetchedAt, err := p.parseFetchTime(now)
 	if err != nil {
 		return crawl.Change{}, stats, err
 	}
@@ -221,8 +230,11 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 	default:
 		stats = p.builder.BuildInPlace(&change)
 	}
-	change.ContentHash = cmp.Or(p.contentHash, change.ContentHash)
-	change.Truncated = change.Truncated || p.fields&fieldTruncated != 0
+	// A refresh in the HTML makes the page a redirect.
+	if change.Kind == crawl.KindLive {
+		change.ContentHash = cmp.Or(p.contentHash, change.ContentHash)
+		change.Truncated = change.Truncated || p.fields&fieldTruncated != 0
+	}
 	return change, stats, nil
 }
 
@@ -247,16 +259,14 @@ func (p *Parser) validateFields() error {
 	return nil
 }
 
-// parseFetchTime also accepts the lower-case letters and the space separator
-// that RFC 3339 allows and time.Parse does not, and the offset without a colon
-// that strftime writes.
-func parseFetchTime(text string, now time.Time) (time.Time, error) {
-	canonicalText := strings.Replace(strings.ToUpper(text), " ", "T", 1)
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700"} {
-		if fetchedAt, err := time.Parse(layout, canonicalText); err == nil {
-			return fetchedAt.UTC(), crawl.ValidateFetchTime(fetchedAt, now)
-		}
+func (p *Parser) parseFetchTime(now time.Time) (time.Time, error) {
+	parseTime := parseTimeText
+	if p.isUnixTime {
+		parseTime = parseUnixTime
 	}
-	return time.Time{}, crawl.NewRejection(crawl.ReasonInvalidTime,
-		"fetched_at %.60q is not an RFC 3339 time with a time zone, such as 2027-01-01T00:00:00Z", text)
+	fetchedAt, err := parseTime(p.fetchedAt)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return fetchedAt.UTC(), crawl.ValidateFetchTime(fetchedAt, now)
 }

@@ -15,6 +15,8 @@ const byteOrderMark = "\xEF\xBB\xBF"
 type LineReader struct {
 	reader     *bufio.Reader
 	lineNumber int64
+	// continuationCount is the number of lines that were joined to the last one returned.
+	continuationCount int64
 }
 
 // NewLineReader returns a LineReader for reader, whose buffer it uses if reader
@@ -25,16 +27,54 @@ func NewLineReader(reader io.Reader) *LineReader {
 
 // GetLineNumber returns the 1-based number of the line that the last ReadLine
 // call returned or failed on. Blank lines count.
-func (r *LineReader) GetLineNumber() int64 { return r.lineNumber }
+func (r *LineReader) GetLineNumber() int64 { return r.lineNumber - r.continuationCount }
 
 // ReadLine returns the next line that is not blank, without surrounding
 // whitespace or a byte order mark. The line is valid until the next call. The
-// last line needs no terminator; after it, the error is io.EOF.
+// last line needs no terminator; after it, the error is io.EOF. An indented object,
+// as jq writes it without -c, is returned as one line.
 //
 // For a line longer than crawl.MaxRecordBytes, of which it buffers no more than
 // that, the error is a *crawl.RejectionError and the next call reads the next
 // line. Any other error is the stream's, and the partial line is discarded.
 func (r *LineReader) ReadLine() ([]byte, error) {
+	r.continuationCount = 0
+	line, err := r.readPhysicalLine()
+	if string(line) == "{" {
+		return r.readIndentedObject()
+	}
+	return line, err
+}
+
+// readIndentedObject reads what follows a line of "{". It stops before a line that is
+// neither indented nor the closing brace, so an incomplete object costs no other record.
+func (r *LineReader) readIndentedObject() ([]byte, error) {
+	defer func(firstLineNumber int64) { r.continuationCount = r.lineNumber - firstLineNumber }(r.lineNumber)
+	object, byteCount := []byte("{"), int64(1)
+	for isClosed := false; !isClosed; {
+		next, err := r.reader.Peek(1)
+		var line []byte
+		if err == nil && bytes.ContainsAny(next, " \t}") {
+			isClosed = next[0] == '}'
+			line, err = r.readPhysicalLine()
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		} else if line == nil {
+			break
+		}
+		if byteCount += int64(1 + len(line)); byteCount <= crawl.MaxRecordBytes {
+			// A tab is invalid inside a string, as the line break was.
+			object = append(append(object, '\t'), line...)
+		}
+	}
+	if byteCount > crawl.MaxRecordBytes {
+		return nil, newLineLengthRejection(byteCount)
+	}
+	return object, nil
+}
+
+func (r *LineReader) readPhysicalLine() ([]byte, error) {
 	for {
 		r.lineNumber++
 		line, err := r.reader.ReadSlice('\n')
@@ -44,8 +84,9 @@ func (r *LineReader) ReadLine() ([]byte, error) {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
-		// Concatenated files have a byte order mark on later lines too.
-		line = bytes.Trim(bytes.TrimPrefix(line, []byte(byteOrderMark)), " \t\r\n")
+		// Concatenated files have a byte order mark on later lines too. jq --seq starts
+		// each record with U+001E.
+		line = bytes.Trim(bytes.TrimPrefix(line, []byte(byteOrderMark)), " \t\r\n\x1E")
 		if len(line) > crawl.MaxRecordBytes {
 			return nil, newLineLengthRejection(int64(len(line)))
 		}

@@ -1,0 +1,60 @@
+package jsonl
+
+import (
+	"encoding/json"
+	"strings"
+	"unsafe"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// decodeBytes returns the content of a string, which may alias the line.
+func (p *Parser) decodeBytes(fieldName string) ([]byte, error) {
+	if p.scanner.peekByte() != '"' {
+		return nil, p.rejectType(fieldName, "string")
+	}
+	return p.scanner.readString()
+}
+
+// decodeString returns a string that may alias the line.
+func (p *Parser) decodeString(fieldName string) (string, error) {
+	value, err := p.decodeBytes(fieldName)
+	return unsafe.String(unsafe.SliceData(value), len(value)), err
+}
+
+// decodeBool also accepts the numbers that pandas writes for a boolean column with
+// missing values.
+func (p *Parser) decodeBool(fieldName string) (bool, error) {
+	start := p.scanner.unread
+	switch value, err := p.scanner.readRaw(); string(value) {
+	case "true", "1", "1.0":
+		return true, err
+	case "false", "0", "0.0":
+		return false, err
+	}
+	p.scanner.unread = start
+	return false, p.rejectType(fieldName, "bool")
+}
+
+// isEmbeddedJSON reports whether text is a JSON value that starts with prefix. Polars and
+// Spark write the objects and lists of a column as such strings if it also has strings.
+func isEmbeddedJSON(text, prefix string) bool {
+	return strings.HasPrefix(text, prefix) && json.Valid([]byte(text))
+}
+
+// decodeEmbeddedJSON calls decode with text in place of the rest of the line.
+func decodeEmbeddedJSON[Value any](p *Parser, text string, decode func() (Value, error)) (Value, error) {
+	defer func(rest []byte) { p.scanner.unread = rest }(p.scanner.unread)
+	p.scanner.unread = []byte(text)
+	return decode()
+}
+
+// rejectType returns the error for a next value that is not of expectedType.
+func (p *Parser) rejectType(fieldName, expectedType string) error {
+	value, err := p.scanner.readRaw()
+	if err != nil {
+		return err
+	}
+	return crawl.NewRejection(crawl.ReasonInvalidField,
+		"field %q has type %s, expected %s", fieldName, value.Type(), expectedType)
+}
