@@ -74,7 +74,7 @@ func (t applyTask) failProposals() {
 }
 
 func (g *Group) enqueueApply(message *raftpb.Message) {
-	task := applyTask{message: message, firstNewIndex: g.standing.getFirstNewIndex()}
+	task := applyTask{message: message, firstNewIndex: g.recovery.GetFirstNewIndex()}
 	if l := g.leadership; l != nil {
 		count := 0
 		for _, entry := range message.Entries {

@@ -60,7 +60,8 @@ func runInCluster(t *testing.T, test func(*testing.T, *testCluster)) {
 		listeners := map[string]*bufconn.Listener{"1": bufconn.Listen(1 << 20), "2": bufconn.Listen(1 << 20), "3": bufconn.Listen(1 << 20)}
 		for _, nodeID := range []uint64{3, 2, 1} {
 			c.startNode(nodeID, listeners)
-			c.startReplica(nodeID, NewGroupStanding())
+			require.NoError(t, c.hosts[nodeID].DeclareNewGroup(1, pb.NewMembership([]uint64{1, 2, 3})))
+			c.startReplica(nodeID)
 			synctest.Wait()
 		}
 		c.term = <-c.recorders[1].leaderTerms
@@ -105,10 +106,10 @@ func (c *testCluster) startServer(listener net.Listener) (*grpc.Server, *Service
 	return server, service
 }
 
-func (c *testCluster) startReplica(nodeID uint64, standing Standing) {
+func (c *testCluster) startReplica(nodeID uint64) {
 	recorder := &commandRecorder{leaderTerms: make(chan uint64, 16)}
 	group, err := c.hosts[nodeID].NewGroup(GroupConfig{
-		GroupID: 1, Membership: pb.NewMembership([]uint64{1, 2, 3}), Applied: InitialPosition, StateMachine: recorder, Standing: standing, CampaignsAtOnce: nodeID == 1,
+		GroupID: 1, Membership: pb.NewMembership([]uint64{1, 2, 3}), Applied: InitialPosition, StateMachine: recorder, CampaignsAtOnce: nodeID == 1,
 	})
 	require.NoError(c.t, err)
 	c.groups[nodeID], c.recorders[nodeID] = group, recorder

@@ -24,7 +24,7 @@ func (g *Group) tickElection() {
 	status := g.node.BasicStatus()
 	if status.RaftState == raft.StateFollower && status.Lead != raft.None {
 		g.campaignTicks = 0
-		if g.leaderSilenceTicks++; g.leaderSilenceTicks < leaderTimeoutTicks {
+		if g.probe.CountLeaderSilence() < leaderTimeoutTicks {
 			return
 		}
 		// That ends the refusal to vote. The error is for a replica that is not a follower.
@@ -49,7 +49,7 @@ func (g *Group) postponeCampaign(message *pb.RaftMessage) {
 	switch messageType := raftpb.MessageType(message.Type); {
 	case message.Term < g.term:
 	case messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat:
-		g.leaderSilenceTicks = 0
+		g.probe.ResetLeaderSilence()
 	case messageType == raftpb.MsgVote:
 		g.campaignTicks = 0
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -12,7 +13,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/multiraft/probe"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/recovery"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -27,9 +30,6 @@ const (
 	// These two bound what a replica that is catching up holds, under the default memory budget.
 	maxInflightBytes = 16 << 20
 	maxApplyingBytes = 8 << 20
-	maxContactCount  = 16
-	// activeTicks is how recently a follower must have spoken to count as live.
-	activeTicks = electionTicks
 )
 
 // GroupConfig describes a replica as its state machine has stored it.
@@ -39,8 +39,7 @@ type GroupConfig struct {
 	Membership   *pb.Membership
 	Applied      raftlog.Position
 	StateMachine StateMachine
-	// Standing is zero, unless this process has it from Stop or NewGroupStanding.
-	Standing Standing
+	Standing     Standing
 	// CampaignsAtOnce skips the first election timeout.
 	CampaignsAtOnce bool
 }
@@ -63,18 +62,16 @@ type Group struct {
 	hasKeptUp    atomic.Bool
 
 	// The event loop owns the remaining fields.
-	node         *raft.RawNode
-	membership   *pb.Membership
-	appliedIndex uint64
-	replayIndex  uint64
-	isChanged    bool
-	isStopped    bool
-	// contacts has the replicas that were heard from, members or not.
-	contacts       map[uint64]contact
+	node           *raft.RawNode
+	membership     *pb.Membership
+	appliedIndex   uint64
+	replayIndex    uint64
+	isChanged      bool
+	isStopped      bool
 	campaignTicks  int
 	leadership     *leadership
-	standing       Standing
-	recovery       *recoveryRound
+	probe          *probe.Replica
+	recovery       *recovery.Tracker
 	pendingQueries map[uint64]pendingQuery
 	// checkpoints has the applied index at the recent log checkpoints.
 	checkpoints []uint64
@@ -83,12 +80,8 @@ type Group struct {
 	snapshotSendCount int
 	// leaderlessTicks is how long the replica has known no leader.
 	leaderlessTicks int
-	// followed is, in a quiescent follower, the probe entry that Raft has last seen.
-	followed pb.ProbeEntry
-	// leaderSilenceTicks counts the ticks since a leader's last message. term is
-	// Raft's, as of the last process.
-	leaderSilenceTicks int
-	term               uint64
+	// term is Raft's, as of the last process.
+	term uint64
 	// leaderCommitIndex is the greatest commit index received, which may be past the log.
 	// keepUpIndex is its value at the last tick, or zero.
 	leaderCommitIndex, keepUpIndex uint64
@@ -99,15 +92,21 @@ type Group struct {
 	heldVoteRequests []*pb.RaftMessage
 }
 
-type contact struct {
-	nodeID   uint64
-	lastTick uint64
+func (h *Host) getReplicaID(groupID uint64, membership *pb.Membership) raftlog.ID {
+	return raftlog.ID{Group: groupID, Replica: membership.FindNode(h.config.NodeID).GetReplicaId()}
 }
 
 // NewGroup prepares a replica, first making its log continue from the applied
-// position. The group runs once Start is called.
+// position. The group runs once Start is called. It first recovers, unless
+// Config.RestartRecord has its bounds.
 func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
-	id := raftlog.ID{Group: config.GroupID, Replica: config.Membership.FindNode(h.config.NodeID).GetReplicaId()}
+	id := h.getReplicaID(config.GroupID, config.Membership)
+	if config.Standing.isNew {
+		if err := h.DeclareNewGroup(config.GroupID, config.Membership); err != nil {
+			return nil, err
+		}
+	}
+	isRestart := h.HasPosition(id, config.Applied)
 	hardState, err := h.reconcileLog(id, config.Applied)
 	if err != nil {
 		return nil, err
@@ -122,12 +121,16 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		membership:      config.Membership,
 		appliedIndex:    config.Applied.Index,
 		replayIndex:     hardState.Commit,
-		contacts:        map[uint64]contact{},
-		standing:        config.Standing,
 		pendingQueries:  map[uint64]pendingQuery{},
 		snapshotIndexes: map[uint64]uint64{},
 	}
-	if config.CampaignsAtOnce {
+	bounds := h.config.RestartRecord.GetBounds(id)
+	g.recovery = recovery.NewTracker(recovery.Config{
+		ReplicaID: id.Replica, Bounds: bounds, Log: logStorage{g}, IsLost: h.config.Owner.IsLost, NewNonce: rand.Uint64,
+		HasRegistry: h.config.TermRegistry != nil, RefreshTicks: recoveryRefreshTicks,
+	})
+	g.probe = h.prober.NewReplica(id.Group, id.Replica, probedGroup{g})
+	if config.CampaignsAtOnce || (isRestart && bounds != nil && g.isFirstCandidate()) {
 		g.campaignTicks = electionTicks
 	}
 	g.node, err = raft.NewRawNode(&raft.Config{
@@ -150,6 +153,10 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start group %d: %w", id.Group, err)
 	}
+	if bounds != nil {
+		// The process that learned the bounds may have ended before it synced their term.
+		g.raiseTerm(bounds.Term)
+	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	return g, nil
 }
@@ -165,9 +172,8 @@ func (g *Group) Start() {
 	})
 }
 
-// Stop ends the replica and returns its standing. Afterwards the state machine
-// is not called and the log does not change. It must be called once, and not by
-// the group's own state machine.
+// Stop ends the replica. Afterwards the state machine is not called and the log does
+// not change. It must be called once, and not by the group's own state machine.
 func (g *Group) Stop() Standing {
 	g.cancel()
 	g.host.call(func() {
@@ -182,7 +188,7 @@ func (g *Group) Stop() Standing {
 	}
 	// A log error has already been passed to Owner.Fail.
 	_ = g.host.writeAndWait(nil)
-	return g.standing
+	return Standing{}
 }
 
 // GetID returns the group and replica IDs.
@@ -210,7 +216,7 @@ func (g *Group) post(action func()) {
 
 // markChanged must accompany every input to Raft.
 func (g *Group) markChanged() {
-	g.endQuiescence()
+	g.probe.EndQuiescence()
 	if !g.isChanged {
 		g.isChanged = true
 		g.host.changedGroups = append(g.host.changedGroups, g)
@@ -223,38 +229,41 @@ func (g *Group) tick() {
 	if g.GetLeaderNodeID() != 0 {
 		g.leaderlessTicks = 0
 	}
-	if !g.isCaughtUp() {
-		g.tickRecovery()
+	if !g.recovery.IsCaughtUp() {
+		g.handleRecoveryOutput(g.recovery.Tick(g.membership, g.probe.ListContacts()))
 		// Time passes for the leader's lease, but the replica does not campaign.
 		g.node.TickQuiesced()
 		return
 	}
-	g.recovery = nil
 	g.tickElection()
 }
 
 func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
-	if len(g.contacts) > maxContactCount {
-		clear(g.contacts)
-	}
 	// Recovery messages also pass between replicas that no longer share a group, so
 	// they do not make their sender an active leader or follower.
-	lastTick := g.host.tickCount
 	if message.RecoveryQuery != nil || message.RecoveryReply != nil {
-		lastTick = g.contacts[message.From].lastTick
+		g.probe.RecordNodeID(message.From, fromNodeID)
+	} else {
+		g.probe.RecordContact(message.From, fromNodeID)
 	}
-	g.contacts[message.From] = contact{nodeID: fromNodeID, lastTick: lastTick}
 	g.markChanged()
 	switch {
 	case message.RecoveryQuery != nil:
 		g.receiveRecoveryQuery(message.From, message.RecoveryQuery)
 	case message.RecoveryReply != nil:
-		g.receiveRecoveryReply(message.From, message.RecoveryReply)
+		g.handleRecoveryOutput(g.recovery.ReceiveReply(message.From, message.RecoveryReply))
 		if message.RecoveryReply.IsAbsent {
 			g.seedAbsentVoter(message.From)
 		}
 		g.commitRemoval(message.From, message.RecoveryReply.Membership)
-	case g.admitMessage(message):
+	default:
+		isAdmitted, minTerm := g.recovery.AdmitMessage(message)
+		if !isAdmitted {
+			return
+		}
+		if minTerm != 0 {
+			g.raiseTerm(minTerm)
+		}
 		g.postponeCampaign(message)
 		g.leaderCommitIndex = max(g.leaderCommitIndex, message.Commit)
 		// The only errors are for messages that Raft ignores.
@@ -262,27 +271,12 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 	}
 }
 
-// findNodeID returns the node of a replica, or zero.
-func (g *Group) findNodeID(replicaID uint64) uint64 {
-	if member := g.membership.FindReplica(replicaID); member != nil {
-		return member.NodeId
-	}
-	return g.contacts[replicaID].nodeID
-}
-
-func (g *Group) isActive(replicaID uint64) bool { return g.hasContactWithin(replicaID, activeTicks) }
-
-func (g *Group) hasContactWithin(replicaID, tickCount uint64) bool {
-	contact, isKnown := g.contacts[replicaID]
-	return replicaID == g.id.Replica || (isKnown && g.host.tickCount-contact.lastTick <= tickCount)
-}
-
 func (g *Group) send(message *pb.RaftMessage) {
 	if g.holdVoteRequest(message) {
 		return
 	}
 	message.GroupId, message.From = g.id.Group, g.id.Replica
-	g.host.transport.enqueue(g.findNodeID(message.To), message)
+	g.host.transport.enqueue(g.probe.FindNodeID(message.To), message)
 }
 
 // process hands Raft the queued proposals and reads, and dispatches its output.

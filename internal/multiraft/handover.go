@@ -46,7 +46,7 @@ func (g *Group) chooseSuccessor(isExcluded map[uint64]bool) (nodeID uint64, hasN
 	caughtUp, candidateCount := g.listCaughtUpReplicas(), 0
 	var nodeIDs []uint64
 	for _, member := range g.membership.Members {
-		if member.IsLearner || isExcluded[member.NodeId] || !g.isActive(member.ReplicaId) {
+		if member.IsLearner || isExcluded[member.NodeId] || !g.probe.IsActive(member.ReplicaId) {
 			continue
 		}
 		candidateCount++
@@ -68,7 +68,7 @@ func (g *Group) HasKeptUp() bool { return g.hasKeptUp.Load() }
 func (g *Group) updateKeptUp() {
 	switch {
 	case g.HasKeptUp():
-	case g.GetLeaderNodeID() == 0 || !g.isCaughtUp():
+	case g.GetLeaderNodeID() == 0 || !g.recovery.IsCaughtUp():
 		g.keepUpIndex = 0
 	case g.keepUpIndex != 0 && g.appliedIndex >= g.keepUpIndex:
 		g.hasKeptUp.Store(true)

@@ -6,11 +6,13 @@
 // own goroutine. Messages to one peer are coalesced across groups. An idle group
 // is quiescent: it costs one entry in the probes that its leader's node sends.
 //
-// A replica that starts from disk cannot know that the disk is current, so it
-// takes no part in its group until it has recovered: see Standing.
+// The rules that Raft lacks are state machines in packages of their own: probe has
+// quiescence and the confirmation of leadership, and recovery has what a replica may do
+// whose disk may be an old copy. Package restart proves that a disk is not.
 package multiraft
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"sync"
@@ -22,7 +24,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/multiraft/probe"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -71,6 +75,9 @@ type Owner interface {
 type Config struct {
 	ClusterID, NodeID uint64
 	Log               *raftlog.Log
+	// RestartRecord must track Log, and its claim must have been resolved. If it is
+	// nil, every replica on disk has to recover.
+	RestartRecord *restart.Record
 	// LogRetentionBytes is how much of the log is kept for lagging followers.
 	LogRetentionBytes int64
 	MemoryBudget      memory.Budget
@@ -102,13 +109,13 @@ type Host struct {
 	groups        map[uint64]*Group
 	changedGroups []*Group
 	pendingWrites []logWrite
-	tickCount     uint64
-	prober        prober
+	prober        *probe.Prober
 	isTruncating  bool
 }
 
 // NewHost starts a host with no groups.
 func NewHost(config Config) *Host {
+	config.RestartRecord = cmp.Or(config.RestartRecord, &restart.Record{})
 	h := &Host{
 		config:        config,
 		events:        queue.New[func()](),
@@ -118,7 +125,7 @@ func NewHost(config Config) *Host {
 		syncDurations: newSyncDurationHistogram(),
 		groups:        map[uint64]*Group{},
 		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
-		prober:        prober{peers: map[uint64]*probedPeer{}},
+		prober:        probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks}),
 	}
 	h.transport = newTransport(h)
 	h.loops.Go(h.runEventLoop)
@@ -145,16 +152,15 @@ func (h *Host) runEventLoop() {
 			return
 		case tickTime := <-ticker.C:
 			h.recordDelay(time.Since(tickTime))
-			h.tickCount++
+			isRoundDue := h.prober.Tick()
 			for _, group := range h.groups {
 				group.updateKeptUp()
-				if !group.skipTick() {
+				if !group.probe.SkipTick() {
 					group.tick()
 				}
 			}
-			// Rounds for confirmations, if there are any, carry the heartbeats one tick earlier.
-			if h.tickCount-h.prober.heartbeatTick > heartbeatTicks {
-				h.startProbeRound()
+			if isRoundDue {
+				h.runProbeRound()
 			}
 		case <-h.events.Ready():
 			for _, event := range h.events.Take() {
@@ -196,10 +202,10 @@ func (h *Host) call(action func()) {
 }
 
 func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
-	if probe := message.Probe; probe.GetIsReply() {
-		h.receiveProbeReply(fromNodeID, probe)
-	} else if probe != nil {
-		h.answerProbe(fromNodeID, probe)
+	if message.Probe.GetIsReply() {
+		h.receiveProbeReply(fromNodeID, message.Probe)
+	} else if message.Probe != nil {
+		h.answerProbe(fromNodeID, message.Probe)
 	} else if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
 		group.receiveMessage(fromNodeID, message)
 	} else if reply := h.answerForAbsentReplica(message); reply != nil {

@@ -72,9 +72,9 @@ func startHost(t *testing.T) *Host {
 	return host
 }
 
-func newTestGroup(t *testing.T, host *Host, standing Standing, nodeIDs ...uint64) (*Group, *commandRecorder) {
+func newTestGroup(t *testing.T, host *Host, nodeIDs ...uint64) (*Group, *commandRecorder) {
 	recorder := &commandRecorder{leaderTerms: make(chan uint64, 1)}
-	group, err := host.NewGroup(GroupConfig{GroupID: 1, Membership: pb.NewMembership(nodeIDs), Applied: InitialPosition, StateMachine: recorder, Standing: standing})
+	group, err := host.NewGroup(GroupConfig{GroupID: 1, Membership: pb.NewMembership(nodeIDs), Applied: InitialPosition, StateMachine: recorder})
 	require.NoError(t, err)
 	return group, recorder
 }
@@ -84,13 +84,13 @@ func newTestGroup(t *testing.T, host *Host, standing Standing, nodeIDs ...uint64
 func TestRequestsOfEarlierTermAreRefusedByLaterLeadership(t *testing.T) {
 	t.Parallel()
 	host := startHost(t)
-	group, recorder := newTestGroup(t, host, Standing{}, testNodeID)
+	group, recorder := newTestGroup(t, host, testNodeID)
 	group.Start()
 	earlierTerm := <-recorder.leaderTerms
 	require.NoError(t, group.Propose(earlierTerm, []byte("first"), nil))
 	group.Stop()
 
-	group, recorder = newTestGroup(t, host, Standing{}, testNodeID)
+	group, recorder = newTestGroup(t, host, testNodeID)
 	group.Start()
 	defer group.Stop()
 	laterTerm := <-recorder.leaderTerms

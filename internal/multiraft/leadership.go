@@ -22,12 +22,7 @@ type leadership struct {
 	confirmedReads               []confirmedReads
 	readRoundID                  uint64
 	// probedReads wait for a quorum of probe replies instead.
-	probedReads probedReads
-
-	// followers and commitIndex are current while isQuiescent is set.
-	isQuiescent bool
-	followers   []follower
-	commitIndex uint64
+	probedReads []func(error)
 }
 
 type proposal struct {
@@ -93,8 +88,8 @@ func (g *Group) ConfirmLeadership(term uint64) error {
 func (g *Group) updateLeadership() {
 	status := g.node.BasicStatus()
 	g.term = status.GetTerm()
-	if g.isActive(status.Lead) {
-		g.leaderNodeID.Store(g.findNodeID(status.Lead))
+	if g.probe.IsActive(status.Lead) {
+		g.leaderNodeID.Store(g.probe.FindNodeID(status.Lead))
 	} else {
 		g.leaderNodeID.Store(0)
 	}
@@ -105,6 +100,7 @@ func (g *Group) updateLeadership() {
 	if g.leadership == nil || g.leadership.term != status.GetTerm() {
 		g.endLeadership()
 		g.leadership, g.wonTerm = &leadership{term: status.GetTerm()}, status.GetTerm()
+		g.probe.BecomeLeader(g.wonTerm)
 	}
 	l := g.leadership
 	// Raft would drop proposals during a transfer, which may yet fail.
@@ -158,12 +154,13 @@ func (g *Group) endLeadership() {
 		return
 	}
 	g.leadership = nil
+	g.probe.StepDown()
 	for _, p := range append(l.appended, l.queued...) {
 		p.result <- ErrNotLeader
 	}
 	callAll(l.queuedReads, ErrNotLeader)
 	callAll(l.confirmingReads, ErrNotLeader)
-	callAll(l.probedReads.callbacks, ErrNotLeader)
+	callAll(l.probedReads, ErrNotLeader)
 	for _, reads := range l.confirmedReads {
 		callAll(reads.callbacks, ErrNotLeader)
 	}

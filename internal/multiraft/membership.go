@@ -138,7 +138,7 @@ func (g *Group) commitThrough(index, leaderID uint64) {
 func (g *Group) listCaughtUpReplicas() []uint64 {
 	var replicaIDs []uint64
 	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if g.isActive(replicaID) && progress.State == tracker.StateReplicate && progress.Match+maxCaughtUpLag >= g.appliedIndex {
+		if g.probe.IsActive(replicaID) && progress.State == tracker.StateReplicate && progress.Match+maxCaughtUpLag >= g.appliedIndex {
 			replicaIDs = append(replicaIDs, replicaID)
 		}
 	})

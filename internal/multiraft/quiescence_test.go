@@ -111,14 +111,6 @@ func TestProbeCarriesNoCommitIndexBetweenTwoVoters(t *testing.T) {
 	})
 }
 
-func TestLearnerIsNoPartOfQuorum(t *testing.T) {
-	t.Parallel()
-	group, _ := newTestGroup(t, startHost(t), NewGroupStanding(), testNodeID, 2, 3)
-	group.membership.Members[2].IsLearner = true
-	require.False(t, group.hasQuorum(func(replicaID uint64) bool { return replicaID == 3 }))
-	require.True(t, group.hasQuorum(func(replicaID uint64) bool { return replicaID == 2 }))
-}
-
 // Failure: an isolated leader stays quiescent, and its callers wait for ever.
 func TestQuiescentLeaderStepsDownWithoutQuorum(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
@@ -181,7 +173,8 @@ func TestFollowerThatMayHaveVotedConfirmsNoProbe(t *testing.T) {
 		},
 		"not recovered": func(c *testCluster) {
 			c.groups[2].Stop()
-			c.startReplica(2, Standing{})
+			require.NoError(c.t, c.hosts[2].config.RestartRecord.DeleteBounds(c.groups[2].id))
+			c.startReplica(2)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

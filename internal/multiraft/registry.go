@@ -66,18 +66,3 @@ func (g *Group) releaseVoteRequests(registeredTerm uint64) {
 		g.send(message)
 	}
 }
-
-// readRegisteredTerm asks the registry once in a round, when a peer has won an election
-// and the others have not answered within a tick.
-func (g *Group) readRegisteredTerm(round *recoveryRound) {
-	if round.wonTerm == 0 || round.hasAskedRegistry || g.host.config.TermRegistry == nil {
-		return
-	}
-	round.hasAskedRegistry = true
-	g.host.registrations.Push(registration{group: g, onDone: func(registeredTerm uint64) {
-		round.registeredTerm = registeredTerm
-		if g.recovery == round {
-			g.finishRecoveryIfComplete()
-		}
-	}})
-}

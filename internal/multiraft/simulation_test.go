@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -32,7 +33,21 @@ var simulationSeedCount = flag.Uint64("simulation-seeds", 4, "number of fault sc
 // One group runs on a virtual clock, through power losses, rollbacks of one disk, one-way
 // partitions, delayed and repeated messages, handovers and outages of the TermRegistry.
 // A seed fixes the faults, but not Raft's timeouts or the order of goroutines.
-func TestRandomFaultsKeepOneHistory(t *testing.T) {
+func TestRandomFaultsKeepOneHistory(t *testing.T) { runRandomFaults(t, (*simulation).injectFault) }
+
+// A third of the faults are crashes that leave the restart record: with the same disk, with
+// an old one, or with a move between two machines.
+func TestRandomFaultsWithRestartRecordsKeepOneHistory(t *testing.T) {
+	runRandomFaults(t, func(s *simulation) {
+		if s.random.IntN(3) == 0 {
+			s.injectRestartFault()
+		} else {
+			s.injectFault()
+		}
+	})
+}
+
+func runRandomFaults(t *testing.T, injectFault func(*simulation)) {
 	t.Parallel()
 	for seed := range *simulationSeedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
@@ -40,7 +55,7 @@ func TestRandomFaultsKeepOneHistory(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := startSimulation(t, seed, []int{3, 5}[seed%2])
 				for range 60 {
-					s.injectFault()
+					injectFault(s)
 					advanceClock(time.Duration(s.random.ExpFloat64() * float64(time.Second)))
 				}
 				s.removeFaults()
@@ -132,6 +147,10 @@ type simulatedNode struct {
 	lifecycle chan struct{}
 	// testCluster.mutex guards disk. oldDisk is an earlier copy.
 	disk, oldDisk simulatedDisk
+	// memory has the restart record, and otherMemory that of a machine where the node is
+	// not running. witnessedIncarnation stands for the coordinators.
+	memory, otherMemory  *vfs.MemFS
+	witnessedIncarnation uint64
 }
 
 func startSimulation(t *testing.T, seed uint64, nodeCount int) *simulation {
@@ -145,6 +164,7 @@ func startSimulation(t *testing.T, seed uint64, nodeCount int) *simulation {
 	for _, member := range s.membership.Members {
 		n := &simulatedNode{connectedOwner: connectedOwner{isolatedOwner{t: t}}, simulation: s, id: member.NodeId, lifecycle: make(chan struct{}, 1)}
 		n.disk, n.oldDisk = simulatedDisk{vfs.NewCrashableMem(), InitialPosition}, simulatedDisk{vfs.NewCrashableMem(), InitialPosition}
+		n.memory, n.otherMemory = vfs.NewMem(), vfs.NewMem()
 		listener := bufconn.Listen(1 << 16)
 		server, service := s.startServer(listener)
 		s.listeners[strconv.FormatUint(n.id, 10)], n.service, s.nodes = listener, service, append(s.nodes, n)
@@ -274,15 +294,22 @@ func (n *simulatedNode) start() {
 		return
 	}
 	s := n.simulation
-	log, err := raftlog.Open(errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(delaySync)), "log")
+	record, err := restart.Open(n.memory, "record", slog.New(slog.DiscardHandler))
 	require.NoError(s.t, err)
+	log, err := raftlog.Open(errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(delaySync)), "log", raftlog.WithTailRecorder(record.TrackLog(restart.RaftLog)))
+	require.NoError(s.t, err)
+	require.NoError(s.t, record.ResolveClaim(n.witnessedIncarnation))
+	require.NoError(s.t, record.Register(func(incarnation uint64) (uint64, error) {
+		n.witnessedIncarnation = max(n.witnessedIncarnation, incarnation)
+		return n.witnessedIncarnation, nil
+	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	host := NewHost(Config{
-		ClusterID: 1, NodeID: n.id, Log: log, LogRetentionBytes: 4 << 10, Owner: n, DialOptions: s.getDialOptions(s.listeners), Logger: slog.New(slog.DiscardHandler),
+		ClusterID: 1, NodeID: n.id, Log: log, RestartRecord: record, LogRetentionBytes: 4 << 10, Owner: n, DialOptions: s.getDialOptions(s.listeners), Logger: slog.New(slog.DiscardHandler),
 		TermRegistry: func(terms map[uint64]uint64) (map[uint64]uint64, error) { return s.registerTerms(ctx, terms) },
 	})
 	n.host.Store(host)
-	n.startReplica(host, Standing{})
+	n.startReplica(host)
 	n.service.Attach(host)
 	var tasks sync.WaitGroup
 	for _, request := range []func(*simulatedReplica, uint64){(*simulatedReplica).proposeCommand, (*simulatedReplica).checkRead, (*simulatedReplica).checkProbedRead} {
@@ -300,21 +327,23 @@ func (n *simulatedNode) start() {
 		tasks.Wait()
 		host.Close()
 		require.NoError(s.t, log.Close())
+		require.NoError(s.t, record.Close())
 	}
 }
 
-func (n *simulatedNode) startReplica(host *Host, standing Standing) {
+func (n *simulatedNode) startReplica(host *Host) {
 	r := &simulatedReplica{node: n}
 	n.simulation.withMutex(func() { r.applied = n.disk.applied })
 	var err error
-	r.group, err = host.NewGroup(GroupConfig{GroupID: 1, Membership: n.simulation.membership, Applied: r.applied, StateMachine: r, Standing: standing})
+	r.group, err = host.NewGroup(GroupConfig{GroupID: 1, Membership: n.simulation.membership, Applied: r.applied, StateMachine: r})
 	require.NoError(n.t, err)
 	r.group.Start()
 	n.replica.Store(r)
 }
 
-// cutPower does nothing if the node is down.
-func (n *simulatedNode) cutPower(unsyncedPercent int) {
+// halt ends the process, unless the node is down. captureState runs when the node has
+// sent its last message, and returns the state that the next process finds.
+func (n *simulatedNode) halt(captureState func() (disk simulatedDisk, memory *vfs.MemFS)) {
 	n.lifecycle <- struct{}{}
 	defer func() { <-n.lifecycle }()
 	if n.host.Swap(nil) == nil {
@@ -322,10 +351,47 @@ func (n *simulatedNode) cutPower(unsyncedPercent int) {
 	}
 	n.service.Attach(nil)
 	var disk simulatedDisk
-	n.simulation.withMutex(func() { disk = n.disk.copyDisk(unsyncedPercent) })
+	n.simulation.withMutex(func() { disk, n.memory = captureState() })
 	n.stop()
 	synctest.Wait()
 	n.simulation.withMutex(func() { n.disk = disk })
+}
+
+func (n *simulatedNode) cutPower(unsyncedPercent int) {
+	n.halt(func() (simulatedDisk, *vfs.MemFS) { return n.disk.copyDisk(unsyncedPercent), vfs.NewMem() })
+}
+
+// kill keeps the record. It drops what was not synced, as a copy of the disk would.
+func (n *simulatedNode) kill() {
+	n.halt(func() (simulatedDisk, *vfs.MemFS) {
+		memory := vfs.NewMem()
+		_, err := vfs.Clone(n.memory, memory, "record", "record")
+		require.NoError(n.t, err)
+		return n.disk.copyDisk(0), memory
+	})
+}
+
+// injectRestartFault ends a process and leaves its record.
+func (s *simulation) injectRestartFault() {
+	n, rolledBack := s.nodes[s.random.IntN(len(s.nodes))], s.nodes[0]
+	switch s.random.IntN(4) {
+	case 0:
+		n.kill()
+		n.start()
+	case 1:
+		// The copy runs on the other machine, and the original stays with its record.
+		rolledBack.kill()
+		rolledBack.saveOldDisk()
+		rolledBack.memory, rolledBack.otherMemory = rolledBack.otherMemory, rolledBack.memory
+	case 2:
+		rolledBack.kill()
+		rolledBack.memory, rolledBack.otherMemory = rolledBack.otherMemory, rolledBack.memory
+		rolledBack.restartWithOldDisk()
+	default:
+		rolledBack.kill()
+		rolledBack.restartWithOldDisk()
+	}
+	rolledBack.start()
 }
 
 func (n *simulatedNode) saveOldDisk() {
@@ -358,11 +424,11 @@ func (sink simulatedSink) Install() error {
 	if host == nil || n.replica.Load() == nil {
 		return ErrStopped
 	}
-	standing := n.replica.Load().group.Stop()
+	n.replica.Load().group.Stop()
 	if id, position := GetSnapshotTarget(sink.header); !host.HasPosition(id, position) {
 		n.simulation.withMutex(func() { n.disk.applied = position })
 	}
-	n.startReplica(host, standing)
+	n.startReplica(host)
 	return nil
 }
 

@@ -65,7 +65,7 @@ func (g *Group) startSnapshot(replicaID uint64) {
 	h := g.host
 	g.snapshotSendCount++
 	g.snapshotIndexes[replicaID] = g.appliedIndex
-	nodeID := g.findNodeID(replicaID)
+	nodeID := g.probe.FindNodeID(replicaID)
 	g.tasks.Add(1)
 	h.tasks.Go(func() {
 		defer g.tasks.Done()

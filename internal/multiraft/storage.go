@@ -150,6 +150,9 @@ func (h *Host) HasPosition(id raftlog.ID, position raftlog.Position) bool {
 
 // RemoveLog deletes the log of a replica that is not running.
 func (h *Host) RemoveLog(id raftlog.ID) error {
+	if err := h.config.RestartRecord.DeleteBounds(id); err != nil {
+		return err
+	}
 	return h.writeAndWait(&raftlog.Update{ID: id, Remove: true})
 }
 
@@ -158,6 +161,12 @@ func (h *Host) RemoveLog(id raftlog.ID) error {
 // step completes a split or a snapshot, and is repeated after a crash.
 func (h *Host) reconcileLog(id raftlog.ID, applied raftlog.Position) (raftlog.HardState, error) {
 	state, _ := h.config.Log.GetState(id)
+	if applied.Index < state.Base.Index {
+		// The state machine alone was rolled back, and the reset drops acknowledged entries.
+		if err := h.config.RestartRecord.DeleteBounds(id); err != nil {
+			return raftlog.HardState{}, err
+		}
+	}
 	hardState := state.HardState
 	update := &raftlog.Update{ID: id, HardState: &hardState}
 	hardState.Commit = max(hardState.Commit, applied.Index)
@@ -173,7 +182,7 @@ func (h *Host) reconcileLog(id raftlog.ID, applied raftlog.Position) (raftlog.Ha
 	return hardState, h.writeAndWait(update)
 }
 
-// logStorage is the view that Raft has of a group's log.
+// logStorage is the view that Raft and package recovery have of a group's log.
 type logStorage struct{ *Group }
 
 func (s logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -188,6 +197,10 @@ func (s logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 func (s logStorage) Term(index uint64) (uint64, error) { return s.host.config.Log.GetTerm(s.id, index) }
 func (s logStorage) LastIndex() (uint64, error)        { return s.getLogState().Last.Index, nil }
 func (s logStorage) FirstIndex() (uint64, error)       { return s.getLogState().Base.Index + 1, nil }
+
+func (s logStorage) HasPosition(position raftlog.Position) bool {
+	return s.host.HasPosition(s.id, position)
+}
 
 // Snapshot returns a placeholder: the data travels outside Raft, and is at
 // least as new.

@@ -54,7 +54,7 @@ func (g *Group) getTruncationIndex() uint64 {
 		return index
 	}
 	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if snapshotIndex := g.snapshotIndexes[replicaID]; g.isActive(replicaID) || progress.State == tracker.StateSnapshot {
+		if snapshotIndex := g.snapshotIndexes[replicaID]; g.probe.IsActive(replicaID) || progress.State == tracker.StateSnapshot {
 			index = min(index, max(progress.Match, snapshotIndex))
 		}
 	})

@@ -55,7 +55,8 @@ type Log struct {
 
 	// Only the writer uses the remaining fields.
 	tail          tailState
-	spareSegments []uint32 // files below the first segment, kept for reuse
+	tailRecorder  TailRecorder // may be nil
+	spareSegments []uint32     // files below the first segment, kept for reuse
 	buffer        []byte
 	pendingRanges map[ID]indexRange
 }
@@ -66,11 +67,14 @@ type Log struct {
 // Damaged or missing synced data gives an error that wraps ErrCorrupted. The
 // exception is damage after a crash that also destroys every later record and
 // sync marker of the last segment: nothing distinguishes it from a torn tail.
-func Open(fs vfs.FS, directory string) (*Log, error) {
-	return openWithLimits(fs, directory, limits{segmentBytes: 16 << 20, chunkBytes: 32 << 10, cacheBytes: 64 << 20})
+func Open(fs vfs.FS, directory string, options ...Option) (*Log, error) {
+	return openWithLimits(fs, directory, limits{segmentBytes: 16 << 20, chunkBytes: 32 << 10, cacheBytes: 64 << 20}, options...)
 }
 
-func openWithLimits(fs vfs.FS, directory string, limits limits) (*Log, error) {
+// An Option configures a Log before Open recovers it.
+type Option func(*Log)
+
+func openWithLimits(fs vfs.FS, directory string, limits limits, options ...Option) (*Log, error) {
 	l := &Log{
 		limits:    limits,
 		directory: logDirectory{fs: fs, path: directory},
@@ -80,6 +84,9 @@ func openWithLimits(fs vfs.FS, directory string, limits limits) (*Log, error) {
 			cache:  entryCache{capacityBytes: limits.cacheBytes},
 		},
 		pendingRanges: map[ID]indexRange{},
+	}
+	for _, applyOption := range options {
+		applyOption(l)
 	}
 	if err := l.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log %s: %w", directory, err), l.closeFiles())

@@ -42,7 +42,8 @@ func (l *Log) recoverState() error {
 			l.spareSegments = append(l.spareSegments, number)
 		}
 	}
-	if err := l.startSegment(c.lastSegment+1, length); err != nil {
+	l.tail.syncedLength = length
+	if err := l.startSegment(c.lastSegment + 1); err != nil {
 		return err
 	}
 	if err := l.trimSpareSegments(); err != nil {

@@ -156,6 +156,9 @@ func (l *Log) syncTail() error {
 		return err
 	}
 	l.tail.syncedLength, l.tail.hasUnsyncedRecords = l.tail.length, false
+	if err := l.recordTail(0); err != nil {
+		return err
+	}
 	return l.appendRecord(make([]byte, recordHeaderBytes))
 }
 
@@ -164,13 +167,17 @@ func (l *Log) rotateSegment() error {
 	if err := l.syncTail(); err != nil {
 		return err
 	}
-	return l.startSegment(l.getLastSegment().number+1, l.tail.syncedLength)
+	return l.startSegment(l.getLastSegment().number + 1)
 }
 
-// startSegment adds a segment that holds a checkpoint. previousLength is the
-// final length of its predecessor, all of which must be durable. The segment
-// is part of the log only once the control file names it.
-func (l *Log) startSegment(number, previousLength uint32) error {
+// startSegment adds a segment that holds a checkpoint. The synced length of its
+// predecessor becomes the final one. The segment is part of the log only once the
+// control file names it.
+func (l *Log) startSegment(number uint32) error {
+	salt := rand.Uint64()
+	if err := l.recordTail(salt); err != nil {
+		return err
+	}
 	if count := len(l.spareSegments); count > 0 {
 		sparePath := l.directory.getSegmentPath(l.spareSegments[count-1])
 		l.spareSegments = l.spareSegments[:count-1]
@@ -182,7 +189,7 @@ func (l *Log) startSegment(number, previousLength uint32) error {
 	if err != nil {
 		return err
 	}
-	s.salt, s.previousLength = rand.Uint64(), previousLength
+	s.salt, s.previousLength = salt, l.tail.syncedLength
 	l.segmentMutex.Lock()
 	l.segments = append(l.segments, s)
 	l.segmentMutex.Unlock()
@@ -200,5 +207,8 @@ func (l *Log) startSegment(number, previousLength uint32) error {
 	if err := l.directory.handle.Sync(); err != nil {
 		return fmt.Errorf("sync the directory: %w", err)
 	}
-	return l.directory.writeControl(control{firstSegment: l.segments[0].number, lastSegment: number})
+	if err := l.directory.writeControl(control{firstSegment: l.segments[0].number, lastSegment: number}); err != nil {
+		return err
+	}
+	return l.recordTail(0)
 }

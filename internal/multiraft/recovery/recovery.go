@@ -1,0 +1,230 @@
+// Package recovery decides what a restarted replica may do.
+//
+// An old copy of a disk looks valid, but lacks votes and acknowledgements that its
+// replica once gave. So a replica passes through three states:
+//
+//	recovering  It ignores Raft, and asks its peers for their term and log position.
+//	recovered   It knows the Bounds of what it may have forgotten. It follows a leader
+//	            and votes within those bounds, but does not campaign.
+//	caught up   Its own log has reached the bounds, and the rules of Raft suffice.
+//
+// A replica whose bounds are known at its start skips the first state: see package restart.
+//
+// A Tracker has no I/O, goroutine or clock. Each input returns an Output that the caller
+// must carry out before it gives Raft another message. test/model/model_recovery.pml
+// checks the rules.
+package recovery
+
+import (
+	"iter"
+	"maps"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Bounds are upper bounds of the promises that a replica has made and its disk may lack.
+// They stay valid for as long as that disk loses no synced write. The zero value is for
+// a replica that has never run.
+type Bounds struct {
+	// Term is the greatest in which the replica may have voted.
+	Term uint64
+	// Position is at least that of every entry that it may have acknowledged.
+	Position raftlog.Position
+	// LastIndex is at least that of every entry that it may have applied.
+	LastIndex uint64
+}
+
+// Log is the stored log of the replica, as its index in memory describes it.
+type Log interface {
+	GetLastPosition() raftlog.Position
+	// HasPosition reports whether the log holds the entry, or begins after it.
+	HasPosition(raftlog.Position) bool
+}
+
+// Config configures a Tracker. Its functions must not block.
+type Config struct {
+	ReplicaID uint64
+	// Bounds is nil if they are unknown.
+	Bounds *Bounds
+	Log    Log
+	// IsLost reports whether a node's disk is known to be gone.
+	IsLost func(nodeID uint64) bool
+	// NewNonce returns a number that no run of the replica has used.
+	NewNonce func() uint64
+	// HasRegistry is set if every candidate of the group registers its term outside the
+	// group before it asks for a vote.
+	HasRegistry bool
+	// RefreshTicks is how long a recovered replica waits to catch up before it asks its
+	// peers again, in case the longest log has since been lost.
+	RefreshTicks int
+}
+
+// Output is what the caller must do after an input. The zero value asks for nothing.
+type Output struct {
+	// Nonce identifies the queries and the read of the registry.
+	Nonce uint64
+	// Queries has, by replica ID, the nodes to which a pb.RecoveryQuery goes.
+	Queries map[uint64]uint64
+	// ReadsRegistry asks for one call of ReceiveRegisteredTerm, with a term that is read
+	// after this output.
+	ReadsRegistry bool
+	// Bounds is not nil if they have changed.
+	Bounds *Bounds
+	// HasRecovered is set when the replica leaves the state recovering.
+	HasRecovered bool
+	// MinTerm is the term to which Raft's must be raised.
+	MinTerm uint64
+	// ForgottenIndex, if not zero, is that of an entry whose acknowledgement a leader
+	// holds, and which the log lacks. It proves a rollback.
+	ForgottenIndex uint64
+}
+
+// Tracker is the recovery state of one run of one replica. It needs one caller at a time.
+type Tracker struct {
+	config Config
+	// bounds is nil in the state recovering.
+	bounds     *Bounds
+	isCaughtUp bool
+	// round is nil once the replica has caught up, and until the tick after a round.
+	round *round
+}
+
+// NewTracker returns the tracker of a replica that is starting. If config has bounds,
+// the caller must raise Raft's term to theirs.
+func NewTracker(config Config) *Tracker { return &Tracker{config: config, bounds: config.Bounds} }
+
+// IsRecovered reports whether the replica knows its bounds. Until then its term may be
+// below one that it has voted in, so it must confirm no leader.
+func (t *Tracker) IsRecovered() bool { return t.bounds != nil }
+
+// IsCaughtUp reports whether the replica's log has had all that it may have acknowledged.
+// Only then may it campaign. The result never changes back.
+func (t *Tracker) IsCaughtUp() bool {
+	if !t.isCaughtUp && t.IsRecovered() && isAtLeast(t.config.Log.GetLastPosition(), t.bounds.Position) {
+		t.isCaughtUp, t.round = true, nil
+	}
+	return t.isCaughtUp
+}
+
+// GetFirstNewIndex returns the least index that no forgotten run can have applied.
+func (t *Tracker) GetFirstNewIndex() uint64 {
+	if !t.IsRecovered() {
+		return math.MaxUint64
+	}
+	return t.bounds.LastIndex + 1
+}
+
+// AdmitMessage reports whether Raft may see message, which it may modify. Raft's term
+// must first be raised to minTerm.
+func (t *Tracker) AdmitMessage(message *pb.RaftMessage) (isAdmitted bool, minTerm uint64) {
+	if !t.IsRecovered() {
+		return false, 0
+	}
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		candidate := raftlog.Position{Term: message.LogTerm, Index: message.Index}
+		return message.Term > t.bounds.Term && (t.isCaughtUp || isAtLeast(candidate, t.bounds.Position)), 0
+	case raftpb.MsgTimeoutNow:
+		return t.IsCaughtUp(), 0
+	case raftpb.MsgHeartbeat:
+		// Raft trusts the commit index of a heartbeat without matching logs, because
+		// it is at most what this replica has acknowledged.
+		last := t.config.Log.GetLastPosition()
+		if message.Commit > last.Index {
+			return true, message.Term + 1
+		}
+		if last.Term != message.Term {
+			message.Commit = 0
+		}
+	}
+	return true, 0
+}
+
+// Tick advances a replica that has not caught up. membership is the applied one, and
+// contacts has the replica and node IDs of those that were heard from, members or not.
+func (t *Tracker) Tick(membership *pb.Membership, contacts iter.Seq2[uint64, uint64]) Output {
+	if t.round == nil {
+		t.round = &round{nonce: t.config.NewNonce(), replies: map[uint64]*pb.RecoveryReply{}, membership: membership}
+	}
+	r := t.round
+	// Replaying the log can reach a membership that no peer has applied.
+	r.adoptMembership(membership)
+	if r.tickCount++; t.IsRecovered() && r.tickCount <= t.config.RefreshTicks {
+		return Output{}
+	}
+	if r.isComplete(t.config.ReplicaID, t.config.IsLost) {
+		return t.finishRound()
+	}
+	// After a long rollback, every member that the disk knows of may be gone, and only
+	// those that make contact can report the present membership. Peers that have replied
+	// are asked again: they may since have removed a silent one.
+	output := Output{Nonce: r.nonce, Queries: maps.Collect(contacts)}
+	for _, member := range r.membership.Members {
+		output.Queries[member.ReplicaId] = member.NodeId
+	}
+	delete(output.Queries, t.config.ReplicaID)
+	// The registry is read only when a peer has won an election, and the others have not
+	// answered within a tick.
+	if t.config.HasRegistry && r.wonTerm != 0 && !r.hasReadRegistry {
+		r.hasReadRegistry, output.ReadsRegistry = true, true
+	}
+	return output
+}
+
+// ReceiveReply takes the reply of a replica. Replies may be lost, repeated or reordered.
+func (t *Tracker) ReceiveReply(replicaID uint64, reply *pb.RecoveryReply) Output {
+	return t.updateRound(reply.Nonce, func(r *round) { r.addReply(replicaID, reply) })
+}
+
+// ReceiveRegisteredTerm answers Output.ReadsRegistry. A term of zero is unknown.
+func (t *Tracker) ReceiveRegisteredTerm(nonce, term uint64) Output {
+	return t.updateRound(nonce, func(r *round) { r.registeredTerm = term })
+}
+
+// ListMissingNodes returns the nodes whose silence has kept the replica recovering for
+// more than tickCount ticks.
+func (t *Tracker) ListMissingNodes(tickCount int) []uint64 {
+	if t.IsRecovered() || t.round == nil || t.round.tickCount <= tickCount {
+		return nil
+	}
+	return t.round.listSilentNodes(t.config.ReplicaID, t.config.IsLost)
+}
+
+// updateRound ignores another nonce: an answer to an earlier run lacks what was promised since.
+func (t *Tracker) updateRound(nonce uint64, update func(*round)) Output {
+	if t.round == nil || t.round.nonce != nonce {
+		return Output{}
+	}
+	if update(t.round); !t.round.isComplete(t.config.ReplicaID, t.config.IsLost) {
+		return Output{}
+	}
+	return t.finishRound()
+}
+
+func (t *Tracker) finishRound() Output {
+	replies, bounds := t.round.replies, t.round.getBounds()
+	t.round = nil
+	if t.IsRecovered() {
+		t.bounds = &Bounds{Term: t.bounds.Term, Position: bounds.Position, LastIndex: t.bounds.LastIndex}
+		return Output{Bounds: t.bounds}
+	}
+	bounds.LastIndex = max(bounds.LastIndex, t.config.Log.GetLastPosition().Index)
+	t.bounds = &bounds
+	output := Output{Bounds: t.bounds, HasRecovered: true, MinTerm: bounds.Term}
+	for _, reply := range replies {
+		if reply.MatchIndex != 0 && !t.config.Log.HasPosition(raftlog.Position{Term: reply.MatchTerm, Index: reply.MatchIndex}) {
+			// Only a new term makes the leader forget the acknowledgement.
+			output.MinTerm, output.ForgottenIndex = max(output.MinTerm, reply.Term+1), max(output.ForgottenIndex, reply.MatchIndex)
+		}
+	}
+	return output
+}
+
+// isAtLeast is Raft's comparison of the ends of two logs.
+func isAtLeast(position, other raftlog.Position) bool {
+	return position.Term > other.Term || (position.Term == other.Term && position.Index >= other.Index)
+}

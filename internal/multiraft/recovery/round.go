@@ -1,0 +1,85 @@
+package recovery
+
+import (
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// round collects the replies to one nonce.
+type round struct {
+	nonce     uint64
+	tickCount int
+	// replies has the last of each replica.
+	replies map[uint64]*pb.RecoveryReply
+	// membership is the newest that any replica has reported.
+	membership *pb.Membership
+	// wonTerm is the greatest of the replies'. registeredTerm is zero until it is known.
+	wonTerm, registeredTerm uint64
+	hasReadRegistry         bool
+}
+
+func (r *round) addReply(replicaID uint64, reply *pb.RecoveryReply) {
+	// A delayed reply must not replace the one that showed the win.
+	if reply.WonTerm >= r.replies[replicaID].GetWonTerm() {
+		r.replies[replicaID], r.wonTerm = reply, max(r.wonTerm, reply.WonTerm)
+	}
+	r.adoptMembership(reply.Membership)
+}
+
+// adoptMembership ignores a membership that is nil or not newer.
+func (r *round) adoptMembership(membership *pb.Membership) {
+	if membership.GetVersion() > r.membership.Version {
+		r.membership = membership
+	}
+}
+
+// listSilentNodes returns those of the other voters that have neither replied nor been lost.
+func (r *round) listSilentNodes(self uint64, isLost func(nodeID uint64) bool) (nodeIDs []uint64) {
+	for _, member := range r.membership.Members {
+		if !member.IsLearner && member.ReplicaId != self && r.replies[member.ReplicaId] == nil && !isLost(member.NodeId) {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
+}
+
+// isComplete reports whether the replies cover every quorum that self was in. That holds
+// if every other voter has answered or is lost, given that only a minority of disks are
+// rolled back or lost. The winner of the last registered term covers them alone: no
+// replica has voted in a later term, and it has every committed entry.
+//
+// A majority of recovered peers does not: a silent leader or candidate may hold an
+// acknowledgement or a vote of self, and complete its quorum later. It is enough for a
+// learner whose promotion makes the voters even, since any two quorums then share a peer.
+func (r *round) isComplete(self uint64, isLost func(nodeID uint64) bool) bool {
+	recoveredCount, presentCount := 0, 0
+	for _, member := range r.membership.Members {
+		switch reply := r.replies[member.ReplicaId]; {
+		case member.IsLearner:
+		case member.ReplicaId == self:
+			presentCount++
+		case reply != nil && !reply.IsAbsent:
+			presentCount++
+			if reply.IsRecovered {
+				recoveredCount++
+			}
+		}
+	}
+	own, voterCount := r.membership.FindReplica(self), r.membership.CountVoters()
+	majority := voterCount/2 + 1
+	hasAllVoters := presentCount >= majority && len(r.listSilentNodes(self, isLost)) == 0
+	hasLastWinner := r.registeredTerm != 0 && r.wonTerm >= r.registeredTerm
+	isCoveredLearner := own.GetIsLearner() && voterCount%2 == 1 && recoveredCount >= majority
+	return own != nil && (hasAllVoters || hasLastWinner || isCoveredLearner)
+}
+
+// getBounds returns the greatest values in the replies.
+func (r *round) getBounds() (bounds Bounds) {
+	for _, reply := range r.replies {
+		bounds.Term, bounds.LastIndex = max(bounds.Term, reply.Term), max(bounds.LastIndex, reply.LastIndex)
+		if last := (raftlog.Position{Term: reply.LastTerm, Index: reply.LastIndex}); isAtLeast(last, bounds.Position) {
+			bounds.Position = last
+		}
+	}
+	return bounds
+}

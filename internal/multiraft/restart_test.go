@@ -1,0 +1,131 @@
+package multiraft
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/recovery"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// runWithThirdNodeDown calls test once leader and follower commit without down. The leader
+// has won the last election, so it cannot recover from the follower alone.
+func runWithThirdNodeDown(t *testing.T, test func(s *simulation, leader, follower, down *simulatedNode)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 0, 3)
+		advanceClock(10 * time.Second)
+		leaderIndex := slices.IndexFunc(s.nodes, func(n *simulatedNode) bool { return n.replica.Load().leaderTerm.Load() != 0 })
+		down := s.nodes[(leaderIndex+2)%3]
+		down.cutPower(0)
+		s.requireProgress()
+		test(s, s.nodes[leaderIndex], s.nodes[(leaderIndex+1)%3], down)
+	})
+}
+
+func (s *simulation) requireProgress() {
+	s.t.Helper()
+	acknowledgedIndex := s.getAcknowledgedIndex()
+	advanceClock(15 * time.Second)
+	require.Greater(s.t, s.getAcknowledgedIndex(), acknowledgedIndex)
+}
+
+// requireWait checks that waiting takes no part until missing has returned.
+func (s *simulation) requireWait(waiting, missing *simulatedNode) {
+	s.t.Helper()
+	acknowledgedIndex := s.getAcknowledgedIndex()
+	advanceClock(15 * time.Second)
+	require.Equal(s.t, acknowledgedIndex, s.getAcknowledgedIndex())
+	require.Equal(s.t, map[uint64]int{missing.id: 1}, waiting.host.Load().CountWaitingReplicas())
+	missing.start()
+	s.requireProgress()
+	require.Empty(s.t, waiting.host.Load().CountWaitingReplicas())
+}
+
+func TestKilledReplicasServeWhileThirdIsDown(t *testing.T) {
+	runWithThirdNodeDown(t, func(s *simulation, leader, follower, _ *simulatedNode) {
+		for _, killed := range [][]*simulatedNode{{leader}, {follower}, {leader, follower}} {
+			for _, n := range killed {
+				n.kill()
+			}
+			for _, n := range killed {
+				n.start()
+			}
+			s.requireProgress()
+		}
+	})
+}
+
+func TestReplicaWithoutProofWaitsForThird(t *testing.T) {
+	t.Parallel()
+	for name, restartNode := range map[string]func(*simulation, *simulatedNode){
+		"power loss": func(_ *simulation, n *simulatedNode) {
+			n.cutPower(100)
+			n.start()
+		},
+		"old disk under the same boot": func(s *simulation, n *simulatedNode) {
+			n.saveOldDisk()
+			s.requireProgress()
+			n.kill()
+			n.restartWithOldDisk()
+		},
+		"crash before recovery": func(_ *simulation, n *simulatedNode) {
+			n.cutPower(100)
+			n.start()
+			advanceClock(time.Second)
+			n.kill()
+			n.start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithThirdNodeDown(t, func(s *simulation, leader, _, down *simulatedNode) {
+				restartNode(s, leader)
+				s.requireWait(leader, down)
+			})
+		})
+	}
+}
+
+// Failure: a replica is killed between its recovery and the sync of the term that it
+// learned, and its successor follows a deposed leader.
+func TestInheritedBoundsRaiseTerm(t *testing.T) {
+	t.Parallel()
+	host := startHost(t)
+	require.NoError(t, host.config.RestartRecord.PutBounds(raftlog.ID{Group: 1, Replica: 1}, recovery.Bounds{Term: 5}))
+	group, _ := newTestGroup(t, host, testNodeID, 2, 3)
+	require.EqualValues(t, 5, group.node.BasicStatus().GetTerm())
+}
+
+func TestRecoveryRaisesTermAndRecordsBounds(t *testing.T) {
+	t.Parallel()
+	host, bounds := startHost(t), &recovery.Bounds{Term: 5, LastIndex: 30}
+	group, _ := newTestGroup(t, host, testNodeID, 2, 3)
+	group.handleRecoveryOutput(recovery.Output{Bounds: bounds, HasRecovered: true, MinTerm: 5})
+	require.EqualValues(t, 5, group.node.BasicStatus().GetTerm())
+	require.Equal(t, bounds, host.config.RestartRecord.GetBounds(group.id))
+}
+
+// Failure: a replica keeps its bounds although its log has dropped acknowledged entries.
+func TestReplicaThatLosesItsLogRecoversAgain(t *testing.T) {
+	t.Parallel()
+	id := raftlog.ID{Group: 1, Replica: 1}
+	for name, changeLog := range map[string]func(*Host) error{
+		"log is removed": func(host *Host) error { return host.RemoveLog(id) },
+		"state machine is older than the log": func(host *Host) error {
+			return host.writeAndWait(&raftlog.Update{ID: id, Reset: &raftlog.Position{Term: 2, Index: 10}})
+		},
+	} {
+		host := startHost(t)
+		require.NoError(t, host.DeclareNewGroup(id.Group, pb.NewMembership([]uint64{testNodeID, 2, 3})))
+		group, _ := newTestGroup(t, host, testNodeID, 2, 3)
+		require.True(t, group.recovery.IsRecovered(), name)
+		require.NoError(t, changeLog(host))
+		group, _ = newTestGroup(t, host, testNodeID, 2, 3)
+		require.False(t, group.recovery.IsRecovered(), name)
+	}
+}
