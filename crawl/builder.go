@@ -1,6 +1,7 @@
 package crawl
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -53,6 +54,8 @@ type LinkBuilder struct {
 	indexByTarget map[string]int
 	byteCount     int
 	stats         LinkStats
+	// hasText[i] reports that the anchor of links[i] is text. Only AddElement keeps it.
+	hasText []bool
 	// order and sortedLinks are scratch space of listSortedLinks.
 	order       []int
 	sortedLinks []Link
@@ -70,16 +73,49 @@ func (b *LinkBuilder) Reset(sourceURL string) {
 	clear(b.indexByTarget)
 	clear(b.links)
 	clear(b.sortedLinks)
+	b.hasText = b.hasText[:0]
 	b.sourceURL, b.links, b.sortedLinks, b.byteCount, b.stats = sourceURL, b.links[:0], b.sortedLinks[:0], 0, LinkStats{}
 }
 
 // AddReference resolves reference against base and adds the result as Add
 // does. A reference that does not resolve is counted and dropped.
 func (b *LinkBuilder) AddReference(base *urlnorm.Base, reference, anchor string, rel Rel) {
+	if target, ok := b.resolveReference(base, reference); ok {
+		b.addLink(target, anchor, rel)
+	}
+}
+
+// AddElement is AddReference for a link element of an HTML page, with its text and the
+// alternative text of its image. The anchor is the first text among the copies of the
+// link, or else the first imageText. A page uses AddElement for all links or for none.
+func (b *LinkBuilder) AddElement(base *urlnorm.Base, reference, text, imageText string, rel Rel) {
+	target, ok := b.resolveReference(base, reference)
+	if !ok {
+		return
+	}
+	anchor := cmp.Or(text, imageText)
+	switch index := b.addLink(target, anchor, rel); {
+	case index == len(b.hasText):
+		b.hasText = append(b.hasText, text != "")
+	case index >= 0 && !b.hasText[index] && (text != "" || b.links[index].Anchor == ""):
+		b.hasText[index] = text != ""
+		b.replaceAnchor(&b.links[index], sanitizeAnchor(anchor))
+	}
+}
+
+// replaceAnchor keeps the old anchor if the new one would exceed MaxLinkBytesPerPage.
+func (b *LinkBuilder) replaceAnchor(link *Link, anchor string) {
+	if byteCount := b.byteCount + len(anchor) - len(link.Anchor); byteCount <= MaxLinkBytesPerPage {
+		link.Anchor, b.byteCount = anchor, byteCount
+	}
+}
+
+// resolveReference counts a reference that does not resolve.
+func (b *LinkBuilder) resolveReference(base *urlnorm.Base, reference string) (target string, ok bool) {
 	target, err := base.Resolve(reference)
 	switch {
 	case err == nil:
-		b.Add(target, anchor, rel)
+		return target, true
 	case errors.Is(err, urlnorm.ErrUnsupportedScheme):
 		b.stats.UnsupportedScheme++
 	case errors.Is(err, urlnorm.ErrTooLong):
@@ -89,6 +125,7 @@ func (b *LinkBuilder) AddReference(base *urlnorm.Base, reference, anchor string,
 	default:
 		b.stats.Invalid++
 	}
+	return "", false
 }
 
 // Add adds a link to target, a normalized URL. A self-link is dropped. Among
@@ -96,28 +133,32 @@ func (b *LinkBuilder) AddReference(base *urlnorm.Base, reference, anchor string,
 // has it, and the other flags hold if any copy does. The anchor is made valid
 // UTF-8 and cut to MaxAnchorBytes. Once a link exceeds a per-page limit, no new
 // target is accepted, but copies of the kept links still merge their flags.
-func (b *LinkBuilder) Add(target, anchor string, rel Rel) {
+func (b *LinkBuilder) Add(target, anchor string, rel Rel) { b.addLink(target, anchor, rel) }
+
+// addLink returns the index of the link in b.links, or -1 if it is dropped.
+func (b *LinkBuilder) addLink(target, anchor string, rel Rel) int {
 	if target == b.sourceURL {
 		b.stats.Self++
-		return
+		return -1
 	}
 	if index, found := b.findLink(target); found {
 		link := &b.links[index]
 		link.Rel = (link.Rel|rel)&^RelNofollow | link.Rel&rel&RelNofollow
 		b.stats.Duplicate++
-		return
+		return index
 	}
 	anchor = sanitizeAnchor(anchor)
 	byteCount := b.byteCount + len(b.sourceURL) + len(target) + len(anchor)
 	if b.stats.OverLimit > 0 || len(b.links) == MaxLinksPerPage || byteCount > MaxLinkBytesPerPage {
 		b.stats.OverLimit++
-		return
+		return -1
 	}
 	b.byteCount = byteCount
 	if len(b.indexByTarget) > 0 {
 		b.indexByTarget[target] = len(b.links)
 	}
 	b.links = append(b.links, Link{URL: target, Anchor: anchor, Rel: rel})
+	return len(b.links) - 1
 }
 
 func (b *LinkBuilder) findLink(target string) (index int, found bool) {

@@ -49,7 +49,8 @@ type Change struct {
 	// Links is sorted bytewise by URL and has no duplicate target and no
 	// self-link. It is empty unless Kind is KindLive.
 	Links []Link
-	// Truncated reports that links past the per-page limit were dropped.
+	// Truncated reports that Links may be incomplete: links past the per-page limit
+	// were dropped, or the crawler cut the page at its size limit.
 	Truncated bool
 }
 

@@ -41,6 +41,21 @@ func DecodeDocument(body []byte, contentType string) (document []byte, queryChar
 	return document, charset
 }
 
+// FindQueryCharset returns the value for Options.QueryCharset of a page whose body is
+// not available. The first of contentTypes that names a known charset decides.
+func FindQueryCharset(contentTypes []string) encoding.Encoding {
+	for _, contentType := range contentTypes {
+		switch charset := matchCharset(charsetParameterPattern, []byte(contentType)); {
+		case charset == nil:
+		case charset == unicode.UTF8 || isUTF16(charset):
+			return nil
+		default:
+			return charset
+		}
+	}
+	return nil
+}
+
 func detectCharset(body []byte, contentType string) encoding.Encoding {
 	switch {
 	case bytes.HasPrefix(body, []byte("\xEF\xBB\xBF")):

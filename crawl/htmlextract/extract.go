@@ -29,24 +29,42 @@ type Options struct {
 	Nofollow bool
 	// XHTML makes a self-closing tag such as <script/> an empty element.
 	XHTML bool
+	// Refresh is the value of the Refresh header, which precedes any meta refresh.
+	Refresh string
+	// AllowSelfRedirect makes a refresh to the page's own URL a redirect like any other.
+	// Otherwise that refresh is ignored.
+	AllowSelfRedirect bool
 }
 
 // ExtractPage sets change.Links, change.Truncated and change.ContentHash from
 // document, the UTF-8 text of the page at change.URL. Any text is a valid
 // document. The results do not alias document.
+//
+// If the page refreshes to another URL with no delay, ExtractPage instead sets
+// change.Kind to crawl.KindRedirect, and change.RedirectTo.
 func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.LinkStats {
 	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
 	page := &extractor{options: options, base: urlnorm.NewBase(change.URL, options.QueryCharset)}
+	page.refresh.AddDirective(options.Refresh, page.base)
 	page.scanDocument(change.URL, document)
 	if page.needsRescan {
-		page = &extractor{options: options, base: page.base, hasBase: true}
+		page = &extractor{options: options, base: page.base, hasBase: true, refresh: page.refresh}
 		page.scanDocument(change.URL, document)
+	}
+	if target := page.refresh.Target; target != "" && (target != change.URL || options.AllowSelfRedirect) {
+		change.Kind, change.RedirectTo = crawl.KindRedirect, target
+		return crawl.LinkStats{}
 	}
 	stats := page.builder.Build(change)
 	if page.options.Nofollow {
 		for index := range change.Links {
 			change.Links[index].Rel |= crawl.RelNofollow
 		}
+	}
+	if page.text.isShort() {
+		// A pass of its own, so that other pages do not pay for hashing their scripts.
+		page = &extractor{options: options, base: page.base, hasBase: true, text: textHasher{includesResources: true}}
+		page.scanDocument(change.URL, document)
 	}
 	change.ContentHash = page.text.computeHash()
 	return stats
@@ -61,6 +79,7 @@ type extractor struct {
 	builder   crawl.LinkBuilder
 	text      textHasher
 	foreign   foreignStack
+	refresh   Refresh
 
 	base    *urlnorm.Base
 	hasBase bool
@@ -68,11 +87,11 @@ type extractor struct {
 	// needsRescan is set by a base element that follows a link.
 	needsRescan bool
 
-	// isInHiddenText is set if the next text token is the content of an element
+	// hiddenElement is set if the next text token is the content of an element
 	// such as script.
-	isInHiddenText bool
-	templateDepth  int
-	isInNoscript   bool
+	hiddenElement atom.Atom
+	templateDepth int
+	isInNoscript  bool
 
 	link openLink
 }
@@ -83,6 +102,8 @@ type openLink struct {
 	href   string
 	rel    crawl.Rel
 	anchor collapsedText
+	// imageText is the first alt attribute with text among the images of the link.
+	imageText string
 	// blockDepth counts the open block elements inside the link.
 	blockDepth int
 }
@@ -94,14 +115,16 @@ func (e *extractor) scanDocument(pageURL string, document []byte) {
 	for !e.needsRescan {
 		e.tokenizer.AllowCDATA(e.options.XHTML || e.foreign.isInForeignContent())
 		tokenType := e.tokenizer.Next()
-		isHidden := e.isInHiddenText
-		e.isInHiddenText = false
+		hiddenElement := e.hiddenElement
+		e.hiddenElement = 0
 		switch tokenType {
 		case html.ErrorToken: // A bytes.Reader fails only with io.EOF.
 			e.closeLink()
 			return
 		case html.TextToken:
-			if !isHidden && !e.foreign.isHidden() {
+			if e.text.includesResources && (hiddenElement == atom.Title || hiddenElement == atom.Script) {
+				e.text.addResource(e.tokenizer.Text())
+			} else if hiddenElement == 0 && !e.foreign.isHidden() {
 				e.addText(e.tokenizer.Text())
 			}
 		case html.StartTagToken, html.SelfClosingTagToken:
@@ -140,24 +163,31 @@ func (e *extractor) handleStartTag(isSelfClosing bool) {
 			e.closeLink()
 		}
 	}
-	if isForeign {
-		return
+	if !isForeign {
+		e.handleHTMLElement(element, isEmpty)
+	}
+}
+
+func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
+	if e.text.includesResources {
+		e.addSourceAttribute(element)
 	}
 	switch element {
+	case atom.Img:
+		e.handleImage()
 	case atom.Area:
 		if values, hasHref := readAttributes(e.tokenizer, "href", "rel", "alt"); hasHref {
 			e.closeLink() // An enclosing link comes first in document order.
-			e.addLink(string(values[0]), CollapseAnchor(values[2]), crawl.ParseRel(string(values[1])))
+			e.addLink(string(values[0]), "", CollapseAnchor(values[2]), crawl.ParseRel(string(values[1])))
 		}
 	case atom.Base:
 		e.handleBase()
 	case atom.Meta:
-		values, _ := readAttributes(e.tokenizer, "name", "content")
-		if e.templateDepth == 0 && ForbidsFollowing(string(values[0]), string(values[1])) {
-			e.options.Nofollow = true
-		}
+		e.handleMeta()
 	case atom.Script, atom.Style, atom.Title, atom.Iframe, atom.Noembed, atom.Noframes:
-		e.isInHiddenText = !isEmpty
+		if !isEmpty {
+			e.hiddenElement = element
+		}
 	case atom.Noscript:
 		e.isInNoscript = !isEmpty
 	case atom.Template:
@@ -218,6 +248,40 @@ func (e *extractor) handleEndTag() {
 	}
 }
 
+func (e *extractor) handleMeta() {
+	if e.templateDepth > 0 {
+		return
+	}
+	values, _ := readAttributes(e.tokenizer, "name", "content", "http-equiv")
+	if ForbidsFollowing(string(values[0]), string(values[1])) {
+		e.options.Nofollow = true
+	}
+	// In noscript, a refresh is the fallback of a page that browsers do show.
+	if !e.isInNoscript && bytes.EqualFold(values[2], []byte("refresh")) {
+		e.refresh.AddDirective(string(values[1]), e.base)
+	}
+}
+
+func (e *extractor) handleImage() {
+	if e.link.isOpen && e.link.imageText == "" {
+		values, _ := readAttributes(e.tokenizer, "alt")
+		e.link.imageText = CollapseAnchor(values[0])
+	}
+}
+
+// addSourceAttribute consumes the attributes of an element that embeds a resource.
+// Lazy loaders keep the URL in data-src, beside a src that all pages share.
+func (e *extractor) addSourceAttribute(element atom.Atom) {
+	switch element {
+	case atom.Img, atom.Script, atom.Iframe, atom.Frame, atom.Embed, atom.Object, atom.Video, atom.Audio, atom.Source:
+		values, _ := readAttributes(e.tokenizer, "src", "data-src", "data")
+		for _, value := range values {
+			e.text.addResource(value)
+		}
+	default:
+	}
+}
+
 func (e *extractor) handleBase() {
 	values, hasHref := readAttributes(e.tokenizer, "href")
 	if hasHref && !e.hasBase && e.templateDepth == 0 {
@@ -240,13 +304,13 @@ func (e *extractor) openLink() {
 func (e *extractor) closeLink() {
 	if e.link.isOpen {
 		e.link.isOpen = false
-		e.addLink(e.link.href, string(e.link.anchor.text), e.link.rel)
+		e.addLink(e.link.href, string(e.link.anchor.text), e.link.imageText, e.link.rel)
 	}
 }
 
-func (e *extractor) addLink(href, anchor string, rel crawl.Rel) {
+func (e *extractor) addLink(href, text, imageText string, rel crawl.Rel) {
 	e.hasLink = true
-	e.builder.AddReference(e.base, href, anchor, rel)
+	e.builder.AddElement(e.base, href, text, imageText, rel)
 }
 
 // readAttributes returns the values of up to three attributes of the current

@@ -59,6 +59,9 @@ func TestExtractLinks(t *testing.T) {
 		{`<svg><foreignObject><style><a href=/1></style></foreignObject><p><script>"<a href=/2>"</script>`, ""},
 		{`<title><a href=/1></title><textarea><a href=/2></textarea><iframe><a href=/3></iframe><script/><a href=/4>`, ""},
 		// Anchors.
+		{`<a href=/1><img alt=image></a><a href=/1></a><a href=/1>one</a><a href=/1>two</a>`, "/1|one"},
+		{`<a href=/2></a><a href=/1><img alt=x>text</a><a href=/2><img alt=" "><img alt=" a  b"><img alt=c></a><a href=/2><img alt=d>`, "/1|text /2|a b"},
+		{`<area href=/1 alt=map><a href=/1>text</a><a href=/2></a><img alt=outside>`, "/1|text /2"},
 		{"<a href=/1>\n <b>He</b>llo&nbsp;&amp;<br>bye<script>x</script><svg><title>icon</title></svg> </a>after", "/1|Hello & bye"},
 		{`<a href=/1><div>a</div><div>b</div></a>c`, "/1|a b"},
 		{`<p><a href=/1>a</p>b<table><tr><td><a href=/2>c<td>d</table><a href=/3>e<a href=/4>f`, "/1|a /2|c /3|e /4|f"},
@@ -95,7 +98,7 @@ func TestContentHash(t *testing.T) {
 	const expected = "c8687a08aa5d6ed2044328fa6a697ab8"
 	for _, body := range []string{
 		"a b",
-		"\uFEFF<!DOCTYPE html><title>t</title><style>s</style>\n a&nbsp;\t<!-- c --><i>&#98;</i> <script>s</script>",
+		"\uFEFF<!DOCTYPE html><style>s</style>\n a&nbsp;\t<!-- c --><i>&#98;</i> ",
 		"<p>a</p><p>b</p><noscript>n</noscript><template>t</template><svg><desc>d</desc></svg>",
 		"<a href=x>a</a><br>b<base href=/d/>",
 	} {
@@ -107,6 +110,54 @@ func TestContentHash(t *testing.T) {
 	}
 	require.NotEqual(t, expected, extractBody("<b>a</b>b", "").ContentHash)
 	require.Empty(t, extractBody("<title>t</title> <img alt=x> <script>s</script>", "").ContentHash)
+}
+
+func TestShortTextIsHashedWithTitleImagesAndScripts(t *testing.T) {
+	ordinaryText := strings.Repeat("x", minIdentifyingTextBytes)
+	ordinaryDigest := sha256.Sum256([]byte(ordinaryText))
+	markupByHash := map[string]string{}
+	for _, markup := range []string{
+		"", "<title>a</title>", "<title>b</title>", "<img src=1.jpg>", "<a href=/><img src=2.jpg></a>", "<img src=1.jpg data-src=3.jpg>",
+		"<script src=a.js></script>", "<script src=b.js></script>", "<script>load(1)</script>", "<script>load(2)</script>", "<iframe src=a.html></iframe>",
+	} {
+		hash := extractBody(markup+ordinaryText[1:], "").ContentHash
+		require.NotContains(t, markupByHash, hash, markup)
+		markupByHash[hash] = markup
+		require.Equal(t, hash, extractBody("<style>s</style><div>"+markup+"</div> "+ordinaryText[1:], "").ContentHash, markup)
+		require.Equal(t, hex.EncodeToString(ordinaryDigest[:16]), extractBody(markup+ordinaryText, "").ContentHash, markup)
+	}
+	// Hashes are stored, so the rule may not change.
+	resourceDigest := sha256.Sum256([]byte("A & B\x00/app.js\x00"))
+	digest := sha256.Sum256(append([]byte("Loading...\x00"), resourceDigest[:]...))
+	require.Equal(t, hex.EncodeToString(digest[:16]), extractBody("<title> A &amp;\nB</title>Loading...<script src=/app.js></script>", "").ContentHash)
+}
+
+func TestRefresh(t *testing.T) {
+	formatMeta := func(content string) string { return `<meta http-equiv=Refresh content="` + content + `">` }
+	for markup, expectedTarget := range map[string]string{
+		formatMeta("0; url=/new"):                               "/new",
+		formatMeta(" 00.5 , URL = '/new' rest"):                 "/new",
+		formatMeta("0;new?a=1&amp;b=2"):                         "/a/new?a=1&b=2",
+		"<base href=/d/>" + formatMeta("0 url=new"):             "/d/new",
+		formatMeta("0;url=new") + "<a href=x><base href=/d/>":   "/a/new",
+		formatMeta("soon") + formatMeta("0;url=/new"):           "/new",
+		formatMeta("5;url=/later") + formatMeta("0;url=/new"):   "",
+		formatMeta("10;url=/new"):                               "",
+		formatMeta("0"):                                         "",
+		formatMeta("0x;url=/new"):                               "",
+		formatMeta("0;url=#top"):                                "",
+		formatMeta("0;url=app://open"):                          "",
+		"<noscript>" + formatMeta("0;url=/new") + "</noscript>": "",
+		"<template>" + formatMeta("0;url=/new") + "</template>": "",
+	} {
+		change := extractBody(markup+"<a href=/1>text</a>", "")
+		if expectedTarget == "" {
+			require.Empty(t, change.RedirectTo, markup)
+			require.Equal(t, "/1|text", describeLinks(change), markup)
+		} else {
+			require.Equal(t, crawl.Change{URL: pageURL, Kind: crawl.KindRedirect, RedirectTo: "https://example.com" + expectedTarget}, change, markup)
+		}
+	}
 }
 
 func TestLargeTagDoesNotChangeHowTheRestIsRead(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"hash"
+	"math"
 	"unicode"
 	"unicode/utf8"
 
@@ -57,9 +58,37 @@ type textHasher struct {
 	// only if the page has no text so far.
 	pending collapsedText
 	digest  hash.Hash
+
+	// includesResources tells the extractor to call addResource.
+	includesResources bool
+	// resources is nil until a resource is added.
+	resources hash.Hash
 }
 
-const hashBufferBytes = 4 << 10
+const (
+	hashBufferBytes = 4 << 10
+	// minIdentifyingTextBytes is the length from which text alone identifies a page. It
+	// is about 20 English words: more than "Loading..." or a request to enable scripts,
+	// and less than a paragraph. It is part of the stored format.
+	minIdentifyingTextBytes = 128
+)
+
+// isShort reports whether the page has text, but too little to identify it.
+func (h *textHasher) isShort() bool {
+	return h.digest == nil && len(h.pending.text) > 0 && len(h.pending.text) < minIdentifyingTextBytes
+}
+
+// addResource adds a title, an inline script or the URL of an embedded resource.
+func (h *textHasher) addResource(value []byte) {
+	var collapsed collapsedText
+	if collapsed.addText(value, math.MaxInt); len(collapsed.text) == 0 {
+		return
+	}
+	if h.resources == nil {
+		h.resources = sha256.New()
+	}
+	h.resources.Write(append(collapsed.text, 0))
+}
 
 func (h *textHasher) addText(text []byte) {
 	for len(text) > 0 {
@@ -79,13 +108,17 @@ func (h *textHasher) writeDigest(byteCount int) {
 }
 
 // computeHash returns the first 128 bits of the SHA-256 of the text in
-// lower-case hexadecimal, or "" if there is no text. The rule is part of the
-// stored format. Call it once.
+// lower-case hexadecimal, or "" if there is no text. If there are resources, a zero
+// byte and their SHA-256 follow the text. The rule is part of the stored format.
+// Call it once.
 func (h *textHasher) computeHash() string {
 	if len(h.pending.text) == 0 {
 		return ""
 	}
 	h.writeDigest(len(h.pending.text))
+	if h.resources != nil {
+		h.digest.Write(h.resources.Sum([]byte{0}))
+	}
 	return hex.EncodeToString(h.digest.Sum(nil)[:16])
 }
 

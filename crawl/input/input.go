@@ -6,6 +6,8 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 // Options configures ReadRecords. The zero value is valid.
@@ -14,7 +16,8 @@ type Options struct {
 	Parallelism int
 	// Budget, if not nil, replaces Parallelism and is shared with other calls.
 	Budget *Budget
-	// SkipCount is the number of leading records that are neither parsed nor delivered.
+	// SkipCount is the number of leading records that are not delivered. Only the last
+	// few thousand of them are parsed, since they may hold the request of a later response.
 	SkipCount int64
 	// KeepLines delivers each JSON line that starts with "{" unparsed, as Record.Line,
 	// for a caller that forwards it. Such a line cannot be taken for another format.
@@ -22,9 +25,15 @@ type Options struct {
 	// OnConsumed, if not nil, is called on another goroutine with the size of each
 	// further part of the input whose records are being read.
 	OnConsumed func(byteCount int64)
+	// VisitWARC, if not nil, is called on another goroutine with each intact WARC record,
+	// in input order. The record must not be modified.
+	VisitWARC func(*warc.Record)
 	// Now returns the current time, which bounds fetch times. It is called from
 	// several goroutines. nil means time.Now.
 	Now func() time.Time
+
+	// ignoresLines ends an input once it proves to be JSON Lines.
+	ignoresLines bool
 }
 
 // ReadRecords reads reader to its end and calls handle for each record, in input
@@ -35,6 +44,9 @@ type Options struct {
 // checksum has passed. Apart from that, a complete record is never held back while
 // reader blocks. A large member is read twice: from reader if it is an io.ReaderAt
 // that can seek, and otherwise from a temporary file.
+//
+// A WARC response, and what follows it, also waits for its request record: see warc.Pairer
+// and requestTimeout. Package revisit resolves the revisits of pages.
 //
 // Invalid input is not an error of ReadRecords: it arrives as a Record with Err
 // set, and reading continues with the next record or intact member. The error of

@@ -138,6 +138,9 @@ func TestRecordsArriveWhileReaderBlocks(t *testing.T) {
 			for index, chunk := range chunks {
 				_, err := writer.Write(chunk)
 				require.NoError(t, err)
+				if strings.Contains(t.Name(), "warc") {
+					time.Sleep(firstRequestTimeout) // The request record might follow.
+				}
 				synctest.Wait()
 				require.Len(t, deliveries, index+1)
 			}

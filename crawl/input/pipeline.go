@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 const (
@@ -58,16 +59,23 @@ func NewBudget(parallelism int) *Budget {
 // goroutine adds tasks and another delivers.
 type pipeline struct {
 	*Budget
-	now        func() time.Time
-	keepsLines bool
+	now                      func() time.Time
+	keepsLines, ignoresLines bool
+	visitWARC                func(*warc.Record)
 	// skipCount is the number of tasks still to discard.
 	skipCount int64
-	pending   batch
-	batches   chan *batch
+	// contextCount is the number of further tasks that are parsed only for their requests.
+	contextCount int64
+	pending      batch
+	batches      chan *batch
 }
 
 func newPipeline(options Options) *pipeline {
-	return &pipeline{Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, skipCount: options.SkipCount, batches: make(chan *batch, 2*options.Budget.parallelism)}
+	contextCount := min(options.SkipCount, warc.PairingWindowRecords)
+	return &pipeline{
+		Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, ignoresLines: options.ignoresLines, visitWARC: options.VisitWARC,
+		skipCount: options.SkipCount - contextCount, contextCount: contextCount, batches: make(chan *batch, 2*options.Budget.parallelism),
+	}
 }
 
 // addTask queues parse, which holds byteCount bytes of input.
@@ -143,15 +151,27 @@ func countLinkBytes(change *crawl.Change) (byteCount int) {
 
 // deliverRecords calls handle for every record until p.batches is closed.
 func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error) error {
+	output := &delivery{handle: handle, discardCount: p.contextCount}
 	for {
+		var timeout <-chan time.Time
+		if len(p.batches) == 0 {
+			timeout = output.startTimeout()
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-timeout:
+			if err := output.releaseTimedOut(); err != nil {
+				return err
+			}
 		case current, isOpen := <-p.batches:
 			if !isOpen {
-				return ctx.Err()
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				return output.releaseAll()
 			}
-			if err := deliverBatch(ctx, current, handle); err != nil {
+			if err := deliverBatch(ctx, current, output.addRecord); err != nil {
 				return err
 			}
 			p.inFlightBytes.Release(current.byteCount)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 // Position locates a record in its input. Either Line or RecordNumber is set.
@@ -38,12 +39,17 @@ type Record struct {
 	// Err is the *crawl.RejectionError of an invalid record. crawl.GetReason
 	// returns its stable reason code.
 	Err error
+	// Revisit is the record itself if SkipReason is warc.SkipUnresolvedRevisit.
+	Revisit *warc.Record
 	// LinkStats counts the links that were left out of Change.
 	LinkStats crawl.LinkStats
 	// AppendOriginal appends the line or WARC record itself to a buffer, as a complete
 	// input. It is set for every Change that exceeds crawl.MaxRecordBytes as a JSON
 	// line, and nil for ordinary pages.
 	AppendOriginal func(buffer []byte) []byte
+
+	// exchange is set only on the way from a parser to a delivery.
+	exchange *warc.Exchange
 }
 
 // mayExceedLineLimit reports false if change is certain to fit in a JSON line. An

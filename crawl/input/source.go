@@ -11,7 +11,7 @@ const maxBufferedBytes = 4 << 20
 
 // ErrTemporaryFile marks a failure of the file that holds back part of a stream. It is
 // no fault of the input.
-var ErrTemporaryFile = errors.New("buffer compressed input in a temporary file (TMPDIR sets the directory)")
+var ErrTemporaryFile = errors.New("buffer input in a temporary file (TMPDIR sets the directory)")
 
 // source is input that can be read more than once.
 type source interface {

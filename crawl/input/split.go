@@ -193,6 +193,8 @@ func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err 
 	}
 	if err == nil && s.format == formatWARC {
 		err = s.splitWARC(ctx, records)
+	} else if err == nil && s.pipeline.ignoresLines {
+		err = crawl.NewRejection(crawl.ReasonUnsupportedFormat, "input is not WARC")
 	} else if err == nil {
 		err = s.splitLines(ctx, records)
 	}
@@ -211,10 +213,17 @@ func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
 		s.recordCount, s.offset = earlierCount+recordNumber, startOffset+offset
 		position := s.getPosition()
 		if err == nil {
+			if s.pipeline.visitWARC != nil {
+				s.pipeline.visitWARC(record)
+			}
 			err = s.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
 				result, err := converter.ConvertRecord(record, now)
 				parsed := Record{
 					Position: position, Change: result.Change, SkipReason: result.SkipReason, Err: err, LinkStats: result.LinkStats,
+					exchange: result.Exchange,
+				}
+				if result.SkipReason == warc.SkipUnresolvedRevisit {
+					parsed.Revisit = record
 				}
 				if mayExceedLineLimit(parsed.Change) {
 					parsed.AppendOriginal = record.AppendTo

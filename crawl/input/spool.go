@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/cutwater/cutwater/crawl/internal/tempfile"
 )
 
 // spool makes a stream a source. It retains the bytes from startOffset to endOffset:
@@ -34,11 +36,7 @@ func (s *spool) retainBytes(data []byte) (err error) {
 		if s.memory = append(s.memory, data...); len(s.memory) <= maxBufferedBytes {
 			return nil
 		}
-		if s.file, err = os.CreateTemp("", "cutwater-input-"); err != nil {
-			return err
-		}
-		// Without a name, the file does not outlive a crash.
-		if err := os.Remove(s.file.Name()); err != nil {
+		if s.file, err = tempfile.Create(); err != nil {
 			return err
 		}
 		data, s.memory = s.memory, nil

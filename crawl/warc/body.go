@@ -3,8 +3,10 @@ package warc
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"slices"
@@ -30,11 +32,15 @@ const (
 	maxCodingCount    = 4
 )
 
-var errBodyTooLarge = errors.New("body exceeds the byte limit")
+var (
+	errBodyTooLarge   = errors.New("body exceeds the byte limit")
+	errIncompleteBody = errors.New("compressed body is shorter than its Content-Length")
+)
 
 // withDecodedBody calls use with the body of response, without its transfer and
 // content codings. An incomplete body is an error unless isTruncated is set,
-// which says that the crawler stored only a prefix on purpose.
+// which says that the crawler stored only a prefix on purpose. The error is
+// errIncompleteBody or a *crawl.RejectionError.
 func (c *Converter) withDecodedBody(response *response, isTruncated bool, use func(body []byte)) error {
 	body, err := decodeBody(response, max(largeBodyBytes, min(len(response.body), crawl.MaxRecordBytes)))
 	releaseSlot := func() {}
@@ -49,6 +55,9 @@ func (c *Converter) withDecodedBody(response *response, isTruncated bool, use fu
 	}
 	isUsablePrefix := isTruncated && errors.Is(err, io.ErrUnexpectedEOF) && len(body) > 0
 	if err != nil && !isUsablePrefix {
+		if errors.Is(err, io.ErrUnexpectedEOF) && (isTruncated || response.countMissingBytes() > 0) {
+			return errIncompleteBody
+		}
 		return crawl.NewRejection(crawl.ReasonInvalidBody, "decode HTTP body: %w", err)
 	}
 	// Acquire cannot fail with this context, and waits only for other calls of use.
@@ -66,9 +75,7 @@ func newBodyLengthRejection() error {
 // decodeBody returns the decoded body. With an error it returns the prefix that
 // it could decode.
 func decodeBody(response *response, byteLimit int) ([]byte, error) {
-	declared := slices.Concat(response.header.listValues("Content-Encoding"), response.header.listValues("Transfer-Encoding"))
-	codings := strings.FieldsFunc(strings.ToLower(strings.Join(declared, ",")),
-		func(character rune) bool { return character == ',' || character == ' ' })
+	codings := response.listCodings()
 	if len(codings) > maxCodingCount {
 		return nil, fmt.Errorf("response declares %d codings, the limit is %d", len(codings), maxCodingCount)
 	}
@@ -93,35 +100,40 @@ func decodeBody(response *response, byteLimit int) ([]byte, error) {
 	return body, truncationError
 }
 
-// decodeChunks returns body unchanged if it does not start with a chunk size:
-// many crawlers store the decoded body under the original header.
 func decodeChunks(body []byte) ([]byte, error) {
-	var decoded []byte
-	for rest := bytes.TrimLeft(body, "\r\n"); len(rest) > 0; {
+	decoded := make([]byte, 0, len(body))
+	err := visitChunks(body, func(data []byte) { decoded = append(decoded, data...) })
+	return decoded, err
+}
+
+// visitChunks returns io.ErrUnexpectedEOF if body ends before its last chunk, which has
+// size 0. A body that does not start with a chunk size is visited whole: many crawlers
+// store the decoded body under the original header.
+func visitChunks(body []byte, visit func(data []byte)) error {
+	rest := bytes.TrimLeft(body, "\r\n")
+	for isFirst := true; len(rest) > 0; isFirst = false {
 		line, afterLine, _ := bytes.Cut(rest, []byte("\n"))
 		sizeText, _, _ := bytes.Cut(line[:min(len(line), 32)], []byte(";"))
 		size, err := strconv.ParseUint(string(bytes.TrimSpace(sizeText)), 16, 63)
 		switch {
-		case err != nil && decoded == nil:
-			return body, nil
+		case err != nil && isFirst:
+			visit(body)
+			return nil
 		case err != nil:
-			return decoded, fmt.Errorf("invalid chunk size %q", sizeText)
+			return fmt.Errorf("invalid chunk size %q", sizeText)
 		case size == 0:
-			return decoded, nil
-		case size > uint64(len(afterLine)):
-			return append(decoded, afterLine...), io.ErrUnexpectedEOF
-		case decoded == nil:
-			decoded = make([]byte, 0, len(afterLine))
+			return nil
 		}
-		decoded = append(decoded, afterLine[:size]...)
+		size = min(size, uint64(len(afterLine)))
+		visit(afterLine[:size])
 		rest = bytes.TrimLeft(afterLine[size:], "\r\n")
 	}
-	return decoded, nil
+	return io.ErrUnexpectedEOF
 }
 
 // decompressBody returns body unchanged if it is evidently not compressed.
 func decompressBody(body []byte, coding string, byteLimit int) ([]byte, error) {
-	if len(body) == 0 || coding == "identity" || isPlainText(body, coding) {
+	if len(body) == 0 || isPlainText(body, coding) {
 		return body, nil
 	}
 	decompressor, err := openBodyDecompressor(body, coding)
@@ -133,7 +145,25 @@ func decompressBody(body []byte, coding string, byteLimit int) ([]byte, error) {
 	if len(decoded) > byteLimit {
 		return decoded, errBodyTooLarge
 	}
+	if errors.Is(err, io.ErrUnexpectedEOF) && lacksOnlyGzipTrailer(body, decoded) {
+		return decoded, nil
+	}
 	return decoded, err
+}
+
+// lacksOnlyGzipTrailer reports whether body, which ends early, is gzip data with a
+// complete DEFLATE stream and at most a correct prefix of its trailer. Some servers omit
+// the trailer, and browsers accept that.
+func lacksOnlyGzipTrailer(body, decoded []byte) bool {
+	// gzip.NewReader consumes exactly the header of an io.ByteReader.
+	stream := bytes.NewReader(body)
+	if _, err := gzip.NewReader(stream); err != nil {
+		return false
+	}
+	_, err := io.CopyN(io.Discard, flate.NewReader(stream), crawl.MaxRecordBytes+1)
+	trailer := binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(decoded))
+	trailer = binary.LittleEndian.AppendUint32(trailer, uint32(len(decoded)))
+	return errors.Is(err, io.EOF) && bytes.HasPrefix(trailer, body[len(body)-stream.Len():])
 }
 
 func isPlainText(body []byte, coding string) bool {

@@ -1,8 +1,8 @@
 package warc
 
 import (
+	"errors"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,20 +16,23 @@ import (
 // The reason codes of valid records that describe no page change. They are
 // stable: scripts and metrics group by them.
 const (
-	SkipWarcinfo        = "warcinfo"
-	SkipRequest         = "request"
-	SkipRevisit         = "revisit"
-	SkipMetadata        = "metadata"
-	SkipResource        = "resource"
-	SkipOtherType       = "other_record_type"
-	SkipSegmented       = "segmented"
-	SkipNonHTTP         = "non_http"
-	SkipNonHTML         = "non_html"
-	SkipServerError     = "status_5xx"
-	SkipRateLimited     = "status_429"
-	SkipOtherStatus     = "status_other"
-	SkipRedirectTarget  = "redirect_without_target"
-	SkipUnparsedWATPage = "wat_without_html_metadata"
+	SkipWarcinfo          = "warcinfo"
+	SkipRequest           = "request"
+	SkipUnresolvedRevisit = "revisit_unresolved"
+	SkipMetadata          = "metadata"
+	SkipResource          = "resource"
+	SkipOtherType         = "other_record_type"
+	SkipSegmented         = "segmented"
+	SkipNonHTTP           = "non_http"
+	SkipNonHTML           = "non_html"
+	SkipServerError       = "status_5xx"
+	SkipRateLimited       = "status_429"
+	SkipOtherStatus       = "status_other"
+	SkipRedirectTarget    = "redirect_without_target"
+	SkipSelfRedirect      = "self_redirect"
+	SkipIncomplete        = "incomplete_fetch"
+	SkipNonGET            = "non_get"
+	SkipUnparsedWATPage   = "wat_without_html_metadata"
 )
 
 // Result is the meaning of a valid record: either Change or SkipReason is set.
@@ -38,6 +41,9 @@ type Result struct {
 	SkipReason string
 	// LinkStats counts the links that were left out of Change.
 	LinkStats crawl.LinkStats
+	// Exchange is the input of a Pairer, which may overrule the other fields. It is nil
+	// for a record that is no part of an HTTP exchange.
+	Exchange *Exchange
 }
 
 // Converter interprets records. It is safe for concurrent use, and bounds the
@@ -59,130 +65,139 @@ func NewConverter() *Converter {
 
 // ConvertRecord returns the page change that record describes, or the reason
 // why it describes none. now is the current time, which bounds WARC-Date. Every
-// error is a *crawl.RejectionError.
+// error is a *crawl.RejectionError, beside which Result.Exchange is still valid.
+//
+// It sees one record, so it assumes that a response answers a GET, and reports the
+// revisit of a page as SkipUnresolvedRevisit. See Pairer and ResolveRevisit.
 func (c *Converter) ConvertRecord(record *Record, now time.Time) (Result, error) {
-	if strings.EqualFold(record.header.getValue("WARC-Type"), "metadata") &&
-		getMediaType(record.header.getValue("Content-Type")) == "application/json" {
-		return convertWAT(record, now)
+	capture, err := parseCapture(record)
+	var result Result
+	if err == nil {
+		result, err = c.convertCapture(capture, now)
 	}
-	if skipReason, err := classifyRecord(record.header); skipReason != "" || err != nil {
-		return Result{SkipReason: skipReason}, err
+	if result.Change != nil && result.Change.RedirectTo == result.Change.URL {
+		result = Result{SkipReason: SkipSelfRedirect}
 	}
-	response, err := parseResponse(record.block)
-	if err != nil {
-		return Result{}, err
-	}
-	if response.header.getValue("Content-Type") == "" {
-		response.header = slices.Insert(response.header, 0, field{"Content-Type", sniffContentType(response)})
-	}
-	result, err := convertResponse(record.header, response, now)
-	if result.Change == nil || result.Change.Kind != crawl.KindLive {
-		return result, err
-	}
-	if record.blockLength > maxBlockBytes {
-		return Result{}, newBodyLengthRejection()
-	}
-	isTruncated := record.header.getValue("WARC-Truncated") != ""
-	err = c.withDecodedBody(response, isTruncated, func(body []byte) {
-		contentType := response.header.getValue("Content-Type")
-		document, queryCharset := htmlextract.DecodeDocument(body, contentType)
-		result.LinkStats = htmlextract.ExtractPage(result.Change, document, htmlextract.Options{
-			QueryCharset: queryCharset,
-			Nofollow:     response.forbidsFollowing(),
-			XHTML:        getMediaType(contentType) == xhtmlMediaType,
-		})
-	})
-	if err != nil {
-		return Result{}, err
-	}
-	return result, nil
+	result.Exchange = capture.getExchange()
+	return result, err
 }
 
-// classifyRecord returns "" for the header of a complete HTTP response record.
-func classifyRecord(warcHeader header) (skipReason string, err error) {
-	switch recordType := strings.ToLower(warcHeader.getValue("WARC-Type")); recordType {
-	case "response":
-	case SkipWarcinfo, SkipRequest, SkipRevisit, SkipMetadata, SkipResource:
-		return strings.Clone(recordType), nil
-	case "":
-		return "", crawl.NewRejection(crawl.ReasonInvalidWARC, "record has no WARC-Type")
-	default:
-		return SkipOtherType, nil
-	}
-	scheme, _, hasScheme := strings.Cut(getTargetURI(warcHeader), ":")
-	switch {
-	case hasScheme && !strings.EqualFold(scheme, "http") && !strings.EqualFold(scheme, "https"):
-		return SkipNonHTTP, nil
-	case warcHeader.getValue("WARC-Segment-Number") != "":
-		return SkipSegmented, nil
-	}
-	return "", nil
-}
-
-// getTargetURI removes the angle brackets that WARC 1.0's grammar asks for and
-// only some writers add.
-func getTargetURI(warcHeader header) string {
-	uri := warcHeader.getValue("WARC-Target-URI")
-	if strings.HasPrefix(uri, "<") && strings.HasSuffix(uri, ">") {
-		uri = uri[1 : len(uri)-1]
-	}
-	return urlnorm.EscapeInvalidUTF8(uri)
-}
-
-// convertResponse decides the kind of change from the status and the headers,
-// for WARC and WAT alike. A live page is returned without its links.
-func convertResponse(warcHeader header, response *response, now time.Time) (Result, error) {
-	kind, skipReason := classifyResponse(response)
+func (c *Converter) convertCapture(capture *capture, now time.Time) (Result, error) {
+	kind, skipReason := classifyCapture(capture)
 	if skipReason != "" {
 		return Result{SkipReason: skipReason}, nil
 	}
-	targetURI := getTargetURI(warcHeader)
-	if targetURI == "" {
-		return Result{}, crawl.NewRejection(crawl.ReasonMissingField, "response record has no WARC-Target-URI")
-	}
-	pageURL, err := urlnorm.Normalize(strings.Clone(targetURI))
-	if err != nil {
-		return Result{}, crawl.NewURLRejection("WARC-Target-URI", targetURI, err)
-	}
-	fetchedAt, err := parseDate(warcHeader.getValue("WARC-Date"), now)
-	if err != nil {
+	change, err := newChange(capture.header, kind, now)
+	switch {
+	case err != nil:
 		return Result{}, err
+	case kind == crawl.KindDeleted:
+		return Result{Change: change}, nil
+	case kind == crawl.KindRedirect:
+		return convertRedirect(change, capture.response), nil
+	case capture.isWAT:
+		return convertWATPage(change, capture)
 	}
-	change := &crawl.Change{URL: pageURL, FetchedAt: fetchedAt, Kind: kind}
-	if kind == crawl.KindRedirect {
-		location := strings.Clone(urlnorm.EscapeInvalidUTF8(response.header.getValue("Location")))
-		if change.RedirectTo, err = urlnorm.NewBase(pageURL, nil).Resolve(location); err != nil {
-			return Result{SkipReason: SkipRedirectTarget}, nil //nolint:nilerr // The server is at fault, not the record.
-		}
+	return c.convertPage(change, capture)
+}
+
+// classifyCapture decides the kind of change without parsing the page.
+func classifyCapture(capture *capture) (kind crawl.Kind, skipReason string) {
+	switch {
+	case capture.skipReason != "":
+		return 0, capture.skipReason
+	case capture.recordType == typeRevisit:
+		return classifyRevisit(capture)
 	}
-	return Result{Change: change}, nil
+	kind, skipReason = classifyResponse(capture.response)
+	switch {
+	case capture.recordType == typeResource && kind != crawl.KindLive:
+		// Crawlers store screenshots and extracted text under the URL of their page.
+		return 0, SkipResource
+	case skipReason == "" && (capture.isAborted() || !capture.isTruncated() && capture.response.isIncomplete()):
+		return 0, SkipIncomplete
+	}
+	return kind, skipReason
 }
 
 func classifyResponse(response *response) (kind crawl.Kind, skipReason string) {
-	switch status := response.status; {
-	case status/100 == 2 && isHTML(response.header.getValue("Content-Type")):
-		return crawl.KindLive, ""
-	case status/100 == 2:
-		return 0, SkipNonHTML
-	case status/100 == 3 && response.header.getValue("Location") != "":
+	switch response.status {
+	case http.StatusOK, http.StatusNonAuthoritativeInfo:
+		return classifyMediaType(getMediaType(response.detectContentType()))
+	case http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
+		if response.header.getValue("Location") == "" {
+			return 0, SkipRedirectTarget
+		}
 		return crawl.KindRedirect, ""
-	case status/100 == 3 && status != http.StatusNotModified:
-		return 0, SkipRedirectTarget
-	case status == http.StatusNotFound || status == http.StatusGone:
+	case http.StatusNotFound, http.StatusGone:
 		return crawl.KindDeleted, ""
-	case status == http.StatusTooManyRequests:
+	case http.StatusTooManyRequests:
 		return 0, SkipRateLimited
-	case status/100 == 5:
+	}
+	if response.status/100 == 5 {
 		return 0, SkipServerError
 	}
 	return 0, SkipOtherStatus
 }
 
-// parseDate accepts the precisions of WARC 1.1 down to one day.
-func parseDate(text string, now time.Time) (time.Time, error) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", time.DateOnly} {
+func newChange(warcHeader header, kind crawl.Kind, now time.Time) (*crawl.Change, error) {
+	targetURI := warcHeader.getURI("WARC-Target-URI")
+	if targetURI == "" {
+		return nil, crawl.NewRejection(crawl.ReasonMissingField, "response record has no WARC-Target-URI")
+	}
+	pageURL, err := urlnorm.Normalize(strings.Clone(targetURI))
+	if err != nil {
+		return nil, crawl.NewURLRejection("WARC-Target-URI", targetURI, err)
+	}
+	fetchedAt, err := parseDate(warcHeader.getValue("WARC-Date"))
+	if err != nil {
+		return nil, err
+	}
+	return &crawl.Change{URL: pageURL, FetchedAt: fetchedAt, Kind: kind}, crawl.ValidateFetchTime(fetchedAt, now)
+}
+
+func convertRedirect(change *crawl.Change, response *response) Result {
+	location := strings.Clone(urlnorm.EscapeInvalidUTF8(response.header.getValue("Location")))
+	var err error
+	if change.RedirectTo, err = urlnorm.NewBase(change.URL, nil).Resolve(location); err != nil {
+		return Result{SkipReason: SkipRedirectTarget} // The server is at fault, not the record.
+	}
+	return Result{Change: change}
+}
+
+func (c *Converter) convertPage(change *crawl.Change, capture *capture) (Result, error) {
+	response, result := capture.response, Result{Change: change}
+	if response.bodyLength > int64(len(response.body)) {
+		return Result{}, newBodyLengthRejection()
+	}
+	if capture.isTruncated() && response.bodyLength == 0 {
+		return Result{SkipReason: SkipIncomplete}, nil
+	}
+	contentType := response.detectContentType()
+	err := c.withDecodedBody(response, capture.isTruncated(), func(body []byte) {
+		document, queryCharset := htmlextract.DecodeDocument(body, contentType)
+		result.LinkStats = htmlextract.ExtractPage(change, document, htmlextract.Options{
+			QueryCharset:      queryCharset,
+			Nofollow:          response.forbidsFollowing(),
+			XHTML:             getMediaType(contentType) == xhtmlMediaType,
+			Refresh:           response.header.getValue("Refresh"),
+			AllowSelfRedirect: true,
+		})
+	})
+	if errors.Is(err, errIncompleteBody) {
+		return Result{SkipReason: SkipIncomplete}, nil
+	} else if err != nil {
+		return Result{}, err
+	}
+	capture.markTruncation(change)
+	return result, nil
+}
+
+// parseDate accepts every precision of WARC 1.1, and returns the start of the period.
+func parseDate(text string) (time.Time, error) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", time.DateOnly, "2006-01", "2006"} {
 		if date, err := time.Parse(layout, text); err == nil {
-			return date.UTC(), crawl.ValidateFetchTime(date, now)
+			return date.UTC(), nil
 		}
 	}
 	return time.Time{}, crawl.NewRejection(crawl.ReasonInvalidTime,

@@ -3,6 +3,8 @@ package warc
 import (
 	"bytes"
 	"strings"
+
+	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
 // maxHeaderBytes bounds a WARC header and an HTTP header.
@@ -65,10 +67,34 @@ func (h header) listValues(name string) []string {
 
 func isBlankLine(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
 
-// getMediaType returns contentType in lower case and without parameters.
-func getMediaType(contentType string) string {
-	if end := strings.IndexAny(contentType, ";, "); end >= 0 {
-		contentType = contentType[:end]
+// getURI returns the first value of the field name as trimURI does.
+func (h header) getURI(name string) string { return trimURI(h.getValue(name)) }
+
+// trimURI removes the angle brackets that WARC 1.0's grammar asks for and only some
+// writers add.
+func trimURI(uri string) string {
+	if strings.HasPrefix(uri, "<") && strings.HasSuffix(uri, ">") {
+		uri = uri[1 : len(uri)-1]
 	}
-	return strings.ToLower(contentType)
+	return urlnorm.EscapeInvalidUTF8(uri)
+}
+
+// selectFields returns the fields that have one of names.
+func (h header) selectFields(names ...string) header {
+	var selected header
+	for _, name := range names {
+		for _, value := range h.listValues(name) {
+			selected = append(selected, field{name, value})
+		}
+	}
+	return selected
+}
+
+// appendTo appends the fields and a blank line in their shortest form, so that a parsed
+// header stays within maxHeaderBytes.
+func (h header) appendTo(buffer []byte) []byte {
+	for _, entry := range h {
+		buffer = append(buffer, entry.name+":"+entry.value+"\n"...)
+	}
+	return append(buffer, '\n')
 }

@@ -2,6 +2,8 @@ package warc
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -11,14 +13,17 @@ import (
 	"github.com/cutwater/cutwater/crawl/htmlextract"
 )
 
-const xhtmlMediaType = "application/xhtml+xml"
-
-// response is a stored HTTP response. Its body is the rest of the record: the
-// Content-Length of the response is often stale and is never used.
+// response is a stored HTTP response.
 type response struct {
 	status int
 	header header
-	body   []byte
+	// body is the rest of the record, even past the Content-Length, which is often stale.
+	body []byte
+	// bodyLength is the stored length, or -1 if it is unknown. It exceeds len(body) in
+	// WAT and in a record past the size limit.
+	bodyLength int64
+	// isHeaderCut reports that the record ends inside the header.
+	isHeaderCut bool
 }
 
 // parseResponse parses block, skipping interim responses such as 100 Continue.
@@ -30,18 +35,24 @@ func parseResponse(block []byte) (*response, error) {
 			return nil, crawl.NewRejection(crawl.ReasonInvalidHTTP,
 				"expected an HTTP status line, found %.40q", bytes.TrimSpace(statusLine))
 		}
-		headerLength := 0
+		headerLength, hasHeaderEnd := 0, false
 		for line := range bytes.Lines(rest) {
 			if headerLength += len(line); isBlankLine(line) {
+				hasHeaderEnd = true
 				break
 			}
 		}
 		if headerLength > maxHeaderBytes {
 			return nil, crawl.NewRejection(crawl.ReasonInvalidHTTP, "HTTP header is longer than %d bytes", maxHeaderBytes)
 		}
+		// Some writers omit the blank line of a response whose body they do not store.
+		isHeaderCut := !hasHeaderEnd && (hasContent(status) || !bytes.HasSuffix(block, []byte("\n")))
 		block = rest[headerLength:]
 		if status/100 != 1 || !bytes.HasPrefix(block, []byte("HTTP/")) {
-			return &response{status: status, header: parseHeader(string(rest[:headerLength])), body: block}, nil
+			return &response{
+				status: status, header: parseHeader(string(rest[:headerLength])),
+				body: block, bodyLength: int64(len(block)), isHeaderCut: isHeaderCut,
+			}, nil
 		}
 	}
 }
@@ -59,15 +70,54 @@ func (r *response) forbidsFollowing() bool {
 	return slices.ContainsFunc(r.header.listValues("X-Robots-Tag"), htmlextract.HasNofollowDirective)
 }
 
-func isHTML(contentType string) bool {
-	mediaType := getMediaType(contentType)
-	return mediaType == "text/html" || mediaType == xhtmlMediaType
+// hasContent reports whether a response with status carries the whole content of its URL.
+func hasContent(status int) bool {
+	return status == http.StatusOK || status == http.StatusNonAuthoritativeInfo
 }
 
-// sniffContentType returns the media type that a browser assumes for a response
-// that declares none.
-func sniffContentType(response *response) string {
-	const sniffBytes = 512
-	head, _ := decodeBody(response, sniffBytes) // On failure, head holds the bytes before it.
-	return getMediaType(http.DetectContentType(head))
+// listCodings returns the declared content and transfer codings, in the order of application.
+func (r *response) listCodings() []string {
+	declared := slices.Concat(r.header.listValues("Content-Encoding"), r.header.listValues("Transfer-Encoding"))
+	codings := strings.FieldsFunc(strings.ToLower(strings.Join(declared, ",")),
+		func(character rune) bool { return character == ',' || character == ' ' })
+	return slices.DeleteFunc(codings, func(coding string) bool { return coding == "identity" })
+}
+
+// wasCompressed reports whether the server compressed the body. A crawler that stores it
+// decompressed may rename the field, as in X-Crawler-Content-Encoding.
+func (r *response) wasCompressed() bool {
+	const suffix = "Content-Encoding"
+	return slices.ContainsFunc(r.header, func(entry field) bool {
+		return strings.EqualFold(entry.name[max(0, len(entry.name)-len(suffix)):], suffix) &&
+			entry.value != "" && !strings.EqualFold(entry.value, "identity")
+	})
+}
+
+// countMissingBytes returns how much shorter the stored body is than its Content-Length.
+func (r *response) countMissingBytes() int64 {
+	lengthText, _, _ := strings.Cut(r.header.getValue("Content-Length"), ",")
+	declaredLength, err := strconv.ParseInt(lengthText, 10, 64)
+	if err != nil || r.bodyLength < 0 || declaredLength < r.bodyLength {
+		return 0
+	}
+	return declaredLength - r.bodyLength
+}
+
+// isIncomplete reports whether the framing of the response shows that the fetch broke
+// off. The length of a compressed body is checked only when it is decompressed.
+func (r *response) isIncomplete() bool {
+	switch {
+	case r.isHeaderCut:
+		return true
+	case r.bodyLength == 0 && !hasContent(r.status):
+		return false // Browsers do not give a crawler the body of a redirect.
+	case slices.Contains(r.listCodings(), "chunked"):
+		return r.bodyLength == int64(len(r.body)) && errors.Is(visitChunks(r.body, func([]byte) {}), io.ErrUnexpectedEOF)
+	case r.bodyLength > 0 && r.wasCompressed():
+		return false
+	}
+	missingCount := r.countMissingBytes()
+	// Some writers drop the last line terminator of a complete document.
+	lacksOnlyNewline := missingCount <= int64(len("\r\n")) && bytes.HasSuffix(bytes.TrimSpace(r.body), []byte("</html>"))
+	return missingCount > 0 && !lacksOnlyNewline
 }

@@ -1,7 +1,8 @@
 // Package warc turns the records of WARC and WAT files into page changes.
 //
 // A Reader frames the records of a decompressed stream, sequentially. A
-// Converter interprets them, concurrently. docs/input.md states the rules.
+// Converter interprets them, concurrently. A Pairer then withdraws the responses to
+// methods other than GET. docs/input.md states the rules.
 package warc
 
 import (
@@ -47,12 +48,7 @@ func (r *Record) CountBytes() int {
 // AppendTo appends a WARC file of this one record to buffer. It converts to the same
 // result, provided that the block is within the size limit.
 func (r *Record) AppendTo(buffer []byte) []byte {
-	buffer = append(buffer, "WARC/1.1\r\n"...)
-	for _, entry := range r.header {
-		// The shortest form, so that the header stays within maxHeaderBytes.
-		buffer = append(buffer, entry.name+":"+entry.value+"\n"...)
-	}
-	buffer = append(buffer, '\n')
+	buffer = r.header.appendTo(append(buffer, "WARC/1.1\r\n"...))
 	return append(append(buffer, r.block...), terminator...)
 }
 

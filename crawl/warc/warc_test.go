@@ -86,8 +86,8 @@ func TestResponses(t *testing.T) {
 		{"HTTP/1.1 403 Forbidden\r\n\r\n", SkipOtherStatus},
 		{"HTTP/1.1 429 Too Many Requests\r\n\r\n", SkipRateLimited},
 		{"HTTP/1.1 503 Unavailable\r\n\r\n", SkipServerError},
-		{"HTTP/1.1 200 OK\r\nContent-Type: text/plain\r\n\r\n" + pageBody, SkipNonHTML},
-		{"HTTP/1.1 200 OK\r\n\r\n%PDF-1.4", SkipNonHTML},
+		{"HTTP/1.1 200 OK\r\nContent-Type: text/plain\r\n\r\n" + pageBody, "deleted"},
+		{"HTTP/1.1 200 OK\r\n\r\n%PDF-1.4", "deleted"},
 		{pageBody, crawl.ReasonInvalidHTTP},
 	} {
 		require.Equal(t, testCase[1], convertText(formatRecord(pageFields, testCase[0])), testCase[0])
@@ -98,7 +98,7 @@ func TestRecordFields(t *testing.T) {
 	// Of repeated fields the first counts, so each case overrides pageFields.
 	for _, testCase := range [][2]string{
 		{"WARC-Type: request", SkipRequest},
-		{"WARC-Type: revisit", SkipRevisit},
+		{"WARC-Type: revisit", SkipUnresolvedRevisit},
 		{"WARC-Type: resource", SkipResource},
 		{"WARC-Type: conversion", SkipOtherType},
 		{"WARC-Type:", crawl.ReasonInvalidWARC},
@@ -183,7 +183,7 @@ func TestContentCodings(t *testing.T) {
 		{"Content-Encoding: zstd, gzip", compressBody(t, "gzip", compressBody(t, "zstd", pageBody)), pageResult},
 		{"Content-Encoding: utf-8", pageBody, pageResult},
 		{"Content-Encoding: compress", "\x1F\x9D\x01", crawl.ReasonInvalidBody},
-		{"Transfer-Encoding: chunked", "ff\r\n" + pageBody, crawl.ReasonInvalidBody},
+		{"Transfer-Encoding: chunked", "ff\r\n" + pageBody, SkipIncomplete},
 		{"Transfer-Encoding: chunked", "2\r\n" + pageBody, crawl.ReasonInvalidBody},
 	} {
 		require.Equal(t, testCase[2], convertText(formatEncodedPage("", testCase[0], testCase[1])), testCase[0])

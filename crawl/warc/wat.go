@@ -2,13 +2,15 @@ package warc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"html"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
+	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 
@@ -20,28 +22,40 @@ import (
 // watDocument is the JSON block of a WAT record, which describes one record of
 // the original WARC file.
 type watDocument struct {
-	Envelope *struct {
-		WARCHeader watHeader `json:"WARC-Header-Metadata"`
-		Payload    struct {
-			Response struct {
-				Message struct {
-					Status json.RawMessage `json:"Status"`
-				} `json:"Response-Message"`
-				Headers watHeader `json:"Headers"`
-				HTML    *watPage  `json:"HTML-Metadata"`
-			} `json:"HTTP-Response-Metadata"`
-		} `json:"Payload-Metadata"`
-	} `json:"Envelope"`
+	Envelope *watEnvelope `json:"Envelope"`
+}
+
+type watEnvelope struct {
+	WARCHeader watHeader `json:"WARC-Header-Metadata"`
+	Payload    struct {
+		Request struct {
+			Message struct {
+				Method string `json:"Method"`
+			} `json:"Request-Message"`
+		} `json:"HTTP-Request-Metadata"`
+		Response struct {
+			Message struct {
+				Status json.RawMessage `json:"Status"`
+			} `json:"Response-Message"`
+			Headers      watHeader       `json:"Headers"`
+			HTML         *watPage        `json:"HTML-Metadata"`
+			EntityLength json.RawMessage `json:"Entity-Length"`
+			EntityDigest string          `json:"Entity-Digest"`
+		} `json:"HTTP-Response-Metadata"`
+		// HTML describes a resource record.
+		HTML *watPage `json:"HTML-Metadata"`
+	} `json:"Payload-Metadata"`
 }
 
 // watPage keeps its lists undecoded, since a slice of structs can be many times
 // the size of its JSON.
 type watPage struct {
 	Head struct {
+		Title json.RawMessage `json:"Title,omitempty"`
 		Base  string          `json:"Base"`
-		Metas json.RawMessage `json:"Metas"`
+		Metas json.RawMessage `json:"Metas,omitempty"`
 	} `json:"Head"`
-	Links json.RawMessage `json:"Links"`
+	Links json.RawMessage `json:"Links,omitempty"`
 }
 
 // watHeader is a JSON object whose values are strings or, for a repeated field,
@@ -69,79 +83,163 @@ func (h *watHeader) UnmarshalJSON(data []byte) error {
 	})
 }
 
-// convertWAT converts a metadata record with a JSON block. The URL and the date
-// are the envelope's: the outer record is dated when the WAT file was written.
-func convertWAT(record *Record, now time.Time) (Result, error) {
-	if !bytes.Contains(record.block, []byte(`"Envelope"`)) {
-		return Result{SkipReason: SkipMetadata}, nil
+// MarshalJSON implements json.Marshaler. A repeated field becomes a repeated key.
+func (h *watHeader) MarshalJSON() ([]byte, error) {
+	var encoder jx.Encoder
+	encoder.ObjStart()
+	for _, entry := range *h {
+		encoder.FieldStart(entry.name)
+		encoder.Str(entry.value)
 	}
-	if record.blockLength > crawl.MaxRecordBytes {
-		return Result{}, newBodyLengthRejection()
-	}
+	encoder.ObjEnd()
+	return encoder.Bytes(), nil
+}
+
+func mayBeWAT(record *Record) bool {
+	return strings.EqualFold(record.header.getValue("WARC-Type"), typeMetadata) &&
+		getMediaType(record.header.getValue("Content-Type")) == "application/json" &&
+		bytes.Contains(record.block, []byte(`"Envelope"`))
+}
+
+// parseEnvelope returns nil if record is not a WAT record.
+func parseEnvelope(record *Record) (*watEnvelope, error) {
 	var document watDocument
-	if err := json.Unmarshal(record.block, &document); err != nil {
-		return Result{}, newWATRejection(err)
+	if mayBeWAT(record) {
+		if record.blockLength > crawl.MaxRecordBytes {
+			return nil, newBodyLengthRejection()
+		}
+		if err := json.Unmarshal(record.block, &document); err != nil {
+			return nil, newWATRejection(err)
+		}
 	}
-	if document.Envelope == nil {
-		return Result{SkipReason: SkipMetadata}, nil
+	return document.Envelope, nil
+}
+
+// readEnvelope is the counterpart of readBlock for WAT.
+func (c *capture) readEnvelope(envelope *watEnvelope) error {
+	metadata := &envelope.Payload.Response
+	c.isWAT, c.method = true, envelope.Payload.Request.Message.Method
+	c.watPage, c.payloadDigest = cmp.Or(metadata.HTML, envelope.Payload.HTML), cmp.Or(c.payloadDigest, metadata.EntityDigest)
+	switch status := parseWATNumber(metadata.Message.Status); {
+	case c.skipReason != "":
+	case c.recordType == typeResource:
+		c.response = newResourceResponse(c.header, nil, -1)
+	case status >= 0:
+		c.response = &response{status: int(status), header: header(metadata.Headers), bodyLength: parseWATNumber(metadata.EntityLength)}
+		if c.watPage != nil && c.response.getContentType() == "" {
+			c.response.header = append(c.response.header, field{"Content-Type", htmlMediaType})
+		}
+	case c.recordType != typeRevisit:
+		return crawl.NewRejection(crawl.ReasonInvalidHTTP, "WAT envelope has HTTP status %.40q, expected a number", []byte(metadata.Message.Status))
 	}
-	warcHeader, metadata := header(document.Envelope.WARCHeader), &document.Envelope.Payload.Response
-	if skipReason, err := classifyRecord(warcHeader); skipReason != "" || err != nil {
-		return Result{SkipReason: skipReason}, err
-	}
-	status, err := strconv.Atoi(strings.Trim(string(metadata.Message.Status), `"`))
+	return nil
+}
+
+// parseWATNumber accepts a JSON number or a string of digits, and otherwise returns -1.
+func parseWATNumber(value json.RawMessage) int64 {
+	number, err := strconv.ParseInt(strings.Trim(string(value), `"`), 10, 64)
 	if err != nil {
-		return Result{}, crawl.NewRejection(crawl.ReasonInvalidHTTP, "WAT envelope has HTTP status %.40q, expected a number", []byte(metadata.Message.Status))
+		return -1
 	}
-	response := &response{status: status, header: header(metadata.Headers)}
-	if metadata.HTML != nil {
-		// The first value counts, so this applies only if the response declared none.
-		response.header = append(response.header, field{"Content-Type", "text/html"})
-	}
-	result, err := convertResponse(warcHeader, response, now)
-	if result.Change == nil || result.Change.Kind != crawl.KindLive {
-		return result, err
-	}
-	if metadata.HTML == nil {
-		// The links are unknown, which is not the same as having none.
-		return Result{SkipReason: SkipUnparsedWATPage}, nil
-	}
-	if result.LinkStats, err = metadata.HTML.extractLinks(result.Change, response.forbidsFollowing()); err != nil {
-		return Result{}, newWATRejection(err)
-	}
-	return result, nil
+	return number
+}
+
+// formatEnvelope is the inverse of readEnvelope for a response.
+func (c *capture) formatEnvelope() ([]byte, error) {
+	envelope := &watEnvelope{WARCHeader: watHeader(c.header)}
+	metadata := &envelope.Payload.Response
+	metadata.Message.Status = strconv.AppendInt(nil, int64(c.response.status), 10)
+	metadata.EntityLength = strconv.AppendInt(nil, c.response.bodyLength, 10)
+	metadata.Headers, metadata.HTML, metadata.EntityDigest = watHeader(c.response.header), c.watPage, c.payloadDigest
+	return json.Marshal(watDocument{envelope})
 }
 
 func newWATRejection(cause error) error {
 	return crawl.NewRejection(crawl.ReasonInvalidJSON, "invalid WAT envelope: %w", cause)
 }
 
-func (p *watPage) extractLinks(change *crawl.Change, isNofollow bool) (crawl.LinkStats, error) {
-	err := visitObjects(p.Head.Metas, func(meta header) {
+// hasUnknownLinks reports whether the generator could not read the page. Generators parse
+// a compressed or UTF-16 body as it is, and then report a page without any element.
+func hasUnknownLinks(page *watPage, response *response) bool {
+	if page == nil {
+		return true
+	}
+	hasElement := len(page.Head.Title) > 0 || bytes.ContainsRune(page.Head.Metas, '{') || bytes.ContainsRune(page.Links, '{')
+	isCompressed := slices.ContainsFunc(response.listCodings(), func(coding string) bool { return coding != "chunked" })
+	return !hasElement && (isCompressed || strings.Contains(strings.ToLower(response.getContentType()), "utf-16"))
+}
+
+func convertWATPage(change *crawl.Change, capture *capture) (Result, error) {
+	page, response := capture.watPage, capture.response
+	if hasUnknownLinks(page, response) {
+		return Result{SkipReason: SkipUnparsedWATPage}, nil
+	}
+	head, err := page.readHead(change.URL, response)
+	if err != nil {
+		return Result{}, newWATRejection(err)
+	}
+	if head.refresh.Target != "" {
+		change.Kind, change.RedirectTo = crawl.KindRedirect, head.refresh.Target
+		return Result{Change: change}, nil
+	}
+	stats, err := page.extractLinks(change, head)
+	if err != nil {
+		return Result{}, newWATRejection(err)
+	}
+	if response.bodyLength != 0 && len(capture.payloadDigest) <= crawl.MaxContentHashBytes && utf8.ValidString(capture.payloadDigest) {
+		change.ContentHash = capture.payloadDigest
+	}
+	capture.markTruncation(change)
+	return Result{Change: change, LinkStats: stats}, nil
+}
+
+// watHead holds what the HTTP header and the head element say about a whole page.
+type watHead struct {
+	base    *urlnorm.Base
+	rel     crawl.Rel
+	refresh htmlextract.Refresh
+}
+
+func (p *watPage) readHead(pageURL string, response *response) (head watHead, err error) {
+	contentTypes, isNofollow := []string{response.getContentType()}, response.forbidsFollowing()
+	err = visitObjects(p.Head.Metas, func(meta header) {
 		isNofollow = isNofollow || htmlextract.ForbidsFollowing(meta.getValue("name"), meta.getValue("content"))
+		if charset := meta.getValue("charset"); charset != "" {
+			contentTypes = append(contentTypes, "charset="+charset)
+		} else if strings.EqualFold(meta.getValue("http-equiv"), "Content-Type") {
+			contentTypes = append(contentTypes, meta.getValue("content"))
+		}
 	})
 	if err != nil {
-		return crawl.LinkStats{}, err
+		return head, err
 	}
-	base := urlnorm.NewBase(change.URL, nil).Rebase(unescapeAttribute(p.Head.Base))
+	if isNofollow {
+		head.rel = crawl.RelNofollow
+	}
+	pageBase := urlnorm.NewBase(pageURL, htmlextract.FindQueryCharset(contentTypes))
+	head.refresh.AddDirective(response.header.getValue("Refresh"), pageBase)
+	head.base = pageBase.Rebase(unescapeAttribute(p.Head.Base))
+	// A refresh needs the charset, which a later element may declare.
+	err = visitObjects(p.Head.Metas, func(meta header) {
+		if strings.EqualFold(meta.getValue("http-equiv"), "Refresh") {
+			head.refresh.AddDirective(unescapeAttribute(meta.getValue("content")), head.base)
+		}
+	})
+	return head, err
+}
+
+func (p *watPage) extractLinks(change *crawl.Change, head watHead) (crawl.LinkStats, error) {
 	var builder crawl.LinkBuilder
 	builder.Reset(change.URL)
-	err = visitObjects(p.Links, func(link header) {
-		var anchor string
-		switch link.getValue("path") {
-		case "A@/href":
-			anchor = link.getValue("text")
-		case "AREA@/href":
-			anchor = link.getValue("alt")
-		default:
+	err := visitObjects(p.Links, func(link header) {
+		if path := link.getValue("path"); path != "A@/href" && path != "AREA@/href" {
 			return
 		}
-		rel := crawl.ParseRel(link.getValue("rel"))
-		if isNofollow {
-			rel |= crawl.RelNofollow
+		getText := func(name string) string {
+			return htmlextract.CollapseAnchor([]byte(html.UnescapeString(link.getValue(name))))
 		}
-		anchor = htmlextract.CollapseAnchor([]byte(html.UnescapeString(anchor)))
-		builder.AddReference(base, unescapeAttribute(link.getValue("url")), anchor, rel)
+		builder.AddElement(head.base, unescapeAttribute(link.getValue("url")), getText("text"), getText("alt"),
+			head.rel|crawl.ParseRel(link.getValue("rel")))
 	})
 	return builder.Build(change), err
 }

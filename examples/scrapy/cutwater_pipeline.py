@@ -40,8 +40,9 @@ class FetchedPage:
     @classmethod
     def from_response(cls, response: Response) -> Self:
         headers = response.headers.copy()
-        # Scrapy has already removed the chunk framing from the body.
+        # Scrapy has already checked the length of the body, and removed its chunk framing and compression.
         headers.pop("Transfer-Encoding", None)
+        headers.pop("Content-Length", None)
         header_lines = b"".join(b"%s: %s\r\n" % (name, value) for name, values in headers.items() for value in values)
         block = b"HTTP/1.1 %d \r\n%s\r\n%s" % (response.status, header_lines, response.body)
         return cls(response.url, datetime.now(UTC), block)

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/warc"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/loader"
 )
@@ -119,6 +120,10 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 	})
 	summary, err := load.Run(ctx)
 	stopProgress()
+	if count := summary.SkippedByReason[warc.SkipUnresolvedRevisit]; count > 0 {
+		connection.stderr.printLine("%s: the content of %s is in none of these files, so those pages may be stale or missing; "+
+			"ingest them again together with the files of the earlier crawls", warc.SkipUnresolvedRevisit, formatCount(count, "revisit record"))
+	}
 
 	printErr := connection.printResult(summary, func(rows table) { addIngestRows(rows, summary) })
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/crawl/revisit"
 )
 
 // maxSequentialBodyBytes is the size up to which one goroutine parses a body of
@@ -27,7 +28,7 @@ type sequentialParser struct {
 
 var sequentialParserPool = sync.Pool{New: func() any { return &sequentialParser{buffer: bufio.NewReaderSize(nil, 256<<10)} }}
 
-// readRecords is input.ReadRecords for a request body, except that handle must not
+// readRecords is revisit.ReadStream for a request body, except that handle must not
 // keep a record's Change. Closing body must interrupt a read of reader.
 func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentLength int64, parallelism int, handle func(input.Record) error) error {
 	if contentLength > 0 && contentLength <= maxSequentialBodyBytes {
@@ -42,7 +43,7 @@ func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentL
 			return sequential.readLines(reader, handle)
 		}
 	}
-	return input.ReadRecords(ctx, reader, input.Options{Parallelism: parallelism}, handle)
+	return revisit.ReadStream(ctx, reader, input.NewBudget(parallelism), handle)
 }
 
 // closeOnCancel closes body if ctx ends before stop is called. stop waits for that

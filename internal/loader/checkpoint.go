@@ -37,6 +37,16 @@ type fileProgress struct {
 	RecordCount   int64 `json:"records"`
 	RejectedCount int64 `json:"rejected"`
 	IsComplete    bool  `json:"complete"`
+	// PendingRevisitCount counts the exceptions: revisits in the prefix that a later run must resolve.
+	PendingRevisitCount int64 `json:"pending_revisits,omitempty"`
+}
+
+// addProgress extends p by the records of other.
+func (p *fileProgress) addProgress(other fileProgress) {
+	p.RecordCount += other.RecordCount
+	p.RejectedCount += other.RejectedCount
+	p.PendingRevisitCount += other.PendingRevisitCount
+	p.IsComplete = p.IsComplete || other.IsComplete
 }
 
 // checkpointEntry is each later line. The last entry for a fileVersion counts.
@@ -130,7 +140,7 @@ func (c *checkpoint) restoreProgress(files []*inputFile) ([]*inputFile, error) {
 		}
 		file.version = fileVersion{absolutePath, file.info.Size(), file.info.ModTime().UnixNano()}
 		file.progress = c.progress[file.version]
-		file.resumedRecordCount = file.progress.RecordCount
+		file.resumedRecordCount, file.hasPendingRevisits = file.progress.RecordCount, file.progress.PendingRevisitCount > 0
 	}
 	return files, nil
 }

@@ -23,14 +23,21 @@ var crawlFileExtensions = []string{".jsonl", ".jsonlines", ".jl", ".ndjson", ".w
 // inputFile is one file to ingest, or a path that could not be listed.
 type inputFile struct {
 	path string
-	// info is nil for a stream, and if err is set.
+	// index is that among the files of all partitions.
+	index int
+	// info is nil for a stream, and for a path that could not be listed.
 	info fs.FileInfo
-	err  error
+	// err is why the file could not be listed or read.
+	err error
 
 	// version is set only with a checkpoint.
 	version fileVersion
 	// resumedRecordCount is the number of leading records that earlier runs have settled.
 	resumedRecordCount int64
+	// hasPendingRevisits reports that earlier runs left revisits among them unresolved.
+	hasPendingRevisits bool
+	// revisitCount is the number of revisits that this run has deferred.
+	revisitCount int64
 	// progress belongs to the goroutine that settles batches.
 	progress fileProgress
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/crawl/revisit"
 )
 
 const (
@@ -28,22 +29,38 @@ type inputReader struct {
 	pipeline *pipeline
 	stdin    io.Reader
 	budget   *input.Budget
+	resolver revisit.Resolver
 }
 
-// readFiles reads several files at once, and fails only when ctx ends. It reports an
+// readFiles adds the records of files, and then their revisits, whose originals may be in
+// any of allFiles.
+func (r *inputReader) readFiles(ctx context.Context, files, allFiles []*inputFile) error {
+	defer r.resolver.Close()
+	err := r.visitFiles(ctx, files, func(file *inputFile, stream io.Reader) error {
+		if err := r.readStream(ctx, file, stream); err != nil {
+			return err
+		}
+		return r.pipeline.addProgress(ctx, file, fileProgress{IsComplete: true})
+	})
+	if err != nil {
+		return err
+	}
+	return r.resolveRevisits(ctx, allFiles)
+}
+
+// visitFiles reads several files at once, and fails only when ctx ends. It reports an
 // unreadable file to the pipeline and continues with the others.
-func (r *inputReader) readFiles(ctx context.Context, files []*inputFile) error {
+func (r *inputReader) visitFiles(ctx context.Context, files []*inputFile, read func(*inputFile, io.Reader) error) error {
 	var group errgroup.Group
 	group.SetLimit(min((runtime.GOMAXPROCS(0)+coresPerFile-1)/coresPerFile, maxParallelFiles))
 	for index := 0; index < len(files) && ctx.Err() == nil; index++ {
 		group.Go(func() error {
 			file := files[index]
-			err := r.readFile(ctx, file)
-			if ctx.Err() != nil {
-				return nil
-			} else if err == nil {
-				return r.pipeline.addEndOfFile(ctx, file)
+			err := r.visitFile(file, read)
+			if err == nil || ctx.Err() != nil {
+				return context.Cause(ctx)
 			}
+			file.err = err
 			if pathError, ok := errors.AsType[*fs.PathError](err); ok && !errors.Is(err, input.ErrTemporaryFile) {
 				err = pathError.Err
 			}
@@ -53,18 +70,18 @@ func (r *inputReader) readFiles(ctx context.Context, files []*inputFile) error {
 	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
-func (r *inputReader) readFile(ctx context.Context, file *inputFile) error {
+func (r *inputReader) visitFile(file *inputFile, read func(*inputFile, io.Reader) error) error {
 	if file.err != nil {
 		return file.err
 	} else if file.path == StdinPath {
-		return r.readStream(ctx, file, r.stdin)
+		return read(file, r.stdin)
 	}
 	stream, err := os.Open(file.path)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	return r.readStream(ctx, file, stream)
+	return read(file, stream)
 }
 
 // readStream adds JSON lines as they are, so that only the gateway parses them. It
@@ -74,22 +91,41 @@ func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io
 		Budget: r.budget, SkipCount: file.resumedRecordCount, KeepLines: true,
 		OnConsumed: func(byteCount int64) { r.pipeline.readBytes.Add(byteCount) },
 	}
+	if file.info == nil {
+		options.VisitWARC = r.resolver.RetainRecord
+	}
+	// The settled records are read again if some of them are pending revisits.
+	var settledCount int64
+	if file.hasPendingRevisits {
+		settledCount, options.SkipCount = options.SkipCount, 0
+	}
 	var line []byte
 	return input.ReadRecords(ctx, stream, options, func(record input.Record) error {
-		source := recordSource{file: file, position: record.Position}
-		switch {
-		case record.Err != nil:
-			return r.pipeline.addProblem(ctx, problem{source: source, reason: crawl.GetReason(record.Err), cause: record.Err.Error()})
-		case record.Line != nil:
-			return r.pipeline.addLine(ctx, source, record.Line, 0)
-		case record.Change == nil:
-			return r.pipeline.addSkip(ctx, file, record.SkipReason)
+		settledCount--
+		if isSettled := settledCount >= 0; record.Revisit != nil {
+			return r.deferRevisit(ctx, file, record, isSettled)
+		} else if isSettled {
+			return nil
 		}
-		line = jsonl.AppendLine(line[:0], record.Change)
-		if len(line)-1 > crawl.MaxRecordBytes {
-			// Escapes and resolved URLs can make the line longer than its record.
-			return r.pipeline.addSeparateRequest(ctx, source, record.AppendOriginal(nil))
-		}
-		return r.pipeline.addLine(ctx, source, line[:len(line)-1], record.LinkStats.CountDropped())
+		return r.addRecord(ctx, recordSource{file: file, position: record.Position}, record, &line)
 	})
+}
+
+// addRecord adds the outcome of one record. line is a buffer that it reuses.
+func (r *inputReader) addRecord(ctx context.Context, source recordSource, record input.Record, line *[]byte) error {
+	switch {
+	case record.Err != nil:
+		return r.pipeline.addProblem(ctx, problem{source: source, reason: crawl.GetReason(record.Err), cause: record.Err.Error()})
+	case record.Line != nil:
+		return r.pipeline.addLine(ctx, source, record.Line, 0)
+	case record.Change == nil:
+		return r.pipeline.addSkip(ctx, source, record.SkipReason)
+	}
+	*line = jsonl.AppendLine((*line)[:0], record.Change)
+	text := (*line)[:len(*line)-1]
+	if len(text) > crawl.MaxRecordBytes {
+		// Escapes and resolved URLs can make the line longer than its record.
+		return r.pipeline.addSeparateRequest(ctx, source, record.AppendOriginal(nil))
+	}
+	return r.pipeline.addLine(ctx, source, text, record.LinkStats.CountDropped())
 }

@@ -73,6 +73,8 @@ type Progress struct {
 type Loader struct {
 	config    Config
 	startTime time.Time
+	// allFiles has the files of every partition.
+	allFiles []*inputFile
 	// files are those that earlier runs have not completed.
 	files                    []*inputFile
 	totalBytes, ignoredCount int64
@@ -103,6 +105,10 @@ func (l *Loader) selectFiles() {
 		l.config.Report(path + ": ignored because of its extension; pass it as an argument to ingest it")
 	}
 	l.ignoredCount = int64(len(ignoredPaths))
+	for index, file := range files {
+		file.index = index
+	}
+	l.allFiles = slices.Clone(files)
 	l.files = slices.DeleteFunc(files, func(file *inputFile) bool { return file.err == nil && !l.config.Partition.containsPath(file.path) })
 }
 
@@ -118,10 +124,9 @@ func (l *Loader) resumeFromCheckpoint(ctx context.Context) error {
 		return fmt.Errorf("checkpoint %s: %w", l.config.CheckpointPath, err)
 	}
 	for _, file := range l.files {
-		l.resumed.RecordCount += file.progress.RecordCount
-		l.resumed.RejectedCount += file.progress.RejectedCount
+		l.resumed.addProgress(file.progress)
 	}
-	l.files = slices.DeleteFunc(l.files, func(file *inputFile) bool { return file.progress.IsComplete })
+	l.files = slices.DeleteFunc(l.files, func(file *inputFile) bool { return file.progress.IsComplete && file.progress.PendingRevisitCount == 0 })
 	return nil
 }
 
@@ -129,7 +134,7 @@ func (l *Loader) resumeFromCheckpoint(ctx context.Context) error {
 // if ctx ends; invalid input is only counted. The summary is valid in every case.
 func (l *Loader) Run(ctx context.Context) (*Summary, error) {
 	reader := &inputReader{pipeline: l.pipeline, stdin: l.config.Stdin, budget: input.NewBudget(0)}
-	summary, err := l.pipeline.run(ctx, func(ctx context.Context) error { return reader.readFiles(ctx, l.files) })
+	summary, err := l.pipeline.run(ctx, func(ctx context.Context) error { return reader.readFiles(ctx, l.files, l.allFiles) })
 	summary.IgnoredFiles, summary.ResumedRecords, summary.RejectedEarlier = l.ignoredCount, l.resumed.RecordCount, l.resumed.RejectedCount
 	summary.Complete = err == nil && summary.UnreadableFiles == 0
 	summary.ElapsedSeconds = time.Since(l.startTime).Round(time.Millisecond).Seconds()

@@ -33,6 +33,16 @@ type recordSource struct {
 	position input.Position
 	// index is the number of records before it in its batch.
 	index int
+	// isDeferred marks a revisit, which advanced its file when it was first read.
+	isDeferred bool
+}
+
+// getProgress returns how far the record advances its file.
+func (s recordSource) getProgress() fileProgress {
+	if s.isDeferred {
+		return fileProgress{}
+	}
+	return fileProgress{RecordCount: 1}
 }
 
 // problem is a rejected record or, if reason is empty, an unreadable file.
@@ -151,7 +161,7 @@ func (p *pipeline) addLine(ctx context.Context, source recordSource, line []byte
 	if err := p.flushIfAbove(ctx, batchBytes-len(line)-len("\n")); err != nil {
 		return err
 	}
-	return p.addRecord(ctx, source.file, fileProgress{RecordCount: 1}, func(batch *ingestBatch) {
+	return p.addRecord(ctx, source.file, source.getProgress(), func(batch *ingestBatch) {
 		source.index = batch.recordCount
 		batch.lineSources = append(batch.lineSources, source)
 		batch.body = append(append(batch.body, line...), '\n')
@@ -168,14 +178,14 @@ func (p *pipeline) addSeparateRequest(ctx context.Context, source recordSource, 
 		return err
 	}
 	p.pending.body, p.pending.lineSources, p.pending.recordCount = body, []recordSource{source}, 1
-	p.pending.progressByFile[source.file] = fileProgress{RecordCount: 1}
+	p.pending.progressByFile[source.file] = source.getProgress()
 	return p.flushLocked(ctx)
 }
 
 func (p *pipeline) addProblem(ctx context.Context, found problem) error {
 	var progress fileProgress
 	if found.reason != "" {
-		progress.RecordCount = 1
+		progress = found.source.getProgress()
 	}
 	return p.addRecord(ctx, found.source.file, progress, func(batch *ingestBatch) {
 		found.source.index = batch.recordCount
@@ -183,12 +193,13 @@ func (p *pipeline) addProblem(ctx context.Context, found problem) error {
 	})
 }
 
-func (p *pipeline) addSkip(ctx context.Context, file *inputFile, reason string) error {
-	return p.addRecord(ctx, file, fileProgress{RecordCount: 1}, func(batch *ingestBatch) { batch.skippedByReason[reason]++ })
+func (p *pipeline) addSkip(ctx context.Context, source recordSource, reason string) error {
+	return p.addRecord(ctx, source.file, source.getProgress(), func(batch *ingestBatch) { batch.skippedByReason[reason]++ })
 }
 
-func (p *pipeline) addEndOfFile(ctx context.Context, file *inputFile) error {
-	return p.addRecord(ctx, file, fileProgress{IsComplete: true}, func(*ingestBatch) {})
+// addProgress advances file once the records that were added before are settled.
+func (p *pipeline) addProgress(ctx context.Context, file *inputFile, progress fileProgress) error {
+	return p.addRecord(ctx, file, progress, func(*ingestBatch) {})
 }
 
 // addRecord adds a record that advances file by progress once its batch is settled.
@@ -196,7 +207,7 @@ func (p *pipeline) addRecord(ctx context.Context, file *inputFile, progress file
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	add(p.pending)
-	progress.RecordCount += p.pending.progressByFile[file].RecordCount
+	progress.addProgress(p.pending.progressByFile[file])
 	p.pending.progressByFile[file] = progress
 	p.pending.recordCount++
 	if len(p.pending.body) < batchBytes && p.pending.recordCount < maxBatchRecords {
@@ -327,7 +338,7 @@ func (p *pipeline) settleBatch(batch *ingestBatch, summary *Summary) {
 			message = found.source.file.getName() + ": " + found.cause
 			summary.UnreadableFiles++
 		} else {
-			found.source.file.progress.RejectedCount++
+			found.source.file.progress.RejectedCount += found.source.getProgress().RecordCount
 			summary.Rejected++
 			summary.RejectedByReason[found.reason]++
 		}
@@ -351,8 +362,7 @@ func (p *pipeline) advanceFiles(batch *ingestBatch) error {
 		return nil
 	}
 	for file, progress := range batch.progressByFile {
-		file.progress.RecordCount += progress.RecordCount
-		file.progress.IsComplete = progress.IsComplete
+		file.progress.addProgress(progress)
 	}
 	for file := range batch.progressByFile {
 		if err := p.checkpoint.recordProgress(file); err != nil {

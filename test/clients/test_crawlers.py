@@ -58,7 +58,7 @@ SECOND_SITE = {
 }
 # Each link is (source, target, anchor, rel), and each cluster is (canonical URL, size).
 FIRST_VIEWS = {
-    "pages": {"/": "live", "/news": "live", "/article": "live", "/print": "live", "/old": "/forum", "/forum": "live"},
+    "pages": dict.fromkeys(["/", "/news", "/article", "/print", "/forum"], "live") | {"/old": "/forum", "/notes.txt": "deleted"},
     "inlinks": {
         ("/", "/news", "News", ""),
         ("/", "/article", "Tides", ""),
@@ -127,9 +127,15 @@ def run_crawler(command: list[str | Path], work_directory: Path, exit_codes: tup
 
 
 def crawl_with_wget(cluster: Cluster, url_file: Path) -> None:
-    command = ["wget", "--recursive", "--level=inf", "--delete-after", "--no-directories", "--warc-file=crawl", "--input-file", url_file]
-    run_crawler(command, url_file.parent, (0, WGET_SERVER_ERROR_EXIT_CODE))
-    cluster.run_command("ingest", url_file.parent / "crawl.warc.gz")
+    """The second crawl is deduplicated against the first, so it has revisit records."""
+    directory = url_file.parent
+    is_recrawl = (directory / "first.cdx").exists()
+    warc_options = ["--warc-file=second", "--warc-dedup=first.cdx"] if is_recrawl else ["--warc-file=first", "--warc-cdx"]
+    command = ["wget", "--recursive", "--level=inf", "--delete-after", "--no-directories", *warc_options, "--input-file", url_file]
+    run_crawler(command, directory, (0, WGET_SERVER_ERROR_EXIT_CODE))
+    assert not is_recrawl or b"WARC-Type: revisit" in gzip.decompress((directory / "second.warc.gz").read_bytes())
+    summary = cluster.run_command("ingest", *directory.glob("*.warc.gz"))
+    assert "revisit_unresolved" not in summary["skipped_by_reason"], summary
     # wget dates its records in whole seconds, and the next crawl must be dated later.
     time.sleep(1 - time.time() % 1)
 

@@ -30,6 +30,7 @@ REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 DAMAGED_FILE_NAMES = {"clipped.warc.gz", "wrong-length.warc", "cc-bad-date.warc.gz"}
 HIDDEN_ELEMENTS = {"script", "style", "title", "desc", "metadata", "iframe", "noembed", "noframes"}
 MAX_ANCHOR_BYTES = 256
+SUBRESOURCE_PATTERN = re.compile(r"^$|^(image|audio|video)/|font|script|css|flash")
 
 
 def normalize_escape(match):
@@ -89,8 +90,8 @@ def read_body(record):
     return gzip.decompress(body) if body.startswith(b"\x1f\x8b") else body
 
 
-def extract_links(record, page_url):
-    """Return a dictionary from target URL to (anchor, set of rel flags)."""
+def extract_page(record, page_url):
+    """Return "live" or the target of a refresh, and a dictionary from target URL to (anchor, set of rel flags)."""
     body = read_body(record)
     declared_charset = re.search(r"charset=\"?([\w-]+)", record.http_headers.get_header("Content-Type"), re.I)
     is_utf8 = body.decode("utf-8", "ignore").encode() == body
@@ -110,6 +111,11 @@ def extract_links(record, page_url):
 
     base_hrefs = [base.get("href") for base in list_elements("base") if "href" in base.attrib]
     base_url = (base_hrefs and normalize_url(base_hrefs[0], page_url)) or page_url
+    fallbacks = {child for noscript in list_elements("noscript") for child in noscript.iter()}
+    refreshes = [record.http_headers.get_header("Refresh")]
+    refreshes += [meta.get("content") for meta in list_elements("meta") if meta.get("http-equiv", "").lower() == "refresh" and meta not in fallbacks]
+    if refresh := re.fullmatch(r"\s*0+\s*[;,]\s*(?:url\s*=\s*)?['\"]?(.+?)['\"]?", next(filter(None, refreshes), ""), re.I):
+        return normalize_url(refresh.group(1), base_url), {}
     directives = [meta.get("content", "") for meta in list_elements("meta") if meta.get("name", "").lower() == "robots"]
     directives.append(record.http_headers.get_header("X-Robots-Tag", ""))
     is_nofollow = {"nofollow", "none"} & set(re.split(r"[,\s]+", ",".join(directives).lower()))
@@ -119,7 +125,7 @@ def extract_links(record, page_url):
         if get_text(element).strip():
             anchors_by_offset.setdefault(element.get("offset"), get_text(element))
 
-    links = {}
+    links, texts, image_texts = {}, {}, {}
     for element in list_elements("a", "area"):
         target = "href" in element.attrib and normalize_url(encode_query(element.get("href"), codec), base_url)
         if not target or target == page_url:
@@ -128,10 +134,13 @@ def extract_links(record, page_url):
         if is_nofollow:
             flags.add("nofollow")
         is_area = get_local_name(element) == "area"
-        anchor = element.get("alt", "") if is_area else anchors_by_offset.get(element.get("offset"), "")
-        first_anchor, first_flags = links.get(target, (anchor, flags))
-        links[target] = (first_anchor, (flags | first_flags) - ({"nofollow"} - (flags & first_flags)))
-    return links
+        images = [element] if is_area else [child for child in element.iter() if get_local_name(child) == "img"]
+        image_texts.setdefault(target, []).extend(image.get("alt", "") for image in images)
+        texts.setdefault(target, []).append("" if is_area else anchors_by_offset.get(element.get("offset"), ""))
+        anchor = next(filter(str.strip, texts[target] + image_texts[target]), "")
+        _, first_flags = links.get(target, (anchor, flags))
+        links[target] = (anchor, (flags | first_flags) - ({"nofollow"} - (flags & first_flags)))
+    return "live", links
 
 
 def read_expected_pages(path):
@@ -143,17 +152,22 @@ def read_expected_pages(path):
     for record in ArchiveIterator(io.BytesIO(data), no_record_parse=True):
         target_uri = record.rec_headers.get_header("WARC-Target-URI")
         page_url = target_uri and normalize_url(target_uri)
-        if record.rec_type != "response" or not page_url:
+        if record.rec_type not in ("response", "revisit") or not page_url:
             continue
         record.http_headers = StatusAndHeadersParser([], verify=False).parse(record.raw_stream)
         page = (page_url, datetime.fromisoformat(record.rec_headers.get_header("WARC-Date")))
         status, location = record.http_headers.get_statuscode(), record.http_headers.get_header("Location")
-        if status in ("404", "410"):
-            yield *page, "deleted", {}
-        elif status.startswith("3") and location:
-            yield *page, normalize_url(location, page_url), {}
-        elif status.startswith("2") and "html" in record.http_headers.get_header("Content-Type", ""):
-            yield *page, "live", extract_links(record, page_url)
+        content_type = record.http_headers.get_header("Content-Type", "")
+        kind, links = None, {}
+        if status in ("301", "302", "303", "307", "308") and location:
+            kind = normalize_url(location, page_url)
+        elif status in ("200", "203") and "html" in content_type:
+            # The revisit of a page has no body to compare.
+            kind, links = extract_page(record, page_url) if record.rec_type == "response" else (None, {})
+        elif status in ("404", "410") or status in ("200", "203") and not SUBRESOURCE_PATTERN.search(content_type):
+            kind = "deleted"
+        if kind not in (None, page_url):
+            yield *page, kind, links
 
 
 def read_actual_pages(dump_command, path):

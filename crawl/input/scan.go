@@ -1,0 +1,24 @@
+package input
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"math"
+
+	"github.com/cutwater/cutwater/crawl/warc"
+)
+
+// ScanWARC calls visit with each intact WARC record of reader, and parses no page. It
+// ignores invalid input and JSON Lines. Its errors are those of ReadRecords.
+func ScanWARC(ctx context.Context, reader io.Reader, visit func(*warc.Record) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	options := Options{SkipCount: math.MaxInt64, ignoresLines: true, VisitWARC: func(record *warc.Record) {
+		if err := visit(record); err != nil {
+			cancel(err)
+		}
+	}}
+	err := ReadRecords(ctx, reader, options, func(Record) error { return nil })
+	return cmp.Or(context.Cause(ctx), err)
+}

@@ -1,0 +1,19 @@
+// Package tempfile creates temporary files that do not outlive their process.
+package tempfile
+
+import (
+	"errors"
+	"os"
+)
+
+// Create returns a file in os.TempDir that has no name, so that closing it or a crash frees it.
+func Create() (*os.File, error) {
+	file, err := os.CreateTemp("", "cutwater-input-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

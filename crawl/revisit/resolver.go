@@ -1,0 +1,249 @@
+// Package revisit resolves the revisit records of a set of WARC or WAT inputs against
+// their originals: the records whose content they repeat, wherever those are in the set.
+//
+// A first pass over the inputs ingests everything else and collects the revisits. Only if
+// there are any, a second pass picks out their originals. All state is in temporary files.
+package revisit
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/warc"
+)
+
+// The key prefixes of a Resolver's table.
+const (
+	// revisitPrefix and a sequence number map to a storedRevisit.
+	revisitPrefix = "r"
+	// referencePrefix and a key of warc.ListRevisitKeys map to the greatest rank among the
+	// originals with that key, which is empty while there is none.
+	referencePrefix = "k"
+	// originalPrefix and a rank map to a WARC record.
+	originalPrefix = "o"
+)
+
+type storedRevisit struct {
+	InputIndex int
+	Position   input.Position
+	Record     []byte
+}
+
+// Resolver resolves the revisits of one set of inputs. The zero value is ready for use,
+// and creates no file until it needs one. Its phases are in this order:
+//
+//  1. AddRevisit and RetainRecord, concurrently.
+//  2. FindOriginals for each input that can be read again, concurrently.
+//  3. ReadRecords.
+//
+// Close may be called at any time, and makes the calls in progress fail. A failure of a
+// temporary file wraps input.ErrTemporaryFile.
+type Resolver struct {
+	table        table
+	spool        spool
+	revisitCount atomic.Int64
+	// rankMutex makes the comparison and replacement of a rank atomic.
+	rankMutex sync.Mutex
+}
+
+// ReadStream is input.ReadRecords for a set of one input. It delivers the revisits of
+// pages after all other records.
+func ReadStream(ctx context.Context, reader io.Reader, budget *input.Budget, handle func(input.Record) error) error {
+	var resolver Resolver
+	defer resolver.Close()
+	err := input.ReadRecords(ctx, reader, input.Options{Budget: budget, VisitWARC: resolver.RetainRecord}, func(record input.Record) error {
+		if record.Revisit != nil {
+			return resolver.AddRevisit(0, record)
+		}
+		return handle(record)
+	})
+	if err != nil {
+		return err
+	}
+	return resolver.ReadRecords(ctx, budget, func(_ int, record input.Record) error { return handle(record) })
+}
+
+// AddRevisit defers record, whose Revisit is set. inputIndex is the caller's name for its input.
+func (r *Resolver) AddRevisit(inputIndex int, record input.Record) error {
+	for _, key := range warc.ListRevisitKeys(record.Revisit) {
+		if err := r.table.setValue(referencePrefix+key, nil); err != nil {
+			return err
+		}
+	}
+	value, err := json.Marshal(storedRevisit{inputIndex, record.Position, record.Revisit.AppendTo(nil)})
+	if err != nil {
+		return err
+	}
+	return r.table.setValue(formatRevisitKey(r.revisitCount.Add(1)-1), value)
+}
+
+// HasRevisits reports whether AddRevisit was called. If not, the later phases are needless.
+func (r *Resolver) HasRevisits() bool { return r.revisitCount.Load() > 0 }
+
+// RetainRecord is the input.Options.VisitWARC of an input that cannot be read again. A
+// failure to retain a record is reported by ReadRecords, and only if there are revisits.
+func (r *Resolver) RetainRecord(record *warc.Record) {
+	if reduced := warc.ReduceOriginal(record); reduced != nil {
+		r.spool.appendRecord(reduced)
+	}
+}
+
+// FindOriginals reads an input for the records that the revisits refer to.
+func (r *Resolver) FindOriginals(ctx context.Context, reader io.Reader) error {
+	return input.ScanWARC(ctx, reader, r.addCandidate)
+}
+
+// addCandidate stores record if it is the best original so far for a key of some revisit.
+// The rank depends on record alone, so the order of the candidates does not matter.
+func (r *Resolver) addCandidate(record *warc.Record) error {
+	keys, hasWholeContent := warc.DescribeOriginal(record)
+	var referencedKeys []string
+	for _, key := range keys {
+		if _, found, err := r.table.getValue(referencePrefix + key); err != nil {
+			return err
+		} else if found {
+			referencedKeys = append(referencedKeys, referencePrefix+key)
+		}
+	}
+	if len(referencedKeys) == 0 {
+		return nil
+	}
+	encoded := record.AppendTo(nil)
+	// "true" sorts after "false".
+	return r.storeOriginal(referencedKeys, fmt.Appendf(nil, "%t%x", hasWholeContent, sha256.Sum256(encoded)), encoded)
+}
+
+func (r *Resolver) storeOriginal(keys []string, rank, encoded []byte) error {
+	r.rankMutex.Lock()
+	defer r.rankMutex.Unlock()
+	isBest := false
+	for _, key := range keys {
+		bestRank, _, err := r.table.getValue(key)
+		if err == nil && bytes.Compare(rank, bestRank) > 0 {
+			isBest, err = true, r.table.setValue(key, rank)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !isBest {
+		return nil
+	}
+	return r.table.setValue(originalPrefix+string(rank), encoded)
+}
+
+// ReadRecords calls handle with the outcome of each revisit, at the position and in the
+// order of AddRevisit. One without an original keeps warc.SkipUnresolvedRevisit.
+func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle func(inputIndex int, record input.Record) error) error {
+	if !r.HasRevisits() {
+		return nil
+	}
+	retained, err := r.spool.openReader()
+	if err != nil {
+		return err
+	}
+	if err := r.FindOriginals(ctx, retained); err != nil {
+		return err
+	}
+	// The resolved records form a WARC stream, so that they are parsed like any other.
+	reader, writer := io.Pipe()
+	defer func() { _ = reader.Close() }()
+	go func() { writer.CloseWithError(r.writeResolved(writer)) }()
+	var sequenceNumber int64
+	return input.ReadRecords(ctx, reader, input.Options{Budget: budget}, func(record input.Record) error {
+		revisit, err := r.loadRevisit(sequenceNumber)
+		if err != nil {
+			return err
+		}
+		sequenceNumber++
+		record.Position = revisit.Position
+		return handle(revisit.InputIndex, record)
+	})
+}
+
+// writeResolved writes exactly one record for each revisit.
+func (r *Resolver) writeResolved(writer io.Writer) error {
+	var buffer []byte
+	for sequenceNumber := range r.revisitCount.Load() {
+		revisit, err := r.loadRevisit(sequenceNumber)
+		if err != nil {
+			return err
+		}
+		resolved, err := r.resolveRevisit(revisit.Record)
+		if err != nil {
+			return err
+		}
+		buffer = resolved.AppendTo(buffer[:0])
+		if _, err := writer.Write(buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Resolver) resolveRevisit(encoded []byte) (*warc.Record, error) {
+	revisit, err := decodeRecord(encoded)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range warc.ListRevisitKeys(revisit) {
+		original, found, err := r.loadOriginal(key)
+		if err != nil {
+			return nil, err
+		} else if !found {
+			continue
+		}
+		if resolved, ok := warc.ResolveRevisit(revisit, original); ok {
+			return resolved, nil
+		}
+	}
+	return revisit, nil
+}
+
+func (r *Resolver) loadOriginal(key string) (original *warc.Record, found bool, err error) {
+	rank, _, err := r.table.getValue(referencePrefix + key)
+	if len(rank) == 0 {
+		return nil, false, err
+	}
+	encoded, _, err := r.table.getValue(originalPrefix + string(rank))
+	if err == nil {
+		original, err = decodeRecord(encoded)
+	}
+	return original, err == nil, err
+}
+
+func (r *Resolver) loadRevisit(sequenceNumber int64) (revisit storedRevisit, err error) {
+	value, _, err := r.table.getValue(formatRevisitKey(sequenceNumber))
+	if err == nil {
+		err = json.Unmarshal(value, &revisit)
+	}
+	return revisit, err
+}
+
+// Close deletes the temporary files.
+func (r *Resolver) Close() {
+	r.table.close()
+	r.spool.close()
+}
+
+func formatRevisitKey(sequenceNumber int64) string {
+	return fmt.Sprintf("%s%016x", revisitPrefix, sequenceNumber)
+}
+
+func decodeRecord(encoded []byte) (*warc.Record, error) {
+	return warc.NewReader(bytes.NewReader(encoded)).ReadRecord()
+}
+
+func wrapStorageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("resolve revisit records: %w: %w", input.ErrTemporaryFile, err)
+}

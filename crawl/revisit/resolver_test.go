@@ -1,0 +1,157 @@
+package revisit
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/crawl/input"
+)
+
+const (
+	htmlHeader  = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n"
+	notModified = "HTTP/1.1 304 Not Modified\r\n\r\n"
+	pageBody    = "<a href=link>text</a>"
+
+	digestField      = "WARC-Payload-Digest: sha1:4Q5ICHUZN5DDOS5FLHCX4XVLGIPR7WRG\r\n"
+	otherDigestField = "WARC-Payload-Digest: sha1:3I42H3S6NNFQ2MSVX7XZKYAYSCX5QBYJ\r\n"
+	notModifiedField = "WARC-Profile: http://netpreserve.org/warc/1.0/revisit/server-not-modified\r\n"
+	sameURLField     = "WARC-Target-URI: https://example.com/old/\r\n"
+	referenceFields  = "WARC-Refers-To-Target-URI: https://example.com/old/\r\nWARC-Refers-To-Date: 2020-01-01T00:00:00Z\r\n"
+
+	resolvedPage = "live /new/ 01-03 /new/link"
+	unresolved   = "revisit_unresolved"
+)
+
+// Of repeated fields the first counts, so fields overrides the defaults in these functions.
+func formatRecord(fields, block string) string {
+	return fmt.Sprintf("WARC/1.1\r\n%sContent-Length: %d\r\n\r\n%s\r\n\r\n", fields, len(block), block)
+}
+
+func formatOriginal(fields, block string) string {
+	return formatRecord(fields+"WARC-Type: response\r\nWARC-Date: 2020-01-01T00:00:00.5Z\r\n"+sameURLField+digestField, block)
+}
+
+func formatRevisit(fields, block string) string {
+	return formatRecord(fields+"WARC-Type: revisit\r\nWARC-Date: 2020-01-03T00:00:00Z\r\nWARC-Target-URI: https://example.com/new/\r\n", block)
+}
+
+func formatWAT(recordType, path, day, metadata string) string {
+	return formatRecord("WARC-Type: metadata\r\nContent-Type: application/json\r\n", fmt.Sprintf(`{"Envelope":{"WARC-Header-Metadata":`+
+		`{"WARC-Type":%q,"WARC-Target-URI":"https://example.com%s","WARC-Date":"2020-01-%s","WARC-Payload-Digest":"sha1:X"},`+
+		`"Payload-Metadata":{"HTTP-Response-Metadata":{%s}}}}`, recordType, path, day, metadata))
+}
+
+// readOutcomes returns a description of each record of text, by its position.
+func readOutcomes(t *testing.T, text string) (map[int64]string, error) {
+	t.Helper()
+	outcomes := map[int64]string{}
+	return outcomes, ReadStream(t.Context(), strings.NewReader(text), nil, func(record input.Record) error {
+		outcome := record.SkipReason
+		if change := record.Change; change != nil {
+			outcome = []string{"", "deleted ", "redirect ", "live "}[change.Kind] + change.URL + change.FetchedAt.Format(" 01-02 ") + change.RedirectTo
+			for _, link := range change.Links {
+				outcome += strings.Join(append([]string{link.URL}, link.Rel.ListNames()...), " ")
+			}
+			if change.Truncated {
+				outcome += " truncated"
+			}
+		}
+		require.NotContains(t, outcomes, record.Position.RecordNumber)
+		outcomes[record.Position.RecordNumber] = strings.ReplaceAll(outcome, "https://example.com", "")
+		return record.Err
+	})
+}
+
+func TestRevisitsResolveInEitherOrder(t *testing.T) {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte(pageBody))
+	require.NoError(t, errors.Join(err, writer.Close()))
+	addField := func(field string) string { return strings.Replace(htmlHeader, "\r\n", "\r\n"+field+"\r\n", 1) }
+	page := formatOriginal("WARC-Record-ID: <urn:page>\r\n", addField(`ETag: "1"`)+pageBody)
+	redirect := formatOriginal(otherDigestField, "HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n")
+	byDigest := formatRevisit(digestField, htmlHeader)
+
+	for name, testCase := range map[string]struct {
+		revisit  string
+		others   []string
+		expected string
+	}{
+		"record ID, as wget writes":  {formatRevisit("WARC-Refers-To: <urn:page>\r\nWARC-Truncated: length\r\n", addField("Content-Length: 99")), []string{page}, resolvedPage},
+		"digest":                     {byDigest, []string{page}, resolvedPage},
+		"digest in base 16":          {formatRevisit("WARC-Payload-Digest: SHA-1:e43a811e996f46374ba559c57e5eab321f1fda26\r\n", htmlHeader), []string{page}, resolvedPage},
+		"URL and second":             {formatRevisit(referenceFields, htmlHeader), []string{page, redirect}, resolvedPage},
+		"no HTTP header":             {formatRevisit(digestField, ""), []string{page}, resolvedPage},
+		"no HTTP header, of a 404":   {formatRevisit(digestField, ""), []string{formatOriginal("", "HTTP/1.1 404\r\nContent-Type: text/plain\r\n\r\nno")}, "deleted /new/ 01-03 "},
+		"304 with an entity tag":     {formatRevisit(notModifiedField+sameURLField+otherDigestField+"WARC-Etag: \"1\"\r\n", notModified), []string{page, redirect}, "live /old/ 01-03 /old/link"},
+		"own robots header":          {formatRevisit(digestField, addField("X-Robots-Tag: nofollow")), []string{page}, resolvedPage + " nofollow"},
+		"compressed original":        {byDigest, []string{formatOriginal("", addField("Content-Encoding: gzip")+compressed.String())}, resolvedPage},
+		"original with status 404":   {byDigest, []string{formatOriginal("", "HTTP/1.1 404\r\n\r\n"+pageBody)}, resolvedPage},
+		"resource original":          {byDigest, []string{formatOriginal("WARC-Type: resource\r\nContent-Type: text/html\r\n", pageBody)}, resolvedPage},
+		"truncated original":         {byDigest, []string{formatOriginal("WARC-Truncated: length\r\n", htmlHeader+pageBody)}, resolvedPage + " truncated"},
+		"aborted original":           {byDigest, []string{formatOriginal("WARC-Truncated: time\r\n", htmlHeader+pageBody)}, "incomplete_fetch"},
+		"original in the spool file": {byDigest, []string{formatOriginal("", htmlHeader+pageBody+strings.Repeat(" ", spoolBufferBytes)), redirect}, resolvedPage},
+		"no original":                {byDigest, []string{redirect}, unresolved},
+		"other record of the second": {formatRevisit(referenceFields+digestField, htmlHeader), []string{redirect}, unresolved},
+		"404":                        {formatRevisit(digestField, "HTTP/1.1 404\r\nContent-Length: 9\r\n\r\n"), []string{page}, "deleted /new/ 01-03 "},
+		"301":                        {formatRevisit(otherDigestField, "HTTP/1.1 301\r\nLocation: /moved\r\n\r\n"), []string{redirect}, "redirect /new/ 01-03 /moved"},
+		"image":                      {formatRevisit("", "HTTP/1.1 200\r\nContent-Type: image/gif\r\n\r\n"), nil, "non_html"},
+		"POST": {
+			formatRevisit("WARC-Record-ID: <urn:post>\r\n"+digestField, htmlHeader),
+			[]string{page, formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:post>\r\n", "POST /new/ HTTP/1.1\r\n\r\n")}, "non_get",
+		},
+		"WAT": {formatWAT("revisit", "/new/", "03", ""), []string{
+			formatWAT("response", "/old/", "01", `"Response-Message":{"Status":"200"},"HTML-Metadata":{"Links":[{"path":"A@/href","url":"link"}]}`),
+		}, resolvedPage},
+	} {
+		records := append([]string{testCase.revisit}, testCase.others...)
+		for _, recordNumber := range []int{1, len(records)} {
+			outcomes, err := readOutcomes(t, strings.Join(records, ""))
+			require.NoError(t, err, name)
+			require.Len(t, outcomes, len(records), name)
+			require.Equal(t, testCase.expected, outcomes[int64(recordNumber)], name)
+			slices.Reverse(records)
+		}
+	}
+}
+
+func TestOnlyRevisitsNeedTheTemporaryDirectory(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "absent")
+	t.Setenv("TMPDIR", directory)
+	page, revisit := formatOriginal("", htmlHeader+strings.Repeat(" ", spoolBufferBytes)), formatRevisit(digestField, htmlHeader)
+	_, err := readOutcomes(t, page)
+	require.NoError(t, err)
+	_, err = readOutcomes(t, page+revisit)
+	require.ErrorIs(t, err, input.ErrTemporaryFile)
+
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	_, err = readOutcomes(t, page+revisit)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(directory), "no file remains")
+}
+
+func TestTableKeepsValuesWhileItGrows(t *testing.T) {
+	const keyCount = 20 * bucketBytes / slotBytes
+	var values table
+	defer values.close()
+	for index := range 2 * keyCount {
+		require.NoError(t, values.setValue(fmt.Sprint(index/2), fmt.Append(nil, index)))
+	}
+	for index := range 2 * keyCount {
+		value, found, err := values.getValue(fmt.Sprint(index))
+		require.NoError(t, err)
+		require.Equal(t, index < keyCount, found)
+		if found {
+			require.Equal(t, fmt.Sprint(2*index+1), string(value))
+		}
+	}
+}

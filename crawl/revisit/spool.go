@@ -1,0 +1,97 @@
+package revisit
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/cutwater/cutwater/crawl/internal/tempfile"
+	"github.com/cutwater/cutwater/crawl/warc"
+)
+
+// spoolBufferBytes is one S2 block. An upload of a few pages stays below it, and needs no file.
+const spoolBufferBytes = 1 << 20
+
+// spool is an append-only WARC stream: an S2-compressed temporary file, followed by a
+// buffer. It is safe for concurrent use.
+type spool struct {
+	mutex      sync.Mutex
+	buffer     []byte
+	file       *os.File
+	compressor *s2.Writer
+	// maxFileBytes is half of the space that was free, so that an endless stream does not
+	// fill the disk.
+	fileBytes, maxFileBytes int64
+	// err is the first failure, after which the spool holds nothing.
+	err error
+}
+
+func (s *spool) appendRecord(record *warc.Record) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return
+	}
+	if s.buffer = record.AppendTo(s.buffer); len(s.buffer) < spoolBufferBytes {
+		return
+	}
+	if err := s.flushBuffer(); err != nil {
+		s.discardRecords(err)
+	}
+}
+
+func (s *spool) flushBuffer() (err error) {
+	if s.file == nil {
+		if err := s.createFile(); err != nil {
+			return err
+		}
+	}
+	if _, err := s.compressor.Write(s.buffer); err != nil {
+		return err
+	}
+	s.buffer = s.buffer[:0]
+	if s.fileBytes, err = s.file.Seek(0, io.SeekCurrent); s.fileBytes > s.maxFileBytes {
+		return fmt.Errorf("the pages of the stream exceed %d bytes, half of the free space", s.maxFileBytes)
+	}
+	return err
+}
+
+func (s *spool) createFile() error {
+	usage, err := vfs.Default.GetDiskUsage(os.TempDir())
+	if err != nil {
+		return fmt.Errorf("%s: %w", os.TempDir(), err)
+	}
+	if s.file, err = tempfile.Create(); err != nil {
+		return err
+	}
+	s.compressor, s.maxFileBytes = s2.NewWriter(s.file, s2.WriterConcurrency(1), s2.WriterFlushOnWrite()), int64(usage.AvailBytes/2)
+	return nil
+}
+
+// openReader returns the records. appendRecord must not be called after it.
+func (s *spool) openReader() (io.Reader, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.file == nil {
+		return bytes.NewReader(s.buffer), wrapStorageError(s.err)
+	}
+	return io.MultiReader(s2.NewReader(io.NewSectionReader(s.file, 0, s.fileBytes)), bytes.NewReader(s.buffer)), nil
+}
+
+func (s *spool) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.discardRecords(os.ErrClosed)
+}
+
+func (s *spool) discardRecords(cause error) {
+	if s.file != nil {
+		_ = s.file.Close() // The content is not needed.
+	}
+	s.buffer, s.file, s.compressor, s.err = nil, nil, nil, cause
+}

@@ -1,0 +1,76 @@
+package warc
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// parseExchange takes "METHOD ID CONCURRENT_ID SECOND", where the method of a response is
+// HTTP/1.1 and "-" is an absent field.
+func parseExchange(t *testing.T, description string) *Exchange {
+	t.Helper()
+	words := strings.Fields(description)
+	fields := "WARC-Date: 2026-01-02T03:04:0" + words[3] + "Z\r\n"
+	if words[0] != "HTTP/1.1" {
+		fields += "WARC-Type: request\r\n"
+	}
+	for index, name := range []string{"WARC-Record-ID", "WARC-Concurrent-To"} {
+		if words[index+1] != "-" {
+			fields += name + ": <urn:" + words[index+1] + ">\r\n"
+		}
+	}
+	record, err := NewReader(strings.NewReader(formatRecord(fields+pageFields, words[0]+" 404 \r\n\r\n"))).ReadRecord()
+	require.NoError(t, err)
+	result, err := NewConverter().ConvertRecord(record, now)
+	require.NoError(t, err)
+	return result.Exchange
+}
+
+// popItems returns the items that leave pairer, each followed by "!" if it is void.
+func popItems(pairer *Pairer[string]) string {
+	var items strings.Builder
+	for item, answersNonGET, ok := pairer.PopItem(); ok; item, answersNonGET, ok = pairer.PopItem() {
+		if items.WriteString(item); answersNonGET {
+			items.WriteString("!")
+		}
+	}
+	return items.String()
+}
+
+func TestPairing(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		records []string
+		// expected has the indexes that are popped after each record, and after the end.
+		expected string
+	}{
+		"request first":   {[]string{"POST a - 0", "HTTP/1.1 b a 0", "GET c - 0", "HTTP/1.1 d c 0"}, "0 1! 2 3 "},
+		"response first":  {[]string{"HTTP/1.1 a - 0", "HEAD b a 0", "HTTP/1.1 c - 0", "GET d c 0"}, " 0!1  23 "},
+		"interleaved":     {[]string{"HTTP/1.1 a - 0", "HTTP/1.1 b - 0", "OPTIONS c a 0", "GET d b 0"}, "  0! 123 "},
+		"mutual IDs":      {[]string{"HTTP/1.1 a b 0", "PUT b a 1"}, " 0!1 "},
+		"no IDs":          {[]string{"HTTP/1.1 - - 0", "POST - - 0", "HTTP/1.1 - - 1", "HEAD - - 2", "HTTP/1.1 - - 3"}, " 0!1    234!"},
+		"orphaned halves": {[]string{"POST a x 0", "HTTP/1.1 b - 0"}, "0  1"},
+	} {
+		var pairer Pairer[string]
+		var popped []string
+		for index, record := range testCase.records {
+			pairer.PushItem(string(rune('0'+index)), 0, parseExchange(t, record), true)
+			popped = append(popped, popItems(&pairer))
+		}
+		pairer.ReleaseItems(pairer.CountPushed())
+		require.Equal(t, testCase.expected, strings.Join(append(popped, popItems(&pairer)), " "), name)
+	}
+}
+
+func TestPairingWindowIsBounded(t *testing.T) {
+	response := parseExchange(t, "HTTP/1.1 a - 0")
+	for itemBytes, expectedHeldCount := range map[int]int{0: PairingWindowRecords, pairingWindowBytes / 4: 3, 2 * pairingWindowBytes: 1} {
+		var pairer Pairer[string]
+		for index := range 2 * expectedHeldCount {
+			pairer.PushItem("r", itemBytes, response, true)
+			require.Equal(t, index >= expectedHeldCount, popItems(&pairer) == "r")
+		}
+		require.LessOrEqual(t, len(pairer.window), expectedHeldCount+1)
+	}
+}

@@ -1,0 +1,48 @@
+package loader
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"github.com/cutwater/cutwater/crawl/input"
+)
+
+// deferRevisit passes the revisit of a page to the resolver. Unless isSettled, the record
+// advances its file, and the checkpoint notes that the file has a pending revisit.
+func (r *inputReader) deferRevisit(ctx context.Context, file *inputFile, record input.Record, isSettled bool) error {
+	if err := r.resolver.AddRevisit(file.index, record); err != nil {
+		return err
+	}
+	file.revisitCount++
+	if isSettled {
+		return nil
+	}
+	return r.pipeline.addProgress(ctx, file, fileProgress{RecordCount: 1, PendingRevisitCount: 1})
+}
+
+// resolveRevisits adds the outcomes of the deferred revisits. files is the whole input,
+// with the files of other partitions and of earlier runs, since any may hold an original.
+func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) error {
+	if !r.resolver.HasRevisits() {
+		return nil
+	}
+	regularFiles := slices.DeleteFunc(slices.Clone(files), func(file *inputFile) bool { return file.info == nil || file.err != nil })
+	err := r.visitFiles(ctx, regularFiles, func(_ *inputFile, stream io.Reader) error { return r.resolver.FindOriginals(ctx, stream) })
+	if err != nil {
+		return err
+	}
+	var line []byte
+	needsRetry := make([]bool, len(files))
+	err = r.resolver.ReadRecords(ctx, r.budget, func(fileIndex int, record input.Record) error {
+		needsRetry[fileIndex] = needsRetry[fileIndex] || record.Revisit != nil || record.Err != nil
+		return r.addRecord(ctx, recordSource{file: files[fileIndex], position: record.Position, isDeferred: true}, record, &line)
+	})
+	// A later run retries the other files, and reports again what stays unresolved.
+	for _, file := range files {
+		if err == nil && file.revisitCount > 0 && file.err == nil && !needsRetry[file.index] {
+			err = r.pipeline.addProgress(ctx, file, fileProgress{PendingRevisitCount: -file.revisitCount})
+		}
+	}
+	return err
+}
