@@ -29,7 +29,8 @@ type Change struct {
 
 // ScanChanges yields the cells and counters of a range that were written after since
 // and no later than the snapshot: by row, then cells before counters, then by column.
-// Applied to the snapshot at since, they give this snapshot. rows.Limit is ignored.
+// Applied to the snapshot at since, they give this snapshot. rows.Limit and
+// rows.StartColumn are ignored.
 //
 // It fails with ErrSnapshotTooOld once garbage collection has passed since, and ends
 // after yielding an error. Its memory does not depend on the number of changes, whose
@@ -50,7 +51,8 @@ func (s *Snapshot) ScanChanges(ctx context.Context, rows Range, since Timestamp)
 	}
 }
 
-// ChangePage is the changes to some consecutive rows, not yet decoded.
+// ChangePage is some consecutive changes, not yet decoded. A row with more than a page
+// of changes continues in the next one.
 type ChangePage struct {
 	table   string
 	changes mvcc.Batch

@@ -22,6 +22,8 @@ const (
 // changePiece is a range of rows, of which one request reads the first page.
 type changePiece struct {
 	start, end []byte
+	// startColumn is set if the piece continues inside the row start.
+	startColumn *pb.ColumnAddress
 	// isUnbounded is set unless a store has estimated that the piece is about one page.
 	isUnbounded         bool
 	isRequested, isDone bool
@@ -30,14 +32,20 @@ type changePiece struct {
 	changes mvcc.Batch
 	// remainingStarts cut the rows that the page lacks into pieces.
 	remainingStarts [][]byte
-	err             error
+	// resumeColumn is the startColumn of the first of them.
+	resumeColumn *pb.ColumnAddress
+	err          error
 }
 
 // readPage reads from whichever shard holds the start of the piece by now.
 func (p *changePiece) readPage(ctx context.Context, router *routing.Router, request *pb.ReadRequest) {
+	if p.startColumn != nil {
+		request = request.CloneVT()
+		request.StartColumn = p.startColumn
+	}
 	response, coveredEnd, err := router.CallFirstShard(ctx, p.start, p.end, &pb.Request{Body: &pb.Request_Read{Read: request}})
 	page := response.GetRead()
-	p.changes, p.err = page.GetChanges(), err
+	p.changes, p.resumeColumn, p.err = page.GetChanges(), page.GetResumeColumn(), err
 	if previous := page.GetResumeRow(); len(previous) > 0 {
 		p.remainingStarts = append(p.remainingStarts, bytes.Clone(previous))
 		for _, row := range page.SplitRows {
@@ -55,6 +63,9 @@ func (p *changePiece) listRemainingPieces() []*changePiece {
 	pieces := make([]*changePiece, len(p.remainingStarts))
 	for index, end := len(pieces)-1, p.end; index >= 0; index-- {
 		pieces[index], end = &changePiece{start: p.remainingStarts[index], end: end, isUnbounded: p.isUnbounded && index == len(pieces)-1}, p.remainingStarts[index]
+	}
+	if p.resumeColumn != nil {
+		pieces[0].startColumn = p.resumeColumn
 	}
 	return pieces
 }

@@ -53,20 +53,22 @@ func (c *Client) ScanNotifications(ctx context.Context, rows Range) iter.Seq2[No
 }
 
 func inspectRows[T any](ctx context.Context, router *routing.Router, subject pb.InspectRequest_Subject, rows Range, convert func(Key, *pb.InspectedEntry) T) iter.Seq2[T, error] {
-	body := &pb.Request_Inspect{Inspect: &pb.InspectRequest{Subject: subject, Column: []byte(rows.Column), Limit: uint32(min(cmp.Or(rows.Limit, maxScanPageSize), maxScanPageSize))}}
+	limit := uint32(min(cmp.Or(rows.Limit, maxScanPageSize), maxScanPageSize))
 	return func(yield func(T, error) bool) {
 		start, end, err := rows.getSpan()
+		first := &pb.InspectedEntry{Row: start, Column: []byte(rows.StartColumn)}
 		for resultCount := 0; err == nil && bytes.Compare(start, end) < 0; {
 			var next []byte
 			var response *pb.Response
+			body := &pb.Request_Inspect{Inspect: &pb.InspectRequest{Subject: subject, Column: []byte(rows.Column), Limit: limit, FirstEntry: first}}
 			response, next, err = router.CallFirstShard(ctx, start, end, &pb.Request{Body: body})
 			for _, entry := range response.GetInspect().GetEntries() {
 				if resultCount++; !yield(convert(decodeKey(entry.Row, entry.Column), entry), nil) || resultCount == rows.Limit {
 					return
 				}
 			}
-			if start = response.GetInspect().GetResumeRow(); len(start) == 0 {
-				start = next
+			if start, first = next, response.GetInspect().GetResumeEntry(); first != nil {
+				start = first.Row
 			}
 		}
 		if err != nil {

@@ -68,6 +68,8 @@ func (c Counter) GetValue(index int) int64 {
 type Range struct {
 	Table string
 	Start string
+	// StartColumn, if not empty, omits the lesser columns of the row Start.
+	StartColumn string
 	// End is empty for the end of the table.
 	End string
 	// Column is empty for all columns.

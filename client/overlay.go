@@ -56,13 +56,13 @@ func (b *writeBuffer) overlayCell(family mvcc.Family, address, stored *pb.Cell) 
 	return stored
 }
 
-// overlayScan merges the buffered writes to the rows [start, end) into a page.
-func (b *writeBuffer) overlayScan(family mvcc.Family, start, end []byte, rows Range, stored []*pb.Cell) []*pb.Cell {
+// overlayScan merges the buffered writes to the addresses [start, end) into a page.
+func (b *writeBuffer) overlayScan(family mvcc.Family, start, end *pb.Cell, rows Range, stored []*pb.Cell) []*pb.Cell {
 	var merged []*pb.Cell
-	for _, w := range b.listWritesFrom(start, nil) {
+	for _, w := range b.listWritesFrom(start.Row, start.Column) {
 		mutation := b.getMutation(w)
 		cell := &pb.Cell{Row: b.getRow(w), Column: mutation.Column}
-		if bytes.Compare(cell.Row, end) >= 0 {
+		if cell.CompareAddress(end) >= 0 {
 			break
 		}
 		isSelected := string(cell.Column) == rows.Column || (rows.Column == "" && (rows.IncludesReserved || cell.Column[0] != mvcc.ReservedColumnPrefix))

@@ -180,9 +180,9 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Famil
 
 func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Family, sum *pendingSum, convert func(Key, *pb.Cell) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		start, end, err := rows.getSpan()
-		pageSize, resultCount := firstScanPageSize, 0
-		for err == nil && bytes.Compare(start, end) < 0 {
+		startRow, end, err := rows.getSpan()
+		start, pageSize, resultCount := &pb.Cell{Row: startRow, Column: []byte(rows.StartColumn)}, firstScanPageSize, 0
+		for err == nil && bytes.Compare(start.Row, end) < 0 {
 			if rows.Limit > 0 {
 				pageSize = min(rows.Limit-resultCount, maxScanPageSize)
 			}
@@ -205,17 +205,20 @@ func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Fami
 	}
 }
 
-// scanPage returns the cells of the rows [start, next), which lie in one shard.
-func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end []byte, rows Range, limit int, sum *pendingSum) (cells []*pb.Cell, next []byte, err error) {
+// scanPage returns the cells with addresses in [start, next), which lie in one shard.
+func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start *pb.Cell, end []byte, rows Range, limit int, sum *pendingSum) (cells []*pb.Cell, next *pb.Cell, err error) {
 	needsSum := sum != nil && sum.result == nil
-	response, err := r.router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
-		next = routing.MinRow(shardEnd, end)
+	response, err := r.router.Call(ctx, start.Row, func(shardEnd []byte) *pb.Request {
+		next = &pb.Cell{Row: routing.MinRow(shardEnd, end)}
 		request := r.clock.newRequest(family == mvcc.FamilyCounter)
 		request.Column, request.IncludesReserved, request.Limit = []byte(rows.Column), rows.IncludesReserved, uint32(limit)
 		if needsSum {
 			request.SumColumn = sum.column
 		}
-		return &pb.Request{Start: start, End: next, Body: &pb.Request_Read{Read: request}}
+		if len(start.Column) > 0 {
+			request.StartColumn = &pb.ColumnAddress{IsCounter: request.IsCounter, Column: start.Column}
+		}
+		return &pb.Request{Start: start.Row, End: next.Row, Body: &pb.Request_Read{Read: request}}
 	})
 	if err != nil {
 		return nil, start, err
@@ -224,11 +227,11 @@ func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start, end []
 		return nil, start, err
 	}
 	if needsSum {
-		sum.result = r.writes.overlayCell(mvcc.FamilyCounter, &pb.Cell{Row: start, Column: sum.column}, response.Read.Sum)
+		sum.result = r.writes.overlayCell(mvcc.FamilyCounter, &pb.Cell{Row: start.Row, Column: sum.column}, response.Read.Sum)
 		sum.firstPageLength = len(response.Read.Cells)
 	}
 	if len(response.Read.ResumeRow) > 0 {
-		next = response.Read.ResumeRow
+		next.Row, next.Column = response.Read.ResumeRow, response.Read.ResumeColumn.GetColumn()
 	}
 	return r.writes.overlayScan(family, start, next, rows, response.Read.Cells), next, nil
 }

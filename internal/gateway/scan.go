@@ -15,6 +15,9 @@ import (
 // maxScanPageBytes is the size of escaped text after which a page takes no further entry.
 const maxScanPageBytes = 8 << 20
 
+// scanCursorHeaderBytes is the size of the entry count and the column length in a cursor.
+const scanCursorHeaderBytes = 4 + 1
+
 // scanQuery asks for one page of raw entries.
 type scanQuery struct {
 	kind    string
@@ -23,7 +26,7 @@ type scanQuery struct {
 	options api.ReadOptions
 	// identity binds a cursor to the kind and the range.
 	identity string
-	// skipCount is the number of entries of the row rows.Start that earlier pages had.
+	// skipCount is the number of entries of rows.Start and rows.StartColumn that earlier pages had.
 	skipCount int
 }
 
@@ -67,24 +70,25 @@ func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanR
 	})
 }
 
-// fillScanPage returns the first results of scan. Its cursor has the last row, and the
-// number of that row's entries so far.
+// fillScanPage returns the first results of scan. Its cursor has the last row and column,
+// and the number of their entries so far.
 func fillScanPage[Result any](query scanQuery, snapshot client.Timestamp, scan iter.Seq2[Result, error], convert func(Result) (client.Key, api.ScanEntry)) (*api.ScanResponse, error) {
 	response := &api.ScanResponse{Snapshot: snapshot, Entries: []api.ScanEntry{}}
-	row, rowEntryCount, byteCount := query.rows.Start, 0, 0
+	row, column, columnEntryCount, byteCount := query.rows.Start, query.rows.StartColumn, 0, 0
 	for result, err := range scan {
 		if err != nil {
 			return nil, err
 		}
 		if len(response.Entries) == query.limit || byteCount >= maxScanPageBytes {
-			response.NextCursor = encodeCursor(query.kind, query.identity, snapshot, string(binary.BigEndian.AppendUint32(nil, uint32(rowEntryCount)))+row)
+			header := append(binary.BigEndian.AppendUint32(nil, uint32(columnEntryCount)), byte(len(column)))
+			response.NextCursor = encodeCursor(query.kind, query.identity, snapshot, string(header)+column+row)
 			break
 		}
 		key, entry := convert(result)
-		if key.Row != row {
-			row, rowEntryCount = key.Row, 0
+		if key.Row != row || key.Column != column {
+			row, column, columnEntryCount = key.Row, key.Column, 0
 		}
-		if rowEntryCount++; row == query.rows.Start && rowEntryCount <= query.skipCount {
+		if columnEntryCount++; row == query.rows.Start && column == query.rows.StartColumn && columnEntryCount <= query.skipCount {
 			continue
 		}
 		entry.Row, entry.Column = escapeBytes(key.Row), escapeBytes(key.Column)
@@ -111,10 +115,12 @@ func (r *request) getScanQuery() (query scanQuery, err error) {
 	}
 	if cursor := r.parameters.Get("cursor"); cursor != "" {
 		snapshot, position, err := decodeCursor(cursor, query.kind, query.identity)
-		if err != nil || len(position) < 4 {
+		if err != nil || len(position) < scanCursorHeaderBytes || len(position) < scanCursorHeaderBytes+int(position[scanCursorHeaderBytes-1]) {
 			return query, cmp.Or(err, newInvalidRequestError("parameter cursor is too short"))
 		}
-		query.options, query.skipCount, query.rows.Start = api.ReadOptions{Exact: snapshot}, int(binary.BigEndian.Uint32([]byte(position))), position[4:]
+		query.options, query.skipCount = api.ReadOptions{Exact: snapshot}, int(binary.BigEndian.Uint32([]byte(position)))
+		rowOffset := scanCursorHeaderBytes + int(position[scanCursorHeaderBytes-1])
+		query.rows.StartColumn, query.rows.Start = position[scanCursorHeaderBytes:rowOffset], position[rowOffset:]
 	}
 	query.rows.Limit = query.skipCount + query.limit + 1
 	return query, nil

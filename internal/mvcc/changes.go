@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -25,12 +26,15 @@ type ChangeOptions struct {
 	// Commit timestamps are in (Since, Until]. Garbage collection must not have
 	// passed Since.
 	Since, Until uint64
-	// The scan stops at the first row boundary after it has MaxBytes of changes.
+	// StartColumn is as in ScanOptions.
+	StartColumn *pb.ColumnAddress
+	// The scan stops at the first row boundary after it has MaxBytes of changes, or inside
+	// a row of which alone it has that much.
 	MaxBytes int
 }
 
 // ScanChanges returns the writes to the reader's rows in an interval of commit
-// timestamps. If it stops early, resumeRow is the first row that it has not read, and
+// timestamps. If it stops early, resume is the first position that it has not read, and
 // splitRows estimates where the next scans should start so that each reads somewhat less.
 //
 // A cell has a set or a delete for its last version in the interval, preceded by one
@@ -39,20 +43,20 @@ type ChangeOptions struct {
 //
 // Except to follow a reference, it reads only the runs that have a key above
 // options.Since. It must be the last read of r.
-func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resumeRow []byte, splitRows [][]byte) {
+func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resume Position, splitRows [][]byte) {
 	if options.Since == options.Until {
-		return nil, nil, nil
+		return nil, Position{}, nil
 	}
 	buffer := changeBufferPool.Get().(*Batch)
-	*buffer, resumeRow, splitRows = r.appendChanges((*buffer)[:0], options)
+	*buffer, resume, splitRows = r.appendChanges((*buffer)[:0], options)
 	changes = slices.Clone(*buffer)
 	if cap(*buffer) <= maxPooledChangeBytes {
 		changeBufferPool.Put(buffer)
 	}
-	return changes, resumeRow, splitRows
+	return changes, resume, splitRows
 }
 
-func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, resumeRow []byte, splitRows [][]byte) {
+func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, resume Position, splitRows [][]byte) {
 	var column, rowPrefix, row, previousRow []byte
 	if len(options.Column) > 0 {
 		column = appendEscaped(nil, options.Column)
@@ -67,13 +71,13 @@ func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, r
 	}
 	r.err = cmp.Or(r.err, r.iterator.Close())
 	r.iterator = r.view.NewIterator(lsm.IteratorOptions{Lower: r.span.Lower, Upper: r.span.Upper, AfterTimestamp: options.Since, MaxTimestamp: options.Until})
-	r.startScan()
+	r.startScan(options.StartColumn)
 	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)
 		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
 			if finishRow(); len(changes) >= options.MaxBytes || columnCount >= maxScannedColumns {
-				return changes, DecodeRow(key), r.listSplitRows(columnCount*3/4 + 1)
+				return changes, Position{Row: DecodeRow(key)}, r.listSplitRows(columnCount*3/4 + 1)
 			}
 			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
 		}
@@ -81,6 +85,10 @@ func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, r
 		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
 		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != ReservedColumnPrefix)
 		if isSelected && (family == FamilyCell || family == FamilyCounter) {
+			if len(scan.mutations) >= options.MaxBytes {
+				finishRow()
+				return changes, decodePosition(key), nil
+			}
 			scan.column = appendUnescaped(scan.column[:0], escapedColumn[:len(escapedColumn)-1])
 			if family == FamilyCell {
 				scan.addCell(r)
@@ -92,7 +100,7 @@ func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, r
 		}
 	}
 	finishRow()
-	return changes, nil, nil
+	return changes, Position{}, nil
 }
 
 func (r *Reader) listSplitRows(partKeyCount int) [][]byte {

@@ -21,8 +21,8 @@ func formatChange(row string, mutation Mutation) string {
 func (m *modelledEngine) scanChangesInPages(options ChangeOptions) (changes []string) {
 	for start := []byte{}; start != nil; {
 		m.read(start, func(reader *Reader) {
-			var batch Batch
-			batch, start, _ = reader.ScanChanges(options)
+			batch, resume, _ := reader.ScanChanges(options)
+			start, options.StartColumn = resume.Row, resume.Column
 			for row, mutations := range batch.All() {
 				for mutation := range mutations.All() {
 					changes = append(changes, formatChange(string(row), mutation))
@@ -96,9 +96,9 @@ func TestSplitRowsAreDecodedFromKeyPrefixes(t *testing.T) {
 	}
 	m.collectGarbage(0)
 	m.read(nil, func(reader *Reader) {
-		_, resumeRow, splitRows := reader.ScanChanges(ChangeOptions{Until: m.lastTimestamp, MaxBytes: 400})
+		_, resume, splitRows := reader.ScanChanges(ChangeOptions{Until: m.lastTimestamp, MaxBytes: 400})
 		require.Greater(t, len(splitRows), 10)
-		require.True(t, slices.IsSortedFunc(append([][]byte{resumeRow}, splitRows[1:]...), bytes.Compare), "%q", splitRows)
+		require.True(t, slices.IsSortedFunc(append([][]byte{resume.Row}, splitRows[1:]...), bytes.Compare), "%q", splitRows)
 		require.Regexp(t, `^[0-9\x00]+$`, string(bytes.Join(splitRows, nil)))
 	})
 }

@@ -59,7 +59,8 @@ func TestScanSkipsGapThatStableScanFound(t *testing.T) {
 	countPages := func(stableTimestamp uint64) (pageCount int) {
 		for start := []byte{}; start != nil; pageCount++ {
 			m.read(start, func(reader *Reader) {
-				_, start = reader.Scan(ScanOptions{Family: FamilyCell, Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: stableTimestamp})
+				_, resume := reader.Scan(ScanOptions{Family: FamilyCell, Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: stableTimestamp})
+				start = resume.Row
 			})
 		}
 		return pageCount

@@ -178,8 +178,8 @@ func (m *modelledEngine) scanInPages(options ScanOptions) string {
 	var result bytes.Buffer
 	for start := []byte{}; start != nil; {
 		m.read(start, func(reader *Reader) {
-			var cells []*pb.Cell
-			cells, start = reader.Scan(options)
+			cells, resume := reader.Scan(options)
+			start, options.StartColumn = resume.Row, resume.Column
 			for _, cell := range cells {
 				result.WriteString(formatCell(address{string(cell.Row), string(cell.Column), options.Family}, cell.Value, cell.Timestamp))
 			}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -117,6 +118,20 @@ func (r *Reader) ComputeRollup(row, column []byte, timestamp uint64) *pb.KeyValu
 	return &pb.KeyValue{Key: appendVersion(bytes.Clone(r.columnPrefix), newest, kindRollup), Value: r.sum.AppendEncoded(nil)}
 }
 
+// Position is where a scan that stopped early continues. Row is nil after a complete scan.
+type Position struct {
+	Row []byte
+	// Column is nil at the start of Row.
+	Column *pb.ColumnAddress
+}
+
+// decodePosition returns the position of the column that key is a version of.
+func decodePosition(key dataKey) Position {
+	row, rest := cutEscaped(key[1:])
+	column, _ := cutEscaped(rest[1:])
+	return Position{row, &pb.ColumnAddress{IsCounter: key.getFamily() == FamilyCounter, Column: column}}
+}
+
 // ScanOptions selects what a scan returns.
 type ScanOptions struct {
 	Family Family
@@ -124,7 +139,10 @@ type ScanOptions struct {
 	Column           []byte
 	IncludesReserved bool
 	Timestamp        uint64
-	// The scan stops at the first row boundary after it reaches either limit.
+	// StartColumn, if set, is the first column to read in the reader's first row.
+	StartColumn *pb.ColumnAddress
+	// The scan stops at the first row boundary after it reaches either limit, or inside
+	// a row of which alone it has MaxBytes.
 	MaxCells, MaxBytes int
 	// GapGeneration is Gaps.GetGeneration from before the view was opened.
 	GapGeneration uint64
@@ -135,19 +153,18 @@ type ScanOptions struct {
 }
 
 // Scan returns the existing cells or non-zero counters of the reader's rows.
-// If it stops early, resumeRow is the first row that it has not read.
-func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) {
+func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resume Position) {
 	selector := []byte{byte(options.Family)}
 	if len(options.Column) > 0 {
 		selector = appendEscaped(selector, options.Column)
 	}
 	var rowPrefix []byte
-	byteCount := 0
-	if options.IncludesReserved {
-		// A gap may have reserved cells.
+	byteCount, rowByteCount := 0, 0
+	if options.IncludesReserved || options.StartColumn != nil {
+		// A gap may have reserved cells, and consists of whole rows.
 		options.Gaps = nil
 	}
-	r.startScan()
+	r.startScan(options.StartColumn)
 	gaps := r.startGapScan(&options, selector)
 	defer gaps.closeChanges()
 	for ; r.iterator.IsValid(); gaps.countSteps(1) {
@@ -156,8 +173,9 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
 			if len(cells) >= options.MaxCells || byteCount >= options.MaxBytes || gaps.stepCount >= maxScannedColumns {
 				gaps.endEmptyRows(key[:rowPrefixLength])
-				return cells, DecodeRow(key)
+				return cells, Position{Row: DecodeRow(key)}
 			}
+			rowByteCount = 0
 			if rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...); gaps.enterRow(rowPrefix) {
 				continue
 			}
@@ -165,6 +183,9 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		suffix := r.columnPrefix[rowPrefixLength:]
 		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || options.IncludesReserved || suffix[1] != ReservedColumnPrefix)
+		if isSelected && rowByteCount >= options.MaxBytes {
+			return cells, decodePosition(key)
+		}
 		if isSelected && r.advanceToVersion(options.Timestamp) {
 			timestamp := r.getKey().getTimestamp()
 			if cell := r.readColumn(options.Family); cell == nil {
@@ -174,18 +195,26 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resumeRow []byte) 
 				cell.Row = DecodeRow(rowPrefix)
 				cell.Column, _ = cutEscaped(suffix[1:])
 				cells = append(cells, cell)
-				byteCount += len(cell.Row) + len(cell.Column) + len(cell.Value)
+				cellBytes := len(cell.Row) + len(cell.Column) + len(cell.Value)
+				byteCount, rowByteCount = byteCount+cellBytes, rowByteCount+cellBytes
 			}
 		}
 		r.skipColumn()
 	}
 	gaps.endEmptyRows(r.span.Upper)
-	return cells, nil
+	return cells, Position{}
 }
 
-func (r *Reader) startScan() {
+func (r *Reader) startScan(startColumn *pb.ColumnAddress) {
 	r.isScanning, r.isInGroup, r.seekKey = true, r.isOneGroup, r.seekKey[:0]
-	r.seek(r.span.Lower)
+	switch {
+	case startColumn == nil:
+		r.seek(r.span.Lower)
+	case startColumn.IsCounter:
+		r.seek(appendColumn(slices.Clip(r.span.Lower), FamilyCounter, startColumn.Column))
+	default:
+		r.seek(appendColumn(slices.Clip(r.span.Lower), FamilyCell, startColumn.Column))
+	}
 }
 
 // advanceTo moves forward to the first key at or above target, and reports

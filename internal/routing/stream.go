@@ -20,7 +20,7 @@ const (
 	// silenceTimeout is how long a store with unanswered requests may send
 	// nothing. A live store sends at least twice a second.
 	silenceTimeout = 1500 * time.Millisecond
-	// minUploadBytesPerSecond extends silenceTimeout while requests are large.
+	// minUploadBytesPerSecond extends silenceTimeout while requests or responses are large.
 	minUploadBytesPerSecond = 4 << 20
 	silenceCheckInterval    = 250 * time.Millisecond
 	// A message costs as much CPU as ten small requests, or a hundred between virtual
@@ -53,6 +53,8 @@ type storeStream struct {
 	// hasReceived and uploadedBytes are reset by the silence check.
 	hasReceived   atomic.Bool
 	uploadedBytes atomic.Int64
+	// downloadBytes is the size of the next batch, if the store has announced it.
+	downloadBytes atomic.Int64
 
 	// The mutex of the storeClient guards these fields.
 	lastID    uint64
@@ -137,6 +139,7 @@ func (c *storeClient) runStream(stream *storeStream) error {
 		if err != nil {
 			return err
 		}
+		stream.downloadBytes.Store(int64(batch.NextBatchBytes))
 		stream.hasReceived.Store(true)
 		raiseTimestamp(&c.router.history.startTimestamp, batch.HistoryStartTimestamp)
 		c.mutex.Lock()
@@ -172,7 +175,13 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 			if len(batch) == 0 {
 				continue
 			}
-			s.uploadedBytes.Store(int64(max(batch[0].SizeVT(), rpc.MaxBatchBytes)))
+			// A request above rpc.MaxBatchBytes is alone in its batch.
+			byteCount := batch[0].SizeVT()
+			if byteCount > rpc.MaxItemBytes {
+				c.refuseRequest(s, batch[0].Id, pb.NewFailure(pb.Failure_INVALID, "request has %d bytes; the limit is %d", byteCount, rpc.MaxItemBytes))
+				continue
+			}
+			s.uploadedBytes.Store(int64(max(byteCount, rpc.MaxBatchBytes)))
 			// Recv reports why a Send failed.
 			if transport.Send(&pb.RequestBatch{Requests: batch, ClusterId: c.router.history.clusterID.Load()}) != nil {
 				return
@@ -182,6 +191,16 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 		unansweredCount := c.countUnanswered(s)
 		c.mutex.Unlock()
 		time.Sleep(computeSendInterval(unansweredCount, len(c.router.GetDirectory().Stores)))
+	}
+}
+
+// refuseRequest fails a pending request that has not been sent.
+func (c *storeClient) refuseRequest(stream *storeStream, requestID uint64, failure *pb.Failure) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if e := stream.pending[requestID]; e != nil {
+		delete(stream.pending, requestID)
+		e.finish(nil, failure)
 	}
 }
 
@@ -234,7 +253,7 @@ func (c *storeClient) watchSilence(stream *storeStream) {
 			silence, uploadTime = 0, 0
 			continue
 		}
-		uploadTime = max(uploadTime, time.Duration(stream.uploadedBytes.Load())*time.Second/minUploadBytesPerSecond)
+		uploadTime = max(uploadTime, time.Duration(stream.uploadedBytes.Load()+stream.downloadBytes.Load())*time.Second/minUploadBytesPerSecond)
 		if silence += silenceCheckInterval; silence >= silenceTimeout+uploadTime {
 			stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), errStoreSilent))
 		}

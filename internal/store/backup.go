@@ -14,7 +14,7 @@ func (l *leader) readBackupChunk(c call, request *pb.BackupRequest) (*pb.BackupR
 		return nil, errPending
 	}
 	if request.Timestamp == 0 {
-		return l.listPendingNotifications(c)
+		return l.listPendingNotifications(c, request.ColumnKey)
 	}
 	response := &pb.BackupResponse{}
 	return response, l.readEngine(c.Start, c.End, max(request.SinceTimestamp, 1), func(reader *mvcc.Reader) {
@@ -25,8 +25,13 @@ func (l *leader) readBackupChunk(c call, request *pb.BackupRequest) (*pb.BackupR
 	})
 }
 
-func (l *leader) listPendingNotifications(c call) (*pb.BackupResponse, error) {
-	page, err := l.inspect(c, &pb.InspectRequest{Subject: pb.InspectRequest_NOTIFICATIONS, Limit: math.MaxInt32})
+func (l *leader) listPendingNotifications(c call, columnKey []byte) (*pb.BackupResponse, error) {
+	first := &pb.InspectedEntry{}
+	if err := first.UnmarshalVT(columnKey); err != nil {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "backup: column_key %.100q is not of the first pass: %v", columnKey, err)
+	}
+	first.Row = c.Start
+	page, err := l.inspect(c, &pb.InspectRequest{Subject: pb.InspectRequest_NOTIFICATIONS, Limit: math.MaxInt32, FirstEntry: first})
 	if err != nil {
 		return nil, err
 	}
@@ -34,8 +39,9 @@ func (l *leader) listPendingNotifications(c call) (*pb.BackupResponse, error) {
 	for _, entry := range page.Entries {
 		response.Chunk.Notifications = append(response.Chunk.Notifications, &pb.BackupNotification{Observer: entry.Observer, Row: entry.Row, Timestamp: entry.Timestamp})
 	}
-	if len(page.ResumeRow) > 0 {
-		response.Resume = &pb.BackupCursor{Start: page.ResumeRow}
+	if resume := page.ResumeEntry; resume != nil {
+		response.Resume, resume.Row = &pb.BackupCursor{Start: resume.Row}, nil
+		response.Resume.ColumnKey = pb.MustMarshal(resume)
 	}
 	return response, nil
 }

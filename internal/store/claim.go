@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -19,7 +20,16 @@ type claim struct {
 	// observer and rows are set in the store's claims, for restoreClaims.
 	observer string
 	rows     []*pb.NotifiedRow
+	// byteCount bounds the size of the rows with their results.
+	byteCount int
 }
+
+const (
+	// maxClaimBytes lets a claim, and the results of its rows, each fit one message.
+	maxClaimBytes = rpc.MaxItemBytes / 2
+	// maxRowResultBytes holds a timestamp and a cause of 500 characters.
+	maxRowResultBytes = 2 << 10
+)
 
 func (c *claim) renew() { c.expiry.Store(new(time.Now().Add(pb.ClaimTTL))) }
 

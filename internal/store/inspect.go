@@ -22,23 +22,32 @@ func (l *leader) inspect(c call, request *pb.InspectRequest) (*pb.InspectRespons
 	default:
 		return &pb.InspectResponse{ObservedColumns: l.replica.state.Load().ObservedColumns}, nil
 	}
-	if len(request.Column) > 0 {
-		entries = slices.DeleteFunc(entries, func(entry *pb.InspectedEntry) bool { return !bytes.Equal(entry.Column, request.Column) })
-	}
-	slices.SortFunc(entries, func(first, second *pb.InspectedEntry) int {
-		if order := bytes.Compare(first.Row, second.Row); order != 0 {
-			return order
-		}
-		return cmp.Or(bytes.Compare(first.Column, second.Column), cmp.Compare(first.Timestamp, second.Timestamp), cmp.Compare(first.Observer, second.Observer))
+	return selectEntryPage(entries, request), nil
+}
+
+// selectEntryPage returns the first of entries that request selects. It may stop inside a row.
+func selectEntryPage(entries []*pb.InspectedEntry, request *pb.InspectRequest) *pb.InspectResponse {
+	entries = slices.DeleteFunc(entries, func(entry *pb.InspectedEntry) bool {
+		return (len(request.Column) > 0 && !bytes.Equal(entry.Column, request.Column)) || (request.FirstEntry != nil && compareEntries(entry, request.FirstEntry) < 0)
 	})
+	slices.SortFunc(entries, compareEntries)
 	byteCount := 0
 	for index, entry := range entries {
-		if isFull := index >= int(request.Limit) || byteCount >= maxResponseBytes; isFull && index > 0 && !bytes.Equal(entry.Row, entries[index-1].Row) {
-			return &pb.InspectResponse{Entries: entries[:index], ResumeRow: entry.Row}, nil
+		if isFull := index >= int(request.Limit) || byteCount >= maxResponseBytes; isFull && index > 0 && compareEntries(entries[index-1], entry) < 0 {
+			resume := &pb.InspectedEntry{Row: entry.Row, Column: entry.Column, Timestamp: entry.Timestamp, Observer: entry.Observer, Operation: entry.Operation}
+			return &pb.InspectResponse{Entries: entries[:index], ResumeEntry: resume}
 		}
 		byteCount += entry.SizeVT()
 	}
-	return &pb.InspectResponse{Entries: entries}, nil
+	return &pb.InspectResponse{Entries: entries}
+}
+
+func compareEntries(first, second *pb.InspectedEntry) int {
+	if order := bytes.Compare(first.Row, second.Row); order != 0 {
+		return order
+	}
+	return cmp.Or(bytes.Compare(first.Column, second.Column), cmp.Compare(first.Timestamp, second.Timestamp),
+		cmp.Compare(first.Observer, second.Observer), cmp.Compare(first.Operation, second.Operation))
 }
 
 func (l *leader) listLockEntries(c call) (entries []*pb.InspectedEntry) {

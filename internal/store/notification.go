@@ -111,12 +111,12 @@ func (q *notificationQueue) isFull(maxBacklog int) bool {
 // take leases up to maxCount rows from the front of a list, and returns the rest.
 func (q *notificationQueue) take(list []*notifiedRow, c *claim, maxCount int, response *pb.ClaimResponse) []*notifiedRow {
 	count := 0
-	for endLength := len(response.Rows) + maxCount; count < len(list) && len(response.Rows) < endLength; count++ {
+	for endLength := len(response.Rows) + maxCount; count < len(list) && len(response.Rows) < endLength && c.byteCount < maxClaimBytes; count++ {
 		row := list[count]
 		if q.rows[row.row] != row {
 			continue
 		}
-		row.claim = c
+		row.claim, c.byteCount = c, c.byteCount+len(row.row)+maxRowResultBytes
 		q.claimed[c] = append(q.claimed[c], row)
 		response.Rows = append(response.Rows, &pb.NotifiedRow{Row: []byte(row.row), Timestamp: slices.Max(row.timestamps)})
 	}

@@ -156,9 +156,12 @@ func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
 			scannedColumn = column.BackfillColumn
 		}
 		err := l.readEngine(start, end, 0, func(reader *mvcc.Reader) {
-			cells, command.NextRow = reader.Scan(mvcc.ScanOptions{
+			// A scan of one column never stops inside a row.
+			var resume mvcc.Position
+			cells, resume = reader.Scan(mvcc.ScanOptions{
 				Family: mvcc.FamilyCell, Column: scannedColumn, Timestamp: math.MaxUint64, MaxCells: maxRowCount, MaxBytes: maxResponseBytes,
 			})
+			command.NextRow = resume.Row
 		})
 		if err != nil {
 			return

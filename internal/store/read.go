@@ -126,17 +126,20 @@ func validateRead(c call, request *pb.ReadRequest) error {
 
 func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, stableTimestamp, gapGeneration uint64) {
 	if request.SinceTimestamp != 0 {
-		response.Changes, response.ResumeRow, response.SplitRows = reader.ScanChanges(mvcc.ChangeOptions{
-			Column: request.Column, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
+		changes, resume, splitRows := reader.ScanChanges(mvcc.ChangeOptions{
+			Column: request.Column, StartColumn: request.StartColumn, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
 		})
+		response.Changes, response.ResumeRow, response.ResumeColumn, response.SplitRows = changes, resume.Row, resume.Column, splitRows
 		return
 	}
 	family := getReadFamily(request)
 	if len(request.Keys) == 0 {
-		response.Cells, response.ResumeRow = reader.Scan(mvcc.ScanOptions{
-			Family: family, Column: request.Column, Timestamp: response.Timestamp, MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
+		cells, resume := reader.Scan(mvcc.ScanOptions{
+			Family: family, Column: request.Column, StartColumn: request.StartColumn, Timestamp: response.Timestamp,
+			MaxCells: max(int(request.Limit), 1), MaxBytes: maxResponseBytes,
 			Gaps: &l.replica.gaps, GapGeneration: gapGeneration, StableTimestamp: stableTimestamp, IncludesReserved: request.IncludesReserved,
 		})
+		response.Cells, response.ResumeRow, response.ResumeColumn = cells, resume.Row, resume.Column
 		return
 	}
 	response.Cells, reader.MaxValueBytes = make([]*pb.Cell, 0, len(request.Keys)), int(request.MaxValueBytes)

@@ -242,6 +242,9 @@ func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.Reque
 		case <-s.responses.Ready():
 			for pending := s.responses.Take(); len(pending) > 0 && err == nil; {
 				count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
+				if count == 1 {
+					pending[0] = s.prepareLoneResponse(pending[0], transport.Send)
+				}
 				err = transport.Send(&pb.ResponseBatch{Responses: pending[:count], HistoryStartTimestamp: s.store.router.GetHistoryStart()})
 				s.releaseResponses(pending[:count])
 				pending = pending[count:]

@@ -143,7 +143,7 @@ func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideRequest_Action.Descriptor instead.
 func (DecideRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{10, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type DecideResponse_Outcome int32
@@ -196,7 +196,7 @@ func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideResponse_Outcome.Descriptor instead.
 func (DecideResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{11, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type InspectRequest_Subject int32
@@ -245,7 +245,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type RequestBatch struct {
@@ -302,8 +302,10 @@ func (x *RequestBatch) GetClusterId() uint64 {
 }
 
 type ResponseBatch struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not zero, the size of the next batch, which may take long to arrive.
+	NextBatchBytes uint64      `protobuf:"varint,14,opt,name=next_batch_bytes,json=nextBatchBytes,proto3" json:"next_batch_bytes,omitempty"`
+	Responses      []*Response `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The greatest History.start_timestamp that the store knew once the responses were complete.
 	HistoryStartTimestamp uint64 `protobuf:"varint,2,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -338,6 +340,13 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
 	return file_cutwater_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ResponseBatch) GetNextBatchBytes() uint64 {
+	if x != nil {
+		return x.NextBatchBytes
+	}
+	return 0
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1251,6 +1260,59 @@ func (x *Cell) GetOriginalTimestamp() uint64 {
 	return 0
 }
 
+// ColumnAddress is a position inside a row, in which cells precede counters.
+type ColumnAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsCounter     bool                   `protobuf:"varint,1,opt,name=is_counter,json=isCounter,proto3" json:"is_counter,omitempty"`
+	Column        []byte                 `protobuf:"bytes,2,opt,name=column,proto3" json:"column,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ColumnAddress) Reset() {
+	*x = ColumnAddress{}
+	mi := &file_cutwater_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColumnAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColumnAddress) ProtoMessage() {}
+
+func (x *ColumnAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColumnAddress.ProtoReflect.Descriptor instead.
+func (*ColumnAddress) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ColumnAddress) GetIsCounter() bool {
+	if x != nil {
+		return x.IsCounter
+	}
+	return false
+}
+
+func (x *ColumnAddress) GetColumn() []byte {
+	if x != nil {
+		return x.Column
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero selects the shard's stable timestamp, raised to min_timestamp.
@@ -1274,13 +1336,15 @@ type ReadRequest struct {
 	SinceTimestamp uint64 `protobuf:"varint,15,opt,name=since_timestamp,json=sinceTimestamp,proto3" json:"since_timestamp,omitempty"`
 	// A scan of all columns returns the reserved ones too.
 	IncludesReserved bool `protobuf:"varint,60,opt,name=includes_reserved,json=includesReserved,proto3" json:"includes_reserved,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a scan: if set, the first column to read in the row start.
+	StartColumn   *ColumnAddress `protobuf:"bytes,61,opt,name=start_column,json=startColumn,proto3" json:"start_column,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[7]
+	mi := &file_cutwater_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1356,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[7]
+	mi := &file_cutwater_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1369,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetTimestamp() uint64 {
@@ -1378,6 +1442,13 @@ func (x *ReadRequest) GetIncludesReserved() bool {
 	return false
 }
 
+func (x *ReadRequest) GetStartColumn() *ColumnAddress {
+	if x != nil {
+		return x.StartColumn
+	}
+	return nil
+}
+
 type ReadResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1387,6 +1458,8 @@ type ReadResponse struct {
 	Cells []*Cell `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
 	// For a scan that stopped early: the row key at which to continue.
 	ResumeRow []byte `protobuf:"bytes,4,opt,name=resume_row,json=resumeRow,proto3" json:"resume_row,omitempty"`
+	// If the scan stopped inside that row: the start_column at which to continue.
+	ResumeColumn *ColumnAddress `protobuf:"bytes,61,opt,name=resume_column,json=resumeColumn,proto3" json:"resume_column,omitempty"`
 	// For a scan with a sum_column: the counter, without its address.
 	Sum *Cell `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	// For a scan of changes: an encoded mvcc.Batch.
@@ -1401,7 +1474,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[8]
+	mi := &file_cutwater_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1486,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[8]
+	mi := &file_cutwater_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1499,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResponse) GetTimestamp() uint64 {
@@ -1453,6 +1526,13 @@ func (x *ReadResponse) GetCells() []*Cell {
 func (x *ReadResponse) GetResumeRow() []byte {
 	if x != nil {
 		return x.ResumeRow
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetResumeColumn() *ColumnAddress {
+	if x != nil {
+		return x.ResumeColumn
 	}
 	return nil
 }
@@ -1490,7 +1570,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[9]
+	mi := &file_cutwater_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1582,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[9]
+	mi := &file_cutwater_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1595,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -1551,7 +1631,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[10]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1643,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[10]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1656,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecideRequest) GetAction() DecideRequest_Action {
@@ -1610,7 +1690,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1702,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1715,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
@@ -1664,7 +1744,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1756,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1769,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -1716,7 +1796,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1808,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1821,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClaimRequest) GetObserver() string {
@@ -1772,7 +1852,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1864,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1877,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClaimResponse) GetClaimId() uint64 {
@@ -1844,7 +1924,7 @@ type NotifiedRow struct {
 
 func (x *NotifiedRow) Reset() {
 	*x = NotifiedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1936,7 @@ func (x *NotifiedRow) String() string {
 func (*NotifiedRow) ProtoMessage() {}
 
 func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1949,7 @@ func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifiedRow.ProtoReflect.Descriptor instead.
 func (*NotifiedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NotifiedRow) GetRow() []byte {
@@ -1909,7 +1989,7 @@ type RenewClaimRequest struct {
 
 func (x *RenewClaimRequest) Reset() {
 	*x = RenewClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2001,7 @@ func (x *RenewClaimRequest) String() string {
 func (*RenewClaimRequest) ProtoMessage() {}
 
 func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2014,7 @@ func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewClaimRequest.ProtoReflect.Descriptor instead.
 func (*RenewClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RenewClaimRequest) GetClaimId() uint64 {
@@ -1955,7 +2035,7 @@ type FinishClaimRequest struct {
 
 func (x *FinishClaimRequest) Reset() {
 	*x = FinishClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2047,7 @@ func (x *FinishClaimRequest) String() string {
 func (*FinishClaimRequest) ProtoMessage() {}
 
 func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2060,7 @@ func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishClaimRequest.ProtoReflect.Descriptor instead.
 func (*FinishClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishClaimRequest) GetObserver() string {
@@ -2013,7 +2093,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2105,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2118,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DescribeRequest) GetListsReplicas() bool {
@@ -2060,7 +2140,7 @@ type StoreDescription struct {
 
 func (x *StoreDescription) Reset() {
 	*x = StoreDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2152,7 @@ func (x *StoreDescription) String() string {
 func (*StoreDescription) ProtoMessage() {}
 
 func (x *StoreDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2165,7 @@ func (x *StoreDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
 func (*StoreDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreDescription) GetClusterId() uint64 {
@@ -2121,7 +2201,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2213,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2226,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaDescription) GetState() *ShardState {
@@ -2187,7 +2267,7 @@ type SalvageRequest struct {
 
 func (x *SalvageRequest) Reset() {
 	*x = SalvageRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2279,7 @@ func (x *SalvageRequest) String() string {
 func (*SalvageRequest) ProtoMessage() {}
 
 func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2292,7 @@ func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageRequest.ProtoReflect.Descriptor instead.
 func (*SalvageRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SalvageRequest) GetSource() *ShardDescriptor {
@@ -2264,7 +2344,7 @@ type HandOverClaimsRequest struct {
 
 func (x *HandOverClaimsRequest) Reset() {
 	*x = HandOverClaimsRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2356,7 @@ func (x *HandOverClaimsRequest) String() string {
 func (*HandOverClaimsRequest) ProtoMessage() {}
 
 func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2369,7 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
 func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HandOverClaimsRequest) GetShardStart() []byte {
@@ -2321,7 +2401,7 @@ type AwaitRetryRequest struct {
 
 func (x *AwaitRetryRequest) Reset() {
 	*x = AwaitRetryRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2413,7 @@ func (x *AwaitRetryRequest) String() string {
 func (*AwaitRetryRequest) ProtoMessage() {}
 
 func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2426,7 @@ func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AwaitRetryRequest) GetColumn() []byte {
@@ -2380,7 +2460,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2472,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2485,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -2437,7 +2517,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2529,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2542,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -2534,15 +2614,17 @@ type InspectRequest struct {
 	Subject InspectRequest_Subject `protobuf:"varint,1,opt,name=subject,proto3,enum=cutwater.InspectRequest_Subject" json:"subject,omitempty"`
 	// The only column to return, if any.
 	Column []byte `protobuf:"bytes,2,opt,name=column,proto3" json:"column,omitempty"`
-	// The number of entries after which the response stops at the next row.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The greatest number of entries in the response.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, the entries that sort before this one are omitted.
+	FirstEntry    *InspectedEntry `protobuf:"bytes,4,opt,name=first_entry,json=firstEntry,proto3" json:"first_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2636,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2649,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -2591,20 +2673,27 @@ func (x *InspectRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *InspectRequest) GetFirstEntry() *InspectedEntry {
+	if x != nil {
+		return x.FirstEntry
+	}
+	return nil
+}
+
 type InspectResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ObservedColumns []*ObservedColumn      `protobuf:"bytes,1,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
 	// Sorted by row, column and timestamp.
 	Entries []*InspectedEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// If the response stopped early: the row key at which to continue.
-	ResumeRow     []byte `protobuf:"bytes,3,opt,name=resume_row,json=resumeRow,proto3" json:"resume_row,omitempty"`
+	// If the response stopped early: the first_entry at which to continue.
+	ResumeEntry   *InspectedEntry `protobuf:"bytes,3,opt,name=resume_entry,json=resumeEntry,proto3" json:"resume_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2705,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2718,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -2646,9 +2735,9 @@ func (x *InspectResponse) GetEntries() []*InspectedEntry {
 	return nil
 }
 
-func (x *InspectResponse) GetResumeRow() []byte {
+func (x *InspectResponse) GetResumeEntry() *InspectedEntry {
 	if x != nil {
-		return x.ResumeRow
+		return x.ResumeEntry
 	}
 	return nil
 }
@@ -2673,7 +2762,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2774,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2787,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -2770,7 +2859,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2871,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2884,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -2836,7 +2925,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2937,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2950,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -2881,7 +2970,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2982,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2995,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -2931,7 +3020,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3032,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3045,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -2996,7 +3085,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3097,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3110,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -3035,7 +3124,8 @@ func (x *TransferLeaderRequest) GetToNodeId() uint64 {
 type BackupCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	// If not empty, the first family and column to read in the row start.
+	// If not empty, the first family and column to read in the row start. In the first
+	// pass, the encoded InspectedEntry of the first notification.
 	ColumnKey     []byte `protobuf:"bytes,2,opt,name=column_key,json=columnKey,proto3" json:"column_key,omitempty"`
 	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3044,7 +3134,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3146,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3159,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -3109,7 +3199,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3211,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3224,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -3169,7 +3259,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3271,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3284,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -3222,7 +3312,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3324,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3337,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -3268,7 +3358,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3370,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3383,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -3318,8 +3408,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"y\n" +
-	"\rResponseBatch\x120\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xa3\x01\n" +
+	"\rResponseBatch\x12(\n" +
+	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
 	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xd6\r\n" +
 	"\aRequest\x12\x0e\n" +
@@ -3399,7 +3490,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12-\n" +
-	"\x12original_timestamp\x18\x05 \x01(\x04R\x11originalTimestamp\"\xde\x02\n" +
+	"\x12original_timestamp\x18\x05 \x01(\x04R\x11originalTimestamp\"F\n" +
+	"\rColumnAddress\x12\x1d\n" +
+	"\n" +
+	"is_counter\x18\x01 \x01(\bR\tisCounter\x12\x16\n" +
+	"\x06column\x18\x02 \x01(\fR\x06column\"\x9a\x03\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1d\n" +
@@ -3412,14 +3507,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"sum_column\x18\b \x01(\fR\tsumColumn\x12'\n" +
 	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\x12+\n" +
-	"\x11includes_reserved\x18< \x01(\bR\x10includesReserved\"\xeb\x01\n" +
+	"\x11includes_reserved\x18< \x01(\bR\x10includesReserved\x12:\n" +
+	"\fstart_column\x18= \x01(\v2\x17.cutwater.ColumnAddressR\vstartColumn\"\xa9\x02\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
 	"is_restart\x18\x02 \x01(\bR\tisRestart\x12$\n" +
 	"\x05cells\x18\x03 \x03(\v2\x0e.cutwater.CellR\x05cells\x12\x1d\n" +
 	"\n" +
-	"resume_row\x18\x04 \x01(\fR\tresumeRow\x12 \n" +
+	"resume_row\x18\x04 \x01(\fR\tresumeRow\x12<\n" +
+	"\rresume_column\x18= \x01(\v2\x17.cutwater.ColumnAddressR\fresumeColumn\x12 \n" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
@@ -3512,20 +3609,21 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x1cprocessed_except_quarantined\x18\f \x01(\x04R\x1aprocessedExceptQuarantined\x12#\n" +
 	"\rblocked_count\x18\x0e \x01(\x04R\fblockedCount\x12+\n" +
 	"\x11quarantined_count\x18\x0f \x01(\x04R\x10quarantinedCount\x12%\n" +
-	"\x0eis_backfilling\x18\r \x01(\bR\risBackfilling\"\xb2\x01\n" +
+	"\x0eis_backfilling\x18\r \x01(\bR\risBackfilling\"\xed\x01\n" +
 	"\x0eInspectRequest\x12:\n" +
 	"\asubject\x18\x01 \x01(\x0e2 .cutwater.InspectRequest.SubjectR\asubject\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"6\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x129\n" +
+	"\vfirst_entry\x18\x04 \x01(\v2\x18.cutwater.InspectedEntryR\n" +
+	"firstEntry\"6\n" +
 	"\aSubject\x12\r\n" +
 	"\tOBSERVERS\x10\x00\x12\t\n" +
 	"\x05LOCKS\x10\x01\x12\x11\n" +
-	"\rNOTIFICATIONS\x10\x02\"\xa9\x01\n" +
+	"\rNOTIFICATIONS\x10\x02\"\xc7\x01\n" +
 	"\x0fInspectResponse\x12C\n" +
 	"\x10observed_columns\x18\x01 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x122\n" +
-	"\aentries\x18\x02 \x03(\v2\x18.cutwater.InspectedEntryR\aentries\x12\x1d\n" +
-	"\n" +
-	"resume_row\x18\x03 \x01(\fR\tresumeRow\"\xdf\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x18.cutwater.InspectedEntryR\aentries\x12;\n" +
+	"\fresume_entry\x18\x03 \x01(\v2\x18.cutwater.InspectedEntryR\vresumeEntry\"\xdf\x01\n" +
 	"\x0eInspectedEntry\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x1c\n" +
@@ -3591,7 +3689,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),             // 0: cutwater.Failure.Code
 	(DecideRequest_Action)(0),     // 1: cutwater.DecideRequest.Action
@@ -3604,128 +3702,133 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*Failure)(nil),               // 8: cutwater.Failure
 	(*ShardLocation)(nil),         // 9: cutwater.ShardLocation
 	(*Cell)(nil),                  // 10: cutwater.Cell
-	(*ReadRequest)(nil),           // 11: cutwater.ReadRequest
-	(*ReadResponse)(nil),          // 12: cutwater.ReadResponse
-	(*PrewriteRequest)(nil),       // 13: cutwater.PrewriteRequest
-	(*DecideRequest)(nil),         // 14: cutwater.DecideRequest
-	(*DecideResponse)(nil),        // 15: cutwater.DecideResponse
-	(*ResolveRequest)(nil),        // 16: cutwater.ResolveRequest
-	(*ClaimRequest)(nil),          // 17: cutwater.ClaimRequest
-	(*ClaimResponse)(nil),         // 18: cutwater.ClaimResponse
-	(*NotifiedRow)(nil),           // 19: cutwater.NotifiedRow
-	(*RenewClaimRequest)(nil),     // 20: cutwater.RenewClaimRequest
-	(*FinishClaimRequest)(nil),    // 21: cutwater.FinishClaimRequest
-	(*DescribeRequest)(nil),       // 22: cutwater.DescribeRequest
-	(*StoreDescription)(nil),      // 23: cutwater.StoreDescription
-	(*ReplicaDescription)(nil),    // 24: cutwater.ReplicaDescription
-	(*SalvageRequest)(nil),        // 25: cutwater.SalvageRequest
-	(*HandOverClaimsRequest)(nil), // 26: cutwater.HandOverClaimsRequest
-	(*AwaitRetryRequest)(nil),     // 27: cutwater.AwaitRetryRequest
-	(*ProgressRequest)(nil),       // 28: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),      // 29: cutwater.ProgressResponse
-	(*InspectRequest)(nil),        // 30: cutwater.InspectRequest
-	(*InspectResponse)(nil),       // 31: cutwater.InspectResponse
-	(*InspectedEntry)(nil),        // 32: cutwater.InspectedEntry
-	(*BlockedRow)(nil),            // 33: cutwater.BlockedRow
-	(*SplitRequest)(nil),          // 34: cutwater.SplitRequest
-	(*MergeRequest)(nil),          // 35: cutwater.MergeRequest
-	(*MoveRequest)(nil),           // 36: cutwater.MoveRequest
-	(*TransferLeaderRequest)(nil), // 37: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),          // 38: cutwater.BackupCursor
-	(*BackupRequest)(nil),         // 39: cutwater.BackupRequest
-	(*BackupResponse)(nil),        // 40: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),      // 41: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),     // 42: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),        // 43: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),      // 44: cutwater.SafePointCommand
-	(*MergeCommand)(nil),          // 45: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 46: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil), // 47: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),          // 48: cutwater.RestoreState
-	(*ImportCommand)(nil),         // 49: cutwater.ImportCommand
-	(*MergeIntent)(nil),           // 50: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),       // 51: cutwater.ShardDescriptor
-	(*ShardState)(nil),            // 52: cutwater.ShardState
-	(*BackupChunk)(nil),           // 53: cutwater.BackupChunk
-	(*TimestampRequest)(nil),      // 54: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),     // 55: cutwater.TimestampResponse
+	(*ColumnAddress)(nil),         // 11: cutwater.ColumnAddress
+	(*ReadRequest)(nil),           // 12: cutwater.ReadRequest
+	(*ReadResponse)(nil),          // 13: cutwater.ReadResponse
+	(*PrewriteRequest)(nil),       // 14: cutwater.PrewriteRequest
+	(*DecideRequest)(nil),         // 15: cutwater.DecideRequest
+	(*DecideResponse)(nil),        // 16: cutwater.DecideResponse
+	(*ResolveRequest)(nil),        // 17: cutwater.ResolveRequest
+	(*ClaimRequest)(nil),          // 18: cutwater.ClaimRequest
+	(*ClaimResponse)(nil),         // 19: cutwater.ClaimResponse
+	(*NotifiedRow)(nil),           // 20: cutwater.NotifiedRow
+	(*RenewClaimRequest)(nil),     // 21: cutwater.RenewClaimRequest
+	(*FinishClaimRequest)(nil),    // 22: cutwater.FinishClaimRequest
+	(*DescribeRequest)(nil),       // 23: cutwater.DescribeRequest
+	(*StoreDescription)(nil),      // 24: cutwater.StoreDescription
+	(*ReplicaDescription)(nil),    // 25: cutwater.ReplicaDescription
+	(*SalvageRequest)(nil),        // 26: cutwater.SalvageRequest
+	(*HandOverClaimsRequest)(nil), // 27: cutwater.HandOverClaimsRequest
+	(*AwaitRetryRequest)(nil),     // 28: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),       // 29: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),      // 30: cutwater.ProgressResponse
+	(*InspectRequest)(nil),        // 31: cutwater.InspectRequest
+	(*InspectResponse)(nil),       // 32: cutwater.InspectResponse
+	(*InspectedEntry)(nil),        // 33: cutwater.InspectedEntry
+	(*BlockedRow)(nil),            // 34: cutwater.BlockedRow
+	(*SplitRequest)(nil),          // 35: cutwater.SplitRequest
+	(*MergeRequest)(nil),          // 36: cutwater.MergeRequest
+	(*MoveRequest)(nil),           // 37: cutwater.MoveRequest
+	(*TransferLeaderRequest)(nil), // 38: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),          // 39: cutwater.BackupCursor
+	(*BackupRequest)(nil),         // 40: cutwater.BackupRequest
+	(*BackupResponse)(nil),        // 41: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),      // 42: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),     // 43: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),        // 44: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),      // 45: cutwater.SafePointCommand
+	(*MergeCommand)(nil),          // 46: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 47: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil), // 48: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),          // 49: cutwater.RestoreState
+	(*ImportCommand)(nil),         // 50: cutwater.ImportCommand
+	(*MergeIntent)(nil),           // 51: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),       // 52: cutwater.ShardDescriptor
+	(*ShardState)(nil),            // 53: cutwater.ShardState
+	(*BackupChunk)(nil),           // 54: cutwater.BackupChunk
+	(*TimestampRequest)(nil),      // 55: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),     // 56: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	6,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
 	7,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
-	11, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
-	13, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
-	14, // 4: cutwater.Request.decide:type_name -> cutwater.DecideRequest
-	16, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	21, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	28, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	43, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	44, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	34, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	35, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	45, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	36, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	37, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	46, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	27, // 16: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	47, // 17: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	30, // 18: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	39, // 19: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	41, // 20: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	48, // 21: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	49, // 22: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	17, // 23: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	20, // 24: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	50, // 25: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	46, // 26: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	26, // 27: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	22, // 28: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	51, // 29: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	25, // 30: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	12, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
+	14, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
+	15, // 4: cutwater.Request.decide:type_name -> cutwater.DecideRequest
+	17, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
+	22, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	29, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	44, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	45, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	35, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	36, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	46, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	37, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	38, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	47, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	28, // 16: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	48, // 17: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	31, // 18: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	40, // 19: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	42, // 20: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	49, // 21: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	50, // 22: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	18, // 23: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	21, // 24: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	51, // 25: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	47, // 26: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	27, // 27: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	23, // 28: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	52, // 29: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	26, // 30: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
 	8,  // 31: cutwater.Response.failure:type_name -> cutwater.Failure
-	12, // 32: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	15, // 33: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	29, // 34: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	18, // 35: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	51, // 36: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	31, // 37: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	40, // 38: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	42, // 39: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	23, // 40: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	13, // 32: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	16, // 33: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	30, // 34: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	19, // 35: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	52, // 36: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	32, // 37: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	41, // 38: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	43, // 39: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	24, // 40: cutwater.Response.description:type_name -> cutwater.StoreDescription
 	0,  // 41: cutwater.Failure.code:type_name -> cutwater.Failure.Code
 	9,  // 42: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
 	10, // 43: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	51, // 44: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	52, // 44: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
 	10, // 45: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	10, // 46: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	10, // 47: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 48: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	2,  // 49: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	19, // 50: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	19, // 51: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	24, // 52: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	52, // 53: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	51, // 54: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	51, // 55: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	43, // 56: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	21, // 57: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	33, // 58: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	3,  // 59: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	43, // 60: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	32, // 61: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	51, // 62: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	53, // 63: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	38, // 64: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	48, // 65: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	4,  // 66: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	54, // 67: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 68: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	55, // 69: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	68, // [68:70] is the sub-list for method output_type
-	66, // [66:68] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	11, // 46: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
+	10, // 47: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	11, // 48: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
+	10, // 49: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 50: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	2,  // 51: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	20, // 52: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	20, // 53: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	25, // 54: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	53, // 55: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	52, // 56: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	52, // 57: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	44, // 58: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	22, // 59: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	34, // 60: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	3,  // 61: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	33, // 62: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	44, // 63: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	33, // 64: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	33, // 65: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	52, // 66: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	54, // 67: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	39, // 68: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	49, // 69: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	4,  // 70: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	55, // 71: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 72: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	56, // 73: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	72, // [72:74] is the sub-list for method output_type
+	70, // [70:72] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -3772,7 +3875,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

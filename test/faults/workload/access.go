@@ -36,9 +36,9 @@ func executeRead(ctx context.Context, reader client.Reader, read history.Read) (
 	var err error
 	switch {
 	case read.Range != nil && read.IsCounter:
-		counters, err = collectScan(reader.ScanCounters(ctx, client.Range(*read.Range)))
+		counters, err = collectScan(reader.ScanCounters(ctx, convertRange(read.Range)))
 	case read.Range != nil:
-		cells, err = collectScan(reader.Scan(ctx, client.Range(*read.Range)))
+		cells, err = collectScan(reader.Scan(ctx, convertRange(read.Range)))
 	case read.IsCounter:
 		counters, err = reader.BatchSum(ctx, keys)
 	default:
@@ -185,4 +185,8 @@ func (s *Storage) recordFailure(call string, err error) {
 		isExpected := client.IsTransient(err) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
 		s.Recorder.Record(history.Event{Failure: &history.Failure{Call: call, Error: err.Error(), IsExpected: isExpected}})
 	}
+}
+
+func convertRange(rows *history.Range) client.Range {
+	return client.Range{Table: rows.Table, Start: rows.Start, End: rows.End, Column: rows.Column, IncludesReserved: rows.IncludesReserved, Limit: rows.Limit}
 }
