@@ -63,12 +63,12 @@ func (d *delivery) releaseAll() error {
 
 func (d *delivery) handleReleased() error {
 	for {
-		record, answersNonGET, ok := d.pairer.PopItem()
+		record, skipReason, ok := d.pairer.PopItem()
 		if !ok {
 			break
 		}
-		if answersNonGET && record.dependsOnMethod() {
-			record = Record{Position: record.Position, SkipReason: warc.SkipNonGET}
+		if skipReason != "" && record.dependsOnMethod() {
+			record = Record{Position: record.Position, SkipReason: skipReason}
 		}
 		if err := d.handleRecord(record); err != nil {
 			return err

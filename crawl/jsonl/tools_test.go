@@ -47,12 +47,12 @@ func TestFilesRewrittenByToolsGiveSameChanges(t *testing.T) {
 
 func TestAlternativeFieldsGiveSameChange(t *testing.T) {
 	for fields, cleanFields := range map[string]string{
-		`"links":[{"url":"/a","text":"A","fragment":"","nofollow":true}]`:             `"links":[{"url":"/a","anchor":"A","rel":["nofollow"]}]`,
-		`"links":[{"url":"/a","nofollow":true,"rel":"ugc","anchor":"A","text":"B"}]`:  `"links":[{"url":"/a","anchor":"A","rel":"nofollow ugc"}]`,
-		`"links":[{"url":"/a","nofollow":false},"{{url}}"]`: `"links":["/a","%7B%7Burl%7D%7D"]`,
-		`"links": NaN, "score": NaN, "deleted": 1`:          `"deleted":true`,
-		`"links":[],"deleted":0.0,"truncated":0`:            `"links":[]`,
-		`"links":[],"html":"<a href=/a></a>"`:               `"links":["/a"]`,
+		`"links":[{"url":"/a","text":"A","fragment":"","nofollow":true}]`:            `"links":[{"url":"/a","anchor":"A","rel":["nofollow"]}]`,
+		`"links":[{"url":"/a","nofollow":true,"rel":"ugc","anchor":"A","text":"B"}]`: `"links":[{"url":"/a","anchor":"A","rel":"nofollow ugc"}]`,
+		`"links":[{"url":"/a","nofollow":false},"{{url}}"]`:                          `"links":["/a","%7B%7Burl%7D%7D"]`,
+		`"links": NaN, "score": NaN, "deleted": 1`:                                   `"deleted":true`,
+		`"links":[],"deleted":0.0,"truncated":0`:                                     `"links":[]`,
+		`"links":[],"html":"<a href=/a></a>"`:                                        `"links":["/a"]`,
 	} {
 		expected, _, err := ParseLine([]byte(linePrefix+cleanFields+"}"), now)
 		require.NoError(t, err)

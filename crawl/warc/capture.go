@@ -1,6 +1,7 @@
 package warc
 
 import (
+	"bytes"
 	"net/http"
 	"regexp"
 	"strings"
@@ -30,7 +31,8 @@ type capture struct {
 	// skipReason is set if header alone shows that there is no page change.
 	skipReason string
 	// method is that of a request, or "" if it is unknown.
-	method string
+	method        string
+	requestHeader header
 	// response is nil if skipReason is set, and for a revisit without an HTTP header.
 	response *response
 
@@ -84,7 +86,8 @@ func (c *capture) readBlock(record *Record) (err error) {
 	switch {
 	case c.recordType == typeRequest:
 		if match := requestMethodPattern.FindSubmatch(record.block); match != nil {
-			c.method = string(match[1])
+			fields, _, _ := bytes.Cut(record.block[:min(len(record.block), maxHeaderBytes)], []byte("\r\n\r\n"))
+			c.method, c.requestHeader = string(match[1]), parseHeader(string(fields))
 		}
 	case c.skipReason != "":
 	case c.recordType == typeResource:

@@ -78,7 +78,7 @@ func (c *Converter) ConvertRecord(record *Record, now time.Time) (Result, error)
 	if result.Change != nil && result.Change.RedirectTo == result.Change.URL {
 		result = Result{SkipReason: SkipSelfRedirect}
 	}
-	result.Exchange = capture.getExchange()
+	result.Exchange = capture.getExchange(result.Change)
 	return result, err
 }
 
@@ -114,7 +114,8 @@ func classifyCapture(capture *capture) (kind crawl.Kind, skipReason string) {
 	case capture.recordType == typeResource && kind != crawl.KindLive:
 		// Crawlers store screenshots and extracted text under the URL of their page.
 		return 0, SkipResource
-	case skipReason == "" && (capture.isAborted() || !capture.isTruncated() && capture.response.isIncomplete()):
+	case skipReason == "" && (capture.isAborted() || !capture.isTruncated() && capture.response.isIncomplete()),
+		kind == crawl.KindLive && capture.isTruncated() && capture.response.bodyLength == 0:
 		return 0, SkipIncomplete
 	}
 	return kind, skipReason
@@ -169,9 +170,6 @@ func (c *Converter) convertPage(change *crawl.Change, capture *capture) (Result,
 	response, result := capture.response, Result{Change: change}
 	if response.bodyLength > int64(len(response.body)) {
 		return Result{}, newBodyLengthRejection()
-	}
-	if capture.isTruncated() && response.bodyLength == 0 {
-		return Result{SkipReason: SkipIncomplete}, nil
 	}
 	contentType := response.detectContentType()
 	err := c.withDecodedBody(response, capture.isTruncated(), func(body []byte) {

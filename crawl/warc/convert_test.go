@@ -138,6 +138,7 @@ func TestWATFollowsTheRulesOfWARC(t *testing.T) {
 		{`,"Refresh":"0;url=/new"`, links, "redirect /new"},
 		{`,"Content-Length":"51"`, links, SkipIncomplete},
 		{`,"Transfer-Encoding":"chunked"`, "", "live"},
+		{gzipped + `,"Refresh":"0;url=/new"`, "", "redirect /new"},
 		{gzipped, "", SkipUnparsedWATPage},
 		{gzipped, `"Head":{"Title":"decoded by the crawler"}`, "live"},
 	} {

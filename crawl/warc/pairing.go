@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/cutwater/cutwater/crawl"
 )
 
 // A Pairer matches a request and a response that are at most PairingWindowRecords apart,
@@ -20,6 +22,10 @@ type Exchange struct {
 	isRequest bool
 	// isNonGET is set for a request with another method.
 	isNonGET bool
+	// isScripted is set for a request that a browser made for a script or a subresource.
+	isScripted bool
+	// isOtherDocument is set for a response whose change says that its URL is not HTML.
+	isOtherDocument bool
 	// recordIDs are the record's own ID and those of its WARC-Concurrent-To fields. The two
 	// halves of an exchange share one, whichever of them names the other.
 	recordIDs []string
@@ -30,7 +36,7 @@ type Exchange struct {
 	namesOthers bool
 }
 
-func (c *capture) getExchange() *Exchange {
+func (c *capture) getExchange(change *crawl.Change) *Exchange {
 	if c.recordType != typeRequest && c.recordType != typeResponse && c.recordType != typeRevisit {
 		return nil
 	}
@@ -44,9 +50,27 @@ func (c *capture) getExchange() *Exchange {
 		}
 	}
 	exchange.isNonGET = c.method != "" && !strings.EqualFold(c.method, http.MethodGet)
+	exchange.isScripted = isScriptedRequest(c.requestHeader)
+	exchange.isOtherDocument = change != nil && change.Kind == crawl.KindDeleted && hasContent(c.response.status)
 	date := c.header.getValue("WARC-Date")
 	exchange.targetURI, exchange.date = strings.Clone(c.header.getURI("WARC-Target-URI")), strings.Clone(date[:min(len(date), len(time.DateTime))])
 	return exchange
+}
+
+func isScriptedRequest(requestHeader header) bool {
+	mode := requestHeader.getValue("Sec-Fetch-Mode")
+	return mode != "" && mode != "navigate" || requestHeader.getValue("X-Requested-With") == "XMLHttpRequest"
+}
+
+// classifyExchange returns the reason why request voids the outcome of response, or "".
+func classifyExchange(request, response *Exchange) (skipReason string) {
+	switch {
+	case request.isNonGET:
+		return SkipNonGET
+	case request.isScripted && response.isOtherDocument:
+		return SkipNonHTML // Many sites answer a script with JSON at the URL of an HTML page.
+	}
+	return ""
 }
 
 // pairingKey indexes the halves of one direction by a record ID or, for those
@@ -95,8 +119,8 @@ type pairingEntry[Item any] struct {
 	item      Item
 	itemBytes int
 	isHeld    bool
-	// answersNonGET is set for a response that is matched with such a request.
-	answersNonGET bool
+	// skipReason is the result of classifyExchange for a response.
+	skipReason string
 }
 
 // PushItem appends the outcome of the next record, which holds itemBytes of memory.
@@ -135,16 +159,19 @@ func (p *Pairer[Item]) matchEntry(entry *pairingEntry[Item]) bool {
 			continue
 		}
 		p.removeKeys(other, func(key pairingKey) bool { return key.recordID == "" })
-		entry.isHeld, entry.answersNonGET = false, other.exchange.isNonGET
-		other.isHeld, other.answersNonGET = false, exchange.isNonGET
+		request, response := other, entry
+		if exchange.isRequest {
+			request, response = entry, other
+		}
+		response.isHeld, response.skipReason = false, classifyExchange(&request.exchange, &response.exchange)
 		return true
 	}
 	return false
 }
 
 // PopItem removes the oldest item, unless the queue is empty or that item is held back.
-// answersNonGET reports that its record is the response to a method other than GET.
-func (p *Pairer[Item]) PopItem() (item Item, answersNonGET, ok bool) {
+// skipReason is set if the request of its record voids it.
+func (p *Pairer[Item]) PopItem() (item Item, skipReason string, ok bool) {
 	for p.isFull() && p.poppedCount > 0 {
 		p.removeKeys(p.window[0], func(pairingKey) bool { return true })
 		p.byteCount -= p.window[0].exchange.countBytes()
@@ -152,17 +179,17 @@ func (p *Pairer[Item]) PopItem() (item Item, answersNonGET, ok bool) {
 		p.window, p.poppedCount = p.window[1:], p.poppedCount-1
 	}
 	if p.IsEmpty() {
-		return item, false, false
+		return item, "", false
 	}
 	entry := p.window[p.poppedCount]
 	// An item that fills the window alone still waits for the next record.
 	if entry.isHeld && (!p.isFull() || len(p.window) == 1) {
-		return item, false, false
+		return item, "", false
 	}
 	p.poppedCount++
 	p.byteCount -= entry.itemBytes
 	item, entry.item = entry.item, item
-	return item, entry.answersNonGET, true
+	return item, entry.skipReason, true
 }
 
 // ReleaseItems assumes GET for the responses that are held back and were pushed before

@@ -21,7 +21,12 @@ func parseExchange(t *testing.T, description string) *Exchange {
 			fields += name + ": <urn:" + words[index+1] + ">\r\n"
 		}
 	}
-	record, err := NewReader(strings.NewReader(formatRecord(fields+pageFields, words[0]+" 404 \r\n\r\n"))).ReadRecord()
+	return convertToExchange(t, formatRecord(fields+pageFields, words[0]+" 404 \r\n\r\n"))
+}
+
+func convertToExchange(t *testing.T, text string) *Exchange {
+	t.Helper()
+	record, err := NewReader(strings.NewReader(text)).ReadRecord()
 	require.NoError(t, err)
 	result, err := NewConverter().ConvertRecord(record, now)
 	require.NoError(t, err)
@@ -31,8 +36,8 @@ func parseExchange(t *testing.T, description string) *Exchange {
 // popItems returns the items that leave pairer, each followed by "!" if it is void.
 func popItems(pairer *Pairer[string]) string {
 	var items strings.Builder
-	for item, answersNonGET, ok := pairer.PopItem(); ok; item, answersNonGET, ok = pairer.PopItem() {
-		if items.WriteString(item); answersNonGET {
+	for item, skipReason, ok := pairer.PopItem(); ok; item, skipReason, ok = pairer.PopItem() {
+		if items.WriteString(item); skipReason == SkipNonGET {
 			items.WriteString("!")
 		}
 	}
@@ -60,6 +65,23 @@ func TestPairing(t *testing.T) {
 		}
 		pairer.ReleaseItems(pairer.CountPushed())
 		require.Equal(t, testCase.expected, strings.Join(append(popped, popItems(&pairer)), " "), name)
+	}
+}
+
+func TestRequestsThatVoidAResponse(t *testing.T) {
+	formatRequest := func(field string) string {
+		return formatRecord("WARC-Type: request\r\n"+pageFields, "GET /a/b HTTP/1.1\r\n"+field+"\r\n\r\n")
+	}
+	watRequest := formatWAT("request", `},"HTTP-Request-Metadata":{"Request-Message":{"Method":"POST"}`)
+	for _, testCase := range []struct{ request, contentType, expected string }{
+		{formatRequest("Sec-Fetch-Mode: navigate"), "application/json", ""},
+		{formatRequest("sec-fetch-mode: cors"), "application/json", SkipNonHTML},
+		{formatRequest("X-Requested-With: XMLHttpRequest"), "application/json", SkipNonHTML},
+		{formatRequest("Sec-Fetch-Mode: cors"), "text/html", ""},
+		{watRequest, "text/html", SkipNonGET},
+	} {
+		response := formatRecord(pageFields, "HTTP/1.1 200 OK\r\nContent-Type: "+testCase.contentType+"\r\n\r\n{}")
+		require.Equal(t, testCase.expected, classifyExchange(convertToExchange(t, testCase.request), convertToExchange(t, response)), testCase)
 	}
 }
 

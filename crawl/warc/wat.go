@@ -32,6 +32,7 @@ type watEnvelope struct {
 			Message struct {
 				Method string `json:"Method"`
 			} `json:"Request-Message"`
+			Headers watHeader `json:"Headers"`
 		} `json:"HTTP-Request-Metadata"`
 		Response struct {
 			Message struct {
@@ -118,7 +119,7 @@ func parseEnvelope(record *Record) (*watEnvelope, error) {
 // readEnvelope is the counterpart of readBlock for WAT.
 func (c *capture) readEnvelope(envelope *watEnvelope) error {
 	metadata := &envelope.Payload.Response
-	c.isWAT, c.method = true, envelope.Payload.Request.Message.Method
+	c.isWAT, c.method, c.requestHeader = true, envelope.Payload.Request.Message.Method, header(envelope.Payload.Request.Headers)
 	c.watPage, c.payloadDigest = cmp.Or(metadata.HTML, envelope.Payload.HTML), cmp.Or(c.payloadDigest, metadata.EntityDigest)
 	switch status := parseWATNumber(metadata.Message.Status); {
 	case c.skipReason != "":
@@ -170,10 +171,7 @@ func hasUnknownLinks(page *watPage, response *response) bool {
 }
 
 func convertWATPage(change *crawl.Change, capture *capture) (Result, error) {
-	page, response := capture.watPage, capture.response
-	if hasUnknownLinks(page, response) {
-		return Result{SkipReason: SkipUnparsedWATPage}, nil
-	}
+	page, response := cmp.Or(capture.watPage, &watPage{}), capture.response
 	head, err := page.readHead(change.URL, response)
 	if err != nil {
 		return Result{}, newWATRejection(err)
@@ -181,6 +179,9 @@ func convertWATPage(change *crawl.Change, capture *capture) (Result, error) {
 	if head.refresh.Target != "" {
 		change.Kind, change.RedirectTo = crawl.KindRedirect, head.refresh.Target
 		return Result{Change: change}, nil
+	}
+	if hasUnknownLinks(capture.watPage, response) {
+		return Result{SkipReason: SkipUnparsedWATPage}, nil
 	}
 	stats, err := page.extractLinks(change, head)
 	if err != nil {
