@@ -115,7 +115,8 @@ type WriteResult struct {
 	// Timestamp is one at which every given version, or a version that wins over
 	// it, is committed. It is set also if nothing was written.
 	Timestamp client.Timestamp
-	// IsWritten[i] reports whether versions[i] became the page's source version.
+	// IsWritten[i] reports whether versions[i] became the page's source version. With
+	// client.ErrUndetermined it reports whether it may have. With another error it is nil.
 	IsWritten []bool
 }
 
@@ -167,7 +168,9 @@ func writePages(ctx context.Context, versions []Version, runTransaction func(con
 		}
 		return nil
 	})
-	if err != nil {
+	if errors.Is(err, client.ErrUndetermined) {
+		return WriteResult{IsWritten: result.IsWritten}, err
+	} else if err != nil {
 		return WriteResult{}, err
 	}
 	result.Timestamp = max(result.Timestamp, commitTimestamp)

@@ -290,6 +290,9 @@ func (b *batcher) writePages(current *batch, pages []*pendingPage, isContended b
 	result, err := write(ctx, versions)
 	isInterrupted := ctx.Err() != nil
 	cancel()
+	for index, isWritten := range result.IsWritten {
+		pages[index].isWritten = pages[index].isWritten || isWritten
+	}
 	conflict, isConflict := errors.AsType[*client.ConflictError](err)
 	switch {
 	case err == nil:
@@ -297,8 +300,8 @@ func (b *batcher) writePages(current *batch, pages []*pendingPage, isContended b
 		defer b.mutex.Unlock()
 		b.counters.Transactions++
 		b.recordLatency(current, time.Since(startTime))
-		for index, page := range pages {
-			b.commitPage(page, result.Timestamp, result.IsWritten[index])
+		for _, page := range pages {
+			b.commitPage(page, result.Timestamp)
 		}
 		return nil, nil
 	case isInterrupted:
@@ -356,13 +359,13 @@ func (b *batcher) writeAfterConflict(current *batch, pages []*pendingPage, confl
 	return b.writePages(current, contended, true)
 }
 
-func (b *batcher) commitPage(page *pendingPage, timestamp client.Timestamp, isWritten bool) {
+func (b *batcher) commitPage(page *pendingPage, timestamp client.Timestamp) {
 	b.counters.Committed++
-	if !isWritten {
+	if !page.isWritten {
 		b.counters.Unchanged++
 	}
 	b.releasePage(page)
-	page.submission.recordCommit(timestamp, isWritten)
+	page.submission.recordCommit(timestamp, page.isWritten)
 }
 
 func (b *batcher) failPage(page *pendingPage, err error) {

@@ -394,3 +394,26 @@ func TestShutdownAcknowledgesNoUncommittedPage(t *testing.T) {
 		require.Empty(t, f.store.listCommits())
 	})
 }
+
+// lostReplyStore commits its first transaction, but the reply does not arrive in time.
+type lostReplyStore struct{ *scriptedStore }
+
+func (s lostReplyStore) WritePages(ctx context.Context, versions []linkindex.Version) (linkindex.WriteResult, error) {
+	result, err := s.scriptedStore.WritePages(ctx, versions)
+	if result.Timestamp == 1 {
+		return result, errors.Join(client.ErrUndetermined, blockUntilDone(ctx))
+	}
+	clear(result.IsWritten)
+	return result, err
+}
+
+func TestPageWrittenByUndeterminedCommitIsNotUnchanged(t *testing.T) {
+	runBatcherTest(t, defaultIngestLimits, func(t *testing.T, f *batcherFixture) {
+		f.batcher.store = lostReplyStore{f.store}
+		for expectedUnchanged := range int64(2) {
+			result := <-f.startRequest("http://a.com/")
+			require.NoError(t, result.err)
+			require.Equal(t, []int64{1, expectedUnchanged, expectedUnchanged}, []int64{result.committed, result.unchanged, f.getStatus().Unchanged})
+		}
+	})
+}

@@ -25,6 +25,9 @@ type pendingPage struct {
 	// isBlocked reports that byteCount is charged to the batcher's blockedBytes,
 	// and no longer to its queue and to the submission.
 	isBlocked bool
+	// isWritten reports that a transaction wrote the version, or may have. A retry after
+	// an undetermined commit cannot tell the page's own write from a replay.
+	isWritten bool
 }
 
 // submissionOutcome sums up the committed pages of a submission.
