@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/cli"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/test/environment"
 )
 
 // runMainVariable makes a child of the test binary act as the cutwater binary.
@@ -24,6 +25,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(runMainVariable) != "" {
 		os.Exit(cli.Main())
 	}
+	environment.ClearClientVariables()
 	m.Run()
 }
 

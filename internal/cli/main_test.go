@@ -21,6 +21,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/test/environment"
 )
 
 const (
@@ -36,11 +37,10 @@ func TestMain(m *testing.M) {
 	if os.Getenv(runMainVariable) != "" && !slices.Contains(os.Args, "-test.fuzzworker") {
 		os.Exit(Main())
 	}
-	for name, value := range map[string]string{runMainVariable: "1", endpointVariable: "", coordinatorsVariable: "", caFileVariable: "", tokenVariable: ""} {
-		if err := os.Setenv(name, value); err != nil {
-			panic(err)
-		}
+	if err := os.Setenv(runMainVariable, "1"); err != nil {
+		panic(err)
 	}
+	environment.ClearClientVariables()
 	m.Run()
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/cli"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/test/environment"
 )
 
 const (
@@ -37,6 +38,7 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv(runMainVariable, "1"); err != nil {
 		panic(err)
 	}
+	environment.ClearClientVariables()
 	m.Run()
 }
 

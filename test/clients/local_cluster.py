@@ -16,6 +16,11 @@ COMMAND_TIMEOUT_SECONDS = 180
 # A gateway, three coordinators and three stores.
 CLUSTER_PORT_COUNT = 16
 
+# The caller's shell may point commands and crawlers at another cluster.
+for variable_name in list(os.environ):
+    if variable_name.startswith("CUTWATER_") and variable_name != "CUTWATER_CORPUS_DIR":
+        del os.environ[variable_name]
+
 
 class Cluster:
     def __init__(self, endpoint: str, tls_directory: str | None = None) -> None:

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/environment"
 )
 
 const (
@@ -35,6 +37,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDirectory)
+	environment.ClearClientVariables()
 	m.Run()
 }
 

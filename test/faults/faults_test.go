@@ -8,10 +8,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/environment"
 )
 
 func TestMain(m *testing.M) {
 	runChildIfRequested()
+	environment.ClearClientVariables()
 	os.Exit(m.Run())
 }
 

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/test/environment"
 )
 
 // campaign is a range of seeds.
@@ -26,6 +28,7 @@ type campaign struct {
 
 func main() {
 	runChildIfRequested()
+	environment.ClearClientVariables()
 	var c campaign
 	flag.Uint64Var(&c.firstSeed, "seed", 1, "first seed")
 	flag.IntVar(&c.seedCount, "count", 1, "number of consecutive seeds")
