@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -72,6 +73,7 @@ func (f *fixture) startStore() {
 	go func() {
 		result <- node.Run(ctx, config, "store", func(ctx context.Context, n *node.Node) error {
 			s := newStore(ctx, n, Config{MemoryBytes: testMemoryBytes})
+			s.router = new(routing.Router)
 			if err := s.openEngine(); err != nil {
 				return err
 			}
