@@ -33,7 +33,7 @@ type Notification struct {
 	Key
 	Observer  string
 	Timestamp Timestamp
-	// State is ready, claimed, blocked or quarantined. The last two have a Cause.
+	// State is ready, claimed, spilled, blocked or quarantined. The last two have a Cause.
 	State, Cause string
 }
 
@@ -88,6 +88,7 @@ func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) 
 			combined := cmp.Or(subscriptions[identity], identity)
 			combined.BackfillTimestamp = max(combined.BackfillTimestamp, Timestamp(column.BackfillTimestamp))
 			combined.BackfillColumn = cmp.Or(combined.BackfillColumn, string(column.BackfillColumn))
+			combined.ThrottlesWrites = combined.ThrottlesWrites || column.ThrottlesWrites
 			subscriptions[identity] = combined
 		}
 	})

@@ -37,6 +37,8 @@ type Progress struct {
 	// IsBackfilling reports that cells from before the registration are unprocessed.
 	// Processed is then zero.
 	IsBackfilling bool
+	// IsSpilled reports that further notified rows are on disk. The counts omit them.
+	IsSpilled bool
 }
 
 // GetProgress asks every shard of the observed table.
@@ -51,6 +53,7 @@ func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Pr
 		progress.ProcessedExceptQuarantined = min(progress.ProcessedExceptQuarantined, Timestamp(shard.ProcessedExceptQuarantined))
 		progress.Stable = min(progress.Stable, Timestamp(shard.StableTimestamp))
 		progress.IsBackfilling = progress.IsBackfilling || shard.IsBackfilling
+		progress.IsSpilled = progress.IsSpilled || shard.IsSpilled
 		progress.Backlog += int(shard.Backlog)
 		progress.BlockedCount += int(shard.BlockedCount)
 		progress.QuarantinedCount += int(shard.QuarantinedCount)

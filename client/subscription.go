@@ -21,6 +21,9 @@ type Subscription struct {
 	BackfillTimestamp Timestamp
 	BackfillColumn    string
 	IsBackfilling     bool
+	// ThrottlesWrites makes writes to the column fail while the backlog is at its limit.
+	// The last call of Subscribe decides.
+	ThrottlesWrites bool
 }
 
 func (s Subscription) getSpan() (start, end []byte, err error) {
@@ -46,7 +49,7 @@ func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error
 func (s Subscription) buildColumn() *pb.ObservedColumn {
 	column := &pb.ObservedColumn{
 		Observer: s.Observer, TablePrefix: encodeRowKey(s.Table, ""), Column: []byte(s.Column),
-		BackfillTimestamp: uint64(s.BackfillTimestamp), BackfillColumn: []byte(s.BackfillColumn),
+		BackfillTimestamp: uint64(s.BackfillTimestamp), BackfillColumn: []byte(s.BackfillColumn), ThrottlesWrites: s.ThrottlesWrites,
 	}
 	if s.IsBackfilling && s.BackfillTimestamp != 0 {
 		column.BackfillRow = column.TablePrefix

@@ -32,6 +32,10 @@ type Observer struct {
 	// is Column, which has no cells if it is only notified. A transaction that sets such a
 	// cell may notify another row, so this backfill starts once every shard is registered.
 	BackfillColumn string
+	// ThrottlesWrites makes writes to the column fail with client.ErrOverloaded while a
+	// shard's backlog is at its limit. That bounds the observer's lag, but stops the writers
+	// when it has no worker. By default the excess waits on the stores' disks.
+	ThrottlesWrites bool
 	// Upstream has the observers whose transactions write or notify the observed column.
 	// Wait follows a change through them.
 	Upstream []Observer
@@ -45,7 +49,7 @@ type Observer struct {
 }
 
 func (o Observer) getSubscription() client.Subscription {
-	return client.Subscription{Observer: o.Name, Table: o.Table, Column: o.Column}
+	return client.Subscription{Observer: o.Name, Table: o.Table, Column: o.Column, ThrottlesWrites: o.ThrottlesWrites}
 }
 
 // getAckKey returns the cell that holds the start timestamp of the last run that
@@ -58,8 +62,7 @@ func (o Observer) getAckKey(row string) client.Key {
 // whichever client commits. It is safe to repeat. Cells written before it
 // returned are observed only with Backfill, or if they change again.
 //
-// From then on a worker must run each observer: once its backlog is at the limit,
-// writes to its column fail with client.ErrOverloaded.
+// An observer without a worker falls behind, and catches up once one runs.
 func Register(ctx context.Context, c *client.Client, observers ...Observer) error {
 	for _, observer := range observers {
 		if err := observer.subscribe(ctx, c); err != nil {

@@ -191,6 +191,30 @@ func TestRestoreKeepsNotificationsThatWerePendingAtTheSnapshot(t *testing.T) {
 	require.Equal(t, expected, readTable(t, target.takeSnapshot(t), "runs"))
 }
 
+func TestRestoreKeepsSpilledNotifications(t *testing.T) {
+	t.Parallel()
+	const maxBacklog, rowCount = 40, 60
+	source, lagging := startSystem(t, clustertest.Options{MaxBacklog: maxBacklog}), newCountingObserver("lagging", false)
+	require.NoError(t, observer.Register(t.Context(), source.client, lagging))
+	expected := map[string]string{}
+	source.writeCells(t, func(transaction client.ReadWriter) {
+		for index := range rowCount {
+			transaction.Notify(client.Key{Table: "events", Row: fmt.Sprint(index), Column: "e"})
+			expected["counter "+client.Key{Table: "runs", Row: fmt.Sprint(index), Column: lagging.Name}.String()] = "[1]"
+		}
+	})
+	require.Eventually(t, func() bool {
+		progress, err := observer.GetProgress(t.Context(), source.client, lagging)
+		return err == nil && progress.IsSpilled
+	}, time.Minute, 10*time.Millisecond)
+	directory, _ := source.writeBackup(t)
+
+	target := startSystem(t, clustertest.Options{MaxBacklog: maxBacklog})
+	target.requireSuccess(t, "restore", "--input-dir", directory)
+	target.runObservers(t, lagging)
+	require.Equal(t, expected, readTable(t, target.takeSnapshot(t), "runs"))
+}
+
 // A shard adds no notification to its chunks for an observer that it no longer has.
 func TestBackupFollowsRegistrationsThatChangeAfterItsSnapshot(t *testing.T) {
 	t.Parallel()

@@ -46,7 +46,7 @@ func (r *Reader) ReadBackupChunk(options BackupOptions) (chunk *pb.BackupChunk, 
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		family := Family(key[rowPrefixLength])
-		if family != familyOutcome && family != FamilyReadLock && r.advanceToVersion(options.Timestamp) {
+		if family != familyOutcome && family != FamilyReadLock && family != familySpill && r.advanceToVersion(options.Timestamp) {
 			b.column = appendUnescaped(b.column[:0], r.columnPrefix[rowPrefixLength+1:len(r.columnPrefix)-1])
 			b.addColumn(family)
 		}

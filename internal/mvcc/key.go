@@ -9,6 +9,7 @@
 //	'd' row 0 'n' column 0 ^timestamp kind   a delta or rollup of a counter
 //	'd' row 0 'o' 0 ^start kind              the outcome of a transaction
 //	'd' row 0 'r' column 0 ^timestamp kind   a committed read lock, as a tombstone
+//	'd' row 0 's' observer 0 ^version kind   spilled notifications, or their deletion
 //	'd' row 0 'w' column 0 ^timestamp kind   the trace of an OperationNotify
 //	'n' row 0 observer 0 timestamp           a notification
 //
@@ -49,6 +50,7 @@ const (
 	familyOutcome Family = 'o'
 	// FamilyReadLock has only tombstones, which garbage collection drops at the safe point.
 	FamilyReadLock Family = 'r'
+	familySpill    Family = 's'
 	// familyNotify has only tombstones, from which a backup recovers notifications.
 	familyNotify Family = 'w'
 )

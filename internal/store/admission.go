@@ -10,7 +10,7 @@ import (
 func (l *leader) checkOverload(lock *mvcc.Lock) error {
 	for _, column := range l.replica.state.Load().ObservedColumns {
 		l.mutex.Lock()
-		isFull := l.notifications[column.Observer].isFull(l.store.config.MaxBacklog)
+		isFull := column.ThrottlesWrites && l.notifications.IsFull(column.Observer)
 		l.mutex.Unlock()
 		if (!isFull && !l.store.isCompactionLagging.Load()) || !notifiesObserver(lock, column) {
 			continue

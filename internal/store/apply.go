@@ -8,6 +8,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -58,7 +59,7 @@ func (a *applier) begin() {
 	a.state = &pb.ShardState{
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
-		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore,
+		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, Spills: old.Spills,
 	}
 }
 
@@ -131,11 +132,13 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 	case *pb.Command_Maintenance:
 		entry.Result = a.applyMaintenance(effect.Maintenance)
 	case *pb.Command_Observe:
-		a.setObservedColumns(addObservedColumn(a.state.ObservedColumns, effect.Observe.CloneVT()))
+		a.setObservedColumns(notification.AddColumn(a.state.ObservedColumns, effect.Observe.CloneVT()))
 	case *pb.Command_RemoveObserver:
 		a.applyRemoveObserver(effect.RemoveObserver.CloneVT().Observer)
 	case *pb.Command_Backfill:
 		a.applyBackfill(effect.Backfill)
+	case *pb.Command_Spill:
+		a.applySpill(effect.Spill.CloneVT())
 	case *pb.Command_SafePoint:
 		a.state.Fence, a.state.SafePoint = max(a.state.Fence, effect.SafePoint.Fence), max(a.state.SafePoint, effect.SafePoint.SafePoint)
 	case *pb.Command_Split:

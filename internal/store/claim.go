@@ -5,35 +5,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// claim is a worker's lease on some rows. It is soft state that avoids redundant
-// runs; the ack cell is what makes a run count once.
-type claim struct {
-	id     uint64
-	expiry atomic.Pointer[time.Time]
-	// observer and rows are set in the store's claims, for restoreClaims.
-	observer string
-	rows     []*pb.NotifiedRow
-	// byteCount bounds the size of the rows with their results.
-	byteCount int
-}
-
-const (
-	// maxClaimBytes lets a claim, and the results of its rows, each fit one message.
-	maxClaimBytes = rpc.MaxItemBytes / 2
-	// maxRowResultBytes holds a timestamp and a cause of 500 characters.
-	maxRowResultBytes = 2 << 10
-)
-
-func (c *claim) renew() { c.expiry.Store(new(time.Now().Add(pb.ClaimTTL))) }
-
-func (c *claim) isExpired(now time.Time) bool { return now.After(*c.expiry.Load()) }
+// handoverTimeout bounds the delay that handing over claims adds to a transfer.
+const handoverTimeout = 200 * time.Millisecond
 
 // dispatcher hands out one observer's rows from all the shards that the store leads.
 type dispatcher struct {
@@ -41,6 +22,8 @@ type dispatcher struct {
 	turn   chan struct{}
 	signal chan struct{}
 }
+
+func (d *dispatcher) wakeUp() { queue.Signal(d.signal) }
 
 func (s *store) getDispatcher(observer string) *dispatcher {
 	value, exists := s.dispatchers.Load(observer)
@@ -80,56 +63,67 @@ func (s *store) takeBatch(request *pb.ClaimRequest) *pb.ClaimResponse {
 		oldest time.Time
 	}
 	var sources []source
-	maxCount := max(int(request.MaxRowCount), 1)
-	lease := &claim{id: rand.Uint64()}
-	lease.renew()
-	response := &pb.ClaimResponse{ClaimId: lease.id}
+	claim := notification.NewClaim(rand.Uint64(), request.Observer, max(int(request.MaxRowCount), 1), time.Now())
 	for _, l := range s.listLeaders() {
 		if isRestoring(l.replica.state.Load()) {
 			continue
 		}
 		l.mutex.Lock()
-		q := l.notifications[request.Observer]
-		if q != nil && len(q.due) > 0 && q.retryClaim == nil && !response.IsRetry {
-			q.due, q.retryClaim = q.take(q.due, lease, maxCount, response), lease
-			response.IsRetry = len(response.Rows) > 0
-		}
-		if q != nil && len(q.ready) > 0 {
-			sources = append(sources, source{l, q.ready[0].queuedAt})
+		l.notifications.TakeRetries(claim)
+		if queuedAt, exists := l.notifications.GetOldestReady(request.Observer); exists {
+			sources = append(sources, source{l, queuedAt})
 		}
 		l.mutex.Unlock()
 	}
 	slices.SortFunc(sources, func(first, second source) int { return first.oldest.Compare(second.oldest) })
 	for _, l := range sources {
 		l.mutex.Lock()
-		// The observer may have been removed since the first pass.
-		if q := l.notifications[request.Observer]; q != nil {
-			if !response.IsRetry {
-				q.ready = q.take(q.ready, lease, maxCount-len(response.Rows), response)
-			}
-			response.RemainingRowCount += uint32(len(q.ready))
-		}
+		l.notifications.TakeReady(claim)
 		l.mutex.Unlock()
 	}
-	if len(response.Rows) == 0 {
-		return nil
+	response := claim.GetResponse()
+	if response != nil {
+		s.claims.Add(claim)
 	}
-	lease.observer, lease.rows = request.Observer, response.Rows
-	s.claims.Store(lease.id, lease)
 	return response
 }
 
-func (s *store) renewClaim(request *pb.RenewClaimRequest) {
-	if value, exists := s.claims.Load(request.ClaimId); exists {
-		value.(*claim).renew()
+// finishClaim deletes the notifications that a worker has processed, and no newer ones.
+func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
+	fence := l.replica.state.Load().Fence
+	l.mutex.Lock()
+	processed := l.notifications.ListProcessed(request, fence)
+	l.mutex.Unlock()
+	command, processedRowCount := &pb.MaintenanceCommand{}, 0
+	for index, timestamps := range processed {
+		processedRowCount += min(len(timestamps), 1)
+		for _, timestamp := range timestamps {
+			key := mvcc.EncodeNotificationKey(mvcc.Notification{Observer: request.Observer, Row: request.Rows[index].Row, Timestamp: timestamp})
+			command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, key)
+		}
 	}
+	if processedRowCount > 0 {
+		if err := l.proposeMaintenance(command); err != nil {
+			return err
+		}
+		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(command.ClearedNotificationKeys))
+		l.store.events.record(eventProcessedRow, processedRowCount)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.notifications.Finish(request, processed, time.Now())
+	return nil
 }
 
-func (s *store) forgetExpiredClaims(now time.Time) {
-	s.claims.Range(func(id, value any) bool {
-		if value.(*claim).isExpired(now) {
-			s.claims.Delete(id)
-		}
-		return true
-	})
+// handOverClaims tells the store that is to lead the shard about its running claims.
+// A *pb.Failure is that store's refusal to lead. Any other error costs only redundant runs.
+func (l *leader) handOverClaims(nodeID uint64) error {
+	claims := l.store.claims.ListLive(time.Now())
+	l.mutex.Lock()
+	request := &pb.HandOverClaimsRequest{ShardStart: l.shard.Start, Claims: l.notifications.ExportClaims(claims)}
+	l.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(l.ctx, handoverTimeout)
+	defer cancel()
+	_, err := l.store.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: request}})
+	return err
 }

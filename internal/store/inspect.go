@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -14,15 +17,23 @@ func (l *leader) inspect(c call, request *pb.InspectRequest) (*pb.InspectRespons
 		return nil, err
 	}
 	var entries []*pb.InspectedEntry
+	var resumeRow []byte
 	switch request.Subject {
 	case pb.InspectRequest_LOCKS:
 		entries = l.listLockEntries(c)
 	case pb.InspectRequest_NOTIFICATIONS:
-		entries = l.listNotificationEntries(c)
+		var err error
+		if entries, resumeRow, err = l.listNotificationEntries(c, max(int(request.Limit), 1)); err != nil {
+			return nil, err
+		}
 	default:
 		return &pb.InspectResponse{ObservedColumns: l.replica.state.Load().ObservedColumns}, nil
 	}
-	return selectEntryPage(entries, request), nil
+	page := selectEntryPage(entries, request)
+	if page.ResumeEntry == nil && resumeRow != nil {
+		page.ResumeEntry = &pb.InspectedEntry{Row: resumeRow}
+	}
+	return page, nil
 }
 
 // selectEntryPage returns the first of entries that request selects. It may stop inside a row.
@@ -71,33 +82,31 @@ func (l *leader) listLockEntries(c call) (entries []*pb.InspectedEntry) {
 	return entries
 }
 
-func (l *leader) listNotificationEntries(c call) (entries []*pb.InspectedEntry) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for observer, q := range l.notifications {
-		column := findObservedColumn(l.observedColumns, observer).GetColumn()
-		for _, row := range q.rows {
-			if row.row < string(c.Start) || row.row >= string(c.End) {
-				continue
-			}
-			state, cause := row.describeState()
-			for _, timestamp := range row.timestamps {
-				entries = append(entries, &pb.InspectedEntry{Row: []byte(row.row), Column: column, Timestamp: timestamp, Observer: observer, State: state, Cause: cause})
-			}
-		}
+// listNotificationEntries returns all notifications of the call's rows, or of those before
+// resumeRow. It reads the memory and the runs at one log index, since notifications move
+// between them in both directions.
+func (l *leader) listNotificationEntries(c call, maxSpilledRows int) (entries []*pb.InspectedEntry, resumeRow []byte, err error) {
+	var view *lsm.View
+	var state *pb.ShardState
+	if l.replica.betweenBatches(func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		entries, view, state = l.notifications.Inspect(c.Start, c.End), l.replica.tree.OpenView(), l.replica.state.Load()
+	}) != nil {
+		return nil, nil, errWrongStore
 	}
-	return entries
-}
-
-func (r *notifiedRow) describeState() (state, cause string) {
-	switch {
-	case r.isQuarantined():
-		return "quarantined", r.blockage.cause
-	case r.blockage != nil:
-		return "blocked", r.blockage.cause
-	case r.claim != nil:
-		return "claimed", ""
-	default:
-		return "ready", ""
+	defer view.Close()
+	if l.ctx.Err() != nil {
+		return nil, nil, errWrongStore
 	}
+	reader := mvcc.NewReader(view, c.Start, c.End)
+	spilled, resumeRow := notification.ListSpilled(state.Spills, reader, maxSpilledRows, maxResponseBytes)
+	for _, entry := range spilled {
+		column := notification.FindColumn(state.ObservedColumns, entry.Observer).GetColumn()
+		entries = append(entries, &pb.InspectedEntry{Row: entry.Row, Column: column, Timestamp: entry.Timestamp, Observer: entry.Observer, State: "spilled"})
+	}
+	entries = slices.DeleteFunc(entries, func(entry *pb.InspectedEntry) bool {
+		return resumeRow != nil && bytes.Compare(entry.Row, resumeRow) >= 0
+	})
+	return entries, resumeRow, l.store.checkEngineError(reader.Close())
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,13 +46,4 @@ func TestInspectionOfOneRowIsPaged(t *testing.T) {
 		listed, first = append(listed, page.Entries...), page.ResumeEntry
 	}
 	require.True(t, slices.Equal(entries, listed))
-}
-
-func TestClaimOfLongRowKeysFitsOneMessage(t *testing.T) {
-	row := &notifiedRow{row: strings.Repeat("r", 16<<10), timestamps: []uint64{1}}
-	queue := &notificationQueue{rows: map[string]*notifiedRow{row.row: row}, claimed: map[*claim][]*notifiedRow{}}
-	rows, response := slices.Repeat([]*notifiedRow{row}, 10_000), &pb.ClaimResponse{}
-	remaining := queue.take(rows, &claim{}, len(rows), response)
-	require.Less(t, response.SizeVT(), rpc.MaxItemBytes)
-	require.Equal(t, len(rows), len(response.Rows)+len(remaining))
 }

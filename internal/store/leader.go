@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -42,7 +43,7 @@ type leader struct {
 	// activeRoundsLeft counts down the maintenance rounds since the last request.
 	activeRoundsLeft atomic.Int32
 	// Each of these is set while its background job is running.
-	isAdvancingStable, isRollingUp, isReshaping, isBackfilling atomic.Bool
+	isAdvancingStable, isRollingUp, isReshaping, isBackfilling, isSpilling atomic.Bool
 
 	// writeBatchMutex guards no data; see runWrites.
 	writeBatchMutex sync.Mutex
@@ -62,26 +63,21 @@ type leader struct {
 	concurrency *concurrency.Manager
 	// isExpiringAdmissions is set while expireAdmissions runs.
 	isExpiringAdmissions bool
-	notifications        map[string]*notificationQueue
-	// observedColumns follows the state together with notifications.
-	observedColumns []*pb.ObservedColumn
+	notifications        *notification.Queues
 }
 
 func newLeader(r *replica, term uint64) *leader {
 	state := r.state.Load()
 	l := &leader{
 		store: r.store, replica: r, term: term, shard: state.Shard, isFrozen: state.Freeze != nil,
-		hasStable:       make(chan struct{}),
-		reshapeSlot:     make(chan struct{}, 1),
-		stableSums:      map[counterAddress]*pb.Cell{},
-		concurrency:     concurrency.NewManager(state, r.writer.Locks, time.Now()),
-		notifications:   map[string]*notificationQueue{},
-		observedColumns: state.ObservedColumns,
-		rollups:         map[counterAddress]struct{}{},
-		load:            newLoadMeter(),
+		hasStable:     make(chan struct{}),
+		reshapeSlot:   make(chan struct{}, 1),
+		stableSums:    map[counterAddress]*pb.Cell{},
+		concurrency:   concurrency.NewManager(state, r.writer.Locks, time.Now()),
+		notifications: r.loadQueues(),
+		rollups:       map[counterAddress]struct{}{},
+		load:          newLoadMeter(),
 	}
-	l.addNotifications(r.writer.ListNotifications())
-	l.restoreClaims()
 	l.ctx, l.cancel = context.WithCancel(r.store.ctx)
 	return l
 }

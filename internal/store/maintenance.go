@@ -13,9 +13,8 @@ func (l *leader) maintain(now time.Time) {
 	defer l.mutex.Unlock()
 	l.concurrency.ForgetOldCommits(now)
 	l.sweepLocks(now)
-	for _, q := range l.notifications {
-		q.expire(now)
-	}
+	l.notifications.Expire(now)
+	l.startSpills()
 	if !isRestoring(state) {
 		l.startBackfill()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -162,7 +163,7 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	}
 	a.writer.Absorb(&stored)
 	absorbed, state := stored.State, a.state
-	state.ObservedColumns = mergeObservedColumns(state, absorbed)
+	state.ObservedColumns, state.Spills = notification.MergeColumns(state, absorbed), notification.MergeSpills(state.Spills, absorbed.Spills)
 	shard := a.advanceEpoch()
 	shard.End, shard.Epoch = absorbed.Shard.End, max(shard.Epoch, absorbed.Shard.Epoch+1)
 	state.Merge = nil

@@ -86,19 +86,22 @@ func (s *store) readReplicaMetrics(scrape monitor.Scrape, now, startTime time.Ti
 
 // observerProgress sums one observer's progress over the shards of a store.
 type observerProgress struct {
-	watermarkAge                                                   time.Duration
-	backlog, blockedCount, quarantinedCount, backfillingShardCount uint64
+	watermarkAge                                                                      time.Duration
+	backlog, blockedCount, quarantinedCount, backfillingShardCount, spilledShardCount uint64
 }
 
 // addProgress adds to totals what clients learn from a pb.ProgressRequest.
 func (l *leader) addProgress(totals map[string]observerProgress, now time.Time) (lockedRowCount uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, column := range l.observedColumns {
+	for _, column := range l.notifications.Columns {
 		total, progress := totals[column.Observer], l.computeProgress(column, l.shard.Start, l.shard.End)
 		total.backlog += progress.Backlog
 		total.blockedCount += progress.BlockedCount
 		total.quarantinedCount += progress.QuarantinedCount
+		if progress.IsSpilled {
+			total.spilledShardCount++
+		}
 		// A new leader has no stable timestamp, and so no watermark.
 		if l.stableTimestamp != 0 {
 			watermark := max(progress.ProcessedTimestamp, column.BackfillTimestamp)
@@ -132,6 +135,7 @@ func (s *store) readProgressMetrics(scrape monitor.Scrape, now time.Time, leader
 		scrape.AddGauge("observer_backlog_rows", "Notified rows that wait for a worker or are being processed.", float64(total.backlog), "observer", observer)
 		scrape.AddGauge("observer_blocked_rows", "Notified rows whose last run failed, quarantined ones included.", float64(total.blockedCount), "observer", observer)
 		scrape.AddGauge("observer_quarantined_rows", "Notified rows on which the observer keeps failing.", float64(total.quarantinedCount), "observer", observer)
+		scrape.AddGauge("observer_spilled_shards", "Shards that keep notifications of the observer on disk, because its backlog passed the limit.", float64(total.spilledShardCount), "observer", observer)
 		scrape.AddGauge("observer_backfilling_shards", "Shards in which the observer has not processed all rows that predate it.", float64(total.backfillingShardCount), "observer", observer)
 	}
 }

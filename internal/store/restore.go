@@ -3,9 +3,9 @@ package store
 import (
 	"bytes"
 	"math"
-	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -95,30 +95,13 @@ func (a *applier) applyRestoreStep(step *pb.RestoreState) error {
 	case isSameBackup && step.Phase == pb.RestoreState_FINISHED && current.Phase == pb.RestoreState_IMPORTING:
 		a.state.Restore = &pb.RestoreState{Phase: step.Phase, BackupId: step.BackupId, Timestamp: current.Timestamp}
 		a.hasFinishedRestore = true
-		a.restoreObservedColumns(step.ObservedColumns, current.Timestamp)
+		a.setObservedColumns(notification.RestoreColumns(a.state, step.ObservedColumns, current.Timestamp))
 		// No shard has an older lock, so the safe point need not wait for the fence.
 		a.state.Fence, a.state.SafePoint = max(a.state.Fence, current.Timestamp), max(a.state.SafePoint, current.Timestamp)
 	default:
 		return a.newRestoreRefusal(step.BackupId)
 	}
 	return nil
-}
-
-// restoreObservedColumns registers the backup's observers. Any other observer has not
-// seen the imported cells, and so gets a backfill.
-func (a *applier) restoreObservedColumns(restored []*pb.ObservedColumn, timestamp uint64) {
-	var columns []*pb.ObservedColumn
-	for _, column := range a.state.ObservedColumns {
-		if findObservedColumn(restored, column.Observer) == nil {
-			column = column.CloneVT()
-			column.BackfillTimestamp, column.BackfillRow = timestamp, column.TablePrefix
-			columns = append(columns, column)
-		}
-	}
-	a.setObservedColumns(slices.DeleteFunc(append(columns, restored...), func(column *pb.ObservedColumn) bool {
-		start, end := getBackfillSpan(a.state.Shard, column.TablePrefix, nil)
-		return bytes.Compare(start, end) >= 0
-	}))
 }
 
 func (a *applier) newRestoreRefusal(backupID string) error {

@@ -61,7 +61,7 @@ func (s *store) runMaintenance() {
 		if s.activeRoundsLeft.Load() > 0 {
 			s.activeRoundsLeft.Add(-1)
 		}
-		s.forgetExpiredClaims(now)
+		s.claims.Expire(now)
 		for _, l := range s.listLeaders() {
 			isActive := l.activeRoundsLeft.Load() > 0
 			if isActive {

@@ -6,6 +6,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -130,14 +131,6 @@ func newSalvagedState(source *pb.ShardState, shard *pb.ShardDescriptor, request 
 	state.Shard, state.Merge, state.Freeze = shard.CloneVT(), nil, nil
 	state.AppliedTerm, state.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
 	state.Fence, state.SafePoint = max(state.Fence, request.Fence), max(state.SafePoint, request.SafePoint)
-	for _, column := range request.ObservedColumns {
-		if findObservedColumn(state.ObservedColumns, column.Observer) == nil {
-			// The cursor of a backfill is that of another shard.
-			if column = column.CloneVT(); len(column.BackfillRow) > 0 {
-				column.BackfillRow = column.TablePrefix
-			}
-			state.ObservedColumns = append(state.ObservedColumns, column)
-		}
-	}
+	state.ObservedColumns = notification.AdoptColumns(state.ObservedColumns, request.ObservedColumns)
 	return state
 }

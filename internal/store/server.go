@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -30,9 +31,9 @@ func (s *store) serve(c call, l *leader, response *pb.Response) (err error) {
 	case *pb.Request_Claim:
 		response.Claim = s.claimRows(c, body.Claim)
 	case *pb.Request_RenewClaim:
-		s.renewClaim(body.RenewClaim)
+		s.claims.Renew(body.RenewClaim.ClaimId, time.Now())
 	case *pb.Request_HandOverClaims:
-		s.acceptClaims(body.HandOverClaims)
+		s.claims.Import(body.HandOverClaims.Claims, time.Now())
 		err = s.checkLeadershipOffer(body.HandOverClaims.ShardStart)
 	case *pb.Request_Describe:
 		response.Description, err = s.describe(body.Describe)

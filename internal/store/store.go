@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/shardmap"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -45,8 +46,8 @@ type Config struct {
 	// MergeDelay is how long a shard must be nearly empty and idle before it is
 	// merged. The default is 5 minutes.
 	MergeDelay time.Duration
-	// MaxBacklog is the number of notified rows at which a shard refuses writes
-	// that would add to them. The default is 20,000.
+	// MaxBacklog is the number of notified rows at which a shard spills an observer's
+	// notifications, or refuses writes if the observer throttles them. The default is 20,000.
 	MaxBacklog int
 }
 
@@ -66,6 +67,7 @@ type store struct {
 	relay         *routing.TimestampServer
 	proposer      proposer
 	registrations registrationCache
+	claims        notification.ClaimTable
 
 	// lifecycle is held to create, destroy, split, merge or replace a replica. It
 	// is a channel so that a replica that is being stopped can give up waiting.
@@ -77,7 +79,7 @@ type store struct {
 	replicas   shardmap.Map[*replica]
 	tombstones map[uint64]*pb.Tombstone
 
-	dispatchers, claims, checksums               sync.Map
+	dispatchers, checksums                       sync.Map
 	snapshotSlots                                chan struct{}
 	readSlots                                    chan struct{}
 	sweepSlots                                   chan struct{}

@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{18, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type RestoreState_Phase int32
@@ -132,7 +132,7 @@ func (x RestoreState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreState_Phase.Descriptor instead.
 func (RestoreState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{20, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -238,8 +238,10 @@ type ObservedColumn struct {
 	BackfillRow []byte `protobuf:"bytes,5,opt,name=backfill_row,json=backfillRow,proto3" json:"backfill_row,omitempty"`
 	// If not empty, the column whose cells the backfill looks for instead.
 	BackfillColumn []byte `protobuf:"bytes,6,opt,name=backfill_column,json=backfillColumn,proto3" json:"backfill_column,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// At the backlog limit, writes to the column are refused. Otherwise notifications spill.
+	ThrottlesWrites bool `protobuf:"varint,7,opt,name=throttles_writes,json=throttlesWrites,proto3" json:"throttles_writes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ObservedColumn) Reset() {
@@ -314,6 +316,201 @@ func (x *ObservedColumn) GetBackfillColumn() []byte {
 	return nil
 }
 
+func (x *ObservedColumn) GetThrottlesWrites() bool {
+	if x != nil {
+		return x.ThrottlesWrites
+	}
+	return false
+}
+
+// SpillState locates the notifications that a shard keeps in its runs, not in memory.
+type SpillState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The timestamp in the keys of the last SpillCommand. Each has a greater one.
+	Version       uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	ByObserver    map[string]*Spill `protobuf:"bytes,2,rep,name=by_observer,json=byObserver,proto3" json:"by_observer,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpillState) Reset() {
+	*x = SpillState{}
+	mi := &file_cutwater_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpillState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpillState) ProtoMessage() {}
+
+func (x *SpillState) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpillState.ProtoReflect.Descriptor instead.
+func (*SpillState) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SpillState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SpillState) GetByObserver() map[string]*Spill {
+	if x != nil {
+		return x.ByObserver
+	}
+	return nil
+}
+
+// Spill covers the spilled rows of one observer.
+type Spill struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rows that are reloaded first, in key order. It is always set.
+	CurrentPass *SpillSpan `protobuf:"bytes,1,opt,name=current_pass,json=currentPass,proto3" json:"current_pass,omitempty"`
+	// The rows that were spilled outside current_pass, if any.
+	NextPass *SpillSpan `protobuf:"bytes,2,opt,name=next_pass,json=nextPass,proto3" json:"next_pass,omitempty"`
+	// Records up to this version are of a registration that was removed.
+	DiscardedVersion uint64 `protobuf:"varint,3,opt,name=discarded_version,json=discardedVersion,proto3" json:"discarded_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Spill) Reset() {
+	*x = Spill{}
+	mi := &file_cutwater_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spill) ProtoMessage() {}
+
+func (x *Spill) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spill.ProtoReflect.Descriptor instead.
+func (*Spill) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Spill) GetCurrentPass() *SpillSpan {
+	if x != nil {
+		return x.CurrentPass
+	}
+	return nil
+}
+
+func (x *Spill) GetNextPass() *SpillSpan {
+	if x != nil {
+		return x.NextPass
+	}
+	return nil
+}
+
+func (x *Spill) GetDiscardedVersion() uint64 {
+	if x != nil {
+		return x.DiscardedVersion
+	}
+	return 0
+}
+
+// SpillSpan is the rows [start, end), with lower bounds of their records. After a split it
+// may exceed the shard.
+type SpillSpan struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Start           []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End             []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	OldestTimestamp uint64                 `protobuf:"varint,3,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
+	FirstVersion    uint64                 `protobuf:"varint,4,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SpillSpan) Reset() {
+	*x = SpillSpan{}
+	mi := &file_cutwater_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpillSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpillSpan) ProtoMessage() {}
+
+func (x *SpillSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpillSpan.ProtoReflect.Descriptor instead.
+func (*SpillSpan) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SpillSpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SpillSpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *SpillSpan) GetOldestTimestamp() uint64 {
+	if x != nil {
+		return x.OldestTimestamp
+	}
+	return 0
+}
+
+func (x *SpillSpan) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
 // ShardState is the replicated state of a shard apart from its rows.
 type ShardState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -333,7 +530,8 @@ type ShardState struct {
 	Freeze *MergeIntent `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	// The greatest commit timestamp of a read lock. A writer that started later
 	// looks for none.
-	MaxReadLockTimestamp uint64 `protobuf:"varint,12,opt,name=max_read_lock_timestamp,json=maxReadLockTimestamp,proto3" json:"max_read_lock_timestamp,omitempty"`
+	MaxReadLockTimestamp uint64      `protobuf:"varint,12,opt,name=max_read_lock_timestamp,json=maxReadLockTimestamp,proto3" json:"max_read_lock_timestamp,omitempty"`
+	Spills               *SpillState `protobuf:"bytes,30,opt,name=spills,proto3" json:"spills,omitempty"`
 	// Set from the start of a restore on.
 	Restore       *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -342,7 +540,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_cutwater_shard_proto_msgTypes[2]
+	mi := &file_cutwater_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +552,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[2]
+	mi := &file_cutwater_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +565,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{2}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardState) GetShard() *ShardDescriptor {
@@ -440,6 +638,13 @@ func (x *ShardState) GetMaxReadLockTimestamp() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetSpills() *SpillState {
+	if x != nil {
+		return x.Spills
+	}
+	return nil
+}
+
 func (x *ShardState) GetRestore() *RestoreState {
 	if x != nil {
 		return x.Restore
@@ -459,7 +664,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_cutwater_shard_proto_msgTypes[3]
+	mi := &file_cutwater_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +676,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[3]
+	mi := &file_cutwater_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +689,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkpoint) GetState() *ShardState {
@@ -518,7 +723,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_cutwater_shard_proto_msgTypes[4]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +735,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[4]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +748,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunList) GetRuns() []*Run {
@@ -570,7 +775,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_cutwater_shard_proto_msgTypes[5]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +787,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[5]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +800,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetFileNumber() uint64 {
@@ -660,7 +865,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_cutwater_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +877,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +890,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tombstone) GetReplicaId() uint64 {
@@ -715,7 +920,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +932,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +945,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MergeIntent) GetLeft() *ShardDescriptor {
@@ -779,7 +984,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +996,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +1009,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockRecord) GetStartTimestamp() uint64 {
@@ -854,6 +1059,7 @@ type Command struct {
 	//	*Command_Backfill
 	//	*Command_Restore
 	//	*Command_Import
+	//	*Command_Spill
 	Effect        isCommand_Effect `protobuf_oneof:"effect"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -861,7 +1067,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1079,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1092,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetEpoch() uint64 {
@@ -1002,6 +1208,15 @@ func (x *Command) GetImport() *ImportCommand {
 	return nil
 }
 
+func (x *Command) GetSpill() *SpillCommand {
+	if x != nil {
+		if x, ok := x.Effect.(*Command_Spill); ok {
+			return x.Spill
+		}
+	}
+	return nil
+}
+
 type isCommand_Effect interface {
 	isCommand_Effect()
 }
@@ -1050,6 +1265,10 @@ type Command_Import struct {
 	Import *ImportCommand `protobuf:"bytes,21,opt,name=import,proto3,oneof"`
 }
 
+type Command_Spill struct {
+	Spill *SpillCommand `protobuf:"bytes,30,opt,name=spill,proto3,oneof"`
+}
+
 func (*Command_Locking) isCommand_Effect() {}
 
 func (*Command_Maintenance) isCommand_Effect() {}
@@ -1072,6 +1291,8 @@ func (*Command_Restore) isCommand_Effect() {}
 
 func (*Command_Import) isCommand_Effect() {}
 
+func (*Command_Spill) isCommand_Effect() {}
+
 // LockCommand has the locks and releases of concurrent requests, of any number of
 // transactions. Each takes effect on its own, the locks first.
 type LockCommand struct {
@@ -1084,7 +1305,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1317,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1330,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockCommand) GetLocks() []*LockRecord {
@@ -1142,7 +1363,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1375,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1388,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -1220,7 +1441,7 @@ type MaintenanceCommand struct {
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1453,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1466,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MaintenanceCommand) GetRollups() []*KeyValue {
@@ -1286,7 +1507,7 @@ type RemoveObserverCommand struct {
 
 func (x *RemoveObserverCommand) Reset() {
 	*x = RemoveObserverCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1519,7 @@ func (x *RemoveObserverCommand) String() string {
 func (*RemoveObserverCommand) ProtoMessage() {}
 
 func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1532,7 @@ func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveObserverCommand.ProtoReflect.Descriptor instead.
 func (*RemoveObserverCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveObserverCommand) GetObserver() string {
@@ -1335,7 +1556,7 @@ type BackfillCommand struct {
 
 func (x *BackfillCommand) Reset() {
 	*x = BackfillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1568,7 @@ func (x *BackfillCommand) String() string {
 func (*BackfillCommand) ProtoMessage() {}
 
 func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1581,7 @@ func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillCommand.ProtoReflect.Descriptor instead.
 func (*BackfillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackfillCommand) GetColumn() *ObservedColumn {
@@ -1384,6 +1605,165 @@ func (x *BackfillCommand) GetNextRow() []byte {
 	return nil
 }
 
+// SpillCommand moves notifications from memory to the runs, or back.
+type SpillCommand struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Observer string                 `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
+	// The command has no effect unless this is the shard's SpillState.version.
+	PreviousVersion uint64        `protobuf:"varint,2,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
+	Rows            []*SpilledRow `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	IsReload        bool          `protobuf:"varint,4,opt,name=is_reload,json=isReload,proto3" json:"is_reload,omitempty"`
+	// For a reload: the next start of the current pass, or empty at its end.
+	NextRow       []byte `protobuf:"bytes,5,opt,name=next_row,json=nextRow,proto3" json:"next_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpillCommand) Reset() {
+	*x = SpillCommand{}
+	mi := &file_cutwater_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpillCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpillCommand) ProtoMessage() {}
+
+func (x *SpillCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpillCommand.ProtoReflect.Descriptor instead.
+func (*SpillCommand) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SpillCommand) GetObserver() string {
+	if x != nil {
+		return x.Observer
+	}
+	return ""
+}
+
+func (x *SpillCommand) GetPreviousVersion() uint64 {
+	if x != nil {
+		return x.PreviousVersion
+	}
+	return 0
+}
+
+func (x *SpillCommand) GetRows() []*SpilledRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *SpillCommand) GetIsReload() bool {
+	if x != nil {
+		return x.IsReload
+	}
+	return false
+}
+
+func (x *SpillCommand) GetNextRow() []byte {
+	if x != nil {
+		return x.NextRow
+	}
+	return nil
+}
+
+// SpilledRow is the spill record of one row and observer.
+type SpilledRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Row   []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	// These two notifications stand for those in between.
+	OldestTimestamp uint64 `protobuf:"varint,2,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
+	NewestTimestamp uint64 `protobuf:"varint,3,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
+	// Only in a record that was read.
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Only in a record to write: the notifications in memory that it replaces.
+	Timestamps    []uint64 `protobuf:"varint,5,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpilledRow) Reset() {
+	*x = SpilledRow{}
+	mi := &file_cutwater_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpilledRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpilledRow) ProtoMessage() {}
+
+func (x *SpilledRow) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpilledRow.ProtoReflect.Descriptor instead.
+func (*SpilledRow) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SpilledRow) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *SpilledRow) GetOldestTimestamp() uint64 {
+	if x != nil {
+		return x.OldestTimestamp
+	}
+	return 0
+}
+
+func (x *SpilledRow) GetNewestTimestamp() uint64 {
+	if x != nil {
+		return x.NewestTimestamp
+	}
+	return 0
+}
+
+func (x *SpilledRow) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SpilledRow) GetTimestamps() []uint64 {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
 type KeyValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1394,7 +1774,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1786,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1799,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1446,7 +1826,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1838,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1851,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -1500,7 +1880,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1892,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1905,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -1559,7 +1939,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1951,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1964,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -1611,7 +1991,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +2003,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +2016,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -1665,7 +2045,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +2057,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +2070,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RestoreState) GetPhase() RestoreState_Phase {
@@ -1744,7 +2124,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +2136,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +2149,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupChunk) GetCells() []byte {
@@ -1805,7 +2185,7 @@ type BackupNotification struct {
 
 func (x *BackupNotification) Reset() {
 	*x = BackupNotification{}
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2197,7 @@ func (x *BackupNotification) String() string {
 func (*BackupNotification) ProtoMessage() {}
 
 func (x *BackupNotification) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2210,7 @@ func (x *BackupNotification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupNotification.ProtoReflect.Descriptor instead.
 func (*BackupNotification) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupNotification) GetObserver() string {
@@ -1864,7 +2244,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2256,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2269,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ImportCommand) GetBackupId() string {
@@ -1919,14 +2299,32 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x14.cutwater.MembershipR\n" +
 	"membership\x12&\n" +
-	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\xe2\x01\n" +
+	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\x8d\x02\n" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +
 	"\x06column\x18\x03 \x01(\fR\x06column\x12-\n" +
 	"\x12backfill_timestamp\x18\x04 \x01(\x04R\x11backfillTimestamp\x12!\n" +
 	"\fbackfill_row\x18\x05 \x01(\fR\vbackfillRow\x12'\n" +
-	"\x0fbackfill_column\x18\x06 \x01(\fR\x0ebackfillColumn\"\xe9\x03\n" +
+	"\x0fbackfill_column\x18\x06 \x01(\fR\x0ebackfillColumn\x12)\n" +
+	"\x10throttles_writes\x18\a \x01(\bR\x0fthrottlesWrites\"\xbd\x01\n" +
+	"\n" +
+	"SpillState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
+	"\vby_observer\x18\x02 \x03(\v2$.cutwater.SpillState.ByObserverEntryR\n" +
+	"byObserver\x1aN\n" +
+	"\x0fByObserverEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.cutwater.SpillR\x05value:\x028\x01\"\x9e\x01\n" +
+	"\x05Spill\x126\n" +
+	"\fcurrent_pass\x18\x01 \x01(\v2\x13.cutwater.SpillSpanR\vcurrentPass\x120\n" +
+	"\tnext_pass\x18\x02 \x01(\v2\x13.cutwater.SpillSpanR\bnextPass\x12+\n" +
+	"\x11discarded_version\x18\x03 \x01(\x04R\x10discardedVersion\"\x83\x01\n" +
+	"\tSpillSpan\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
+	"\x10oldest_timestamp\x18\x03 \x01(\x04R\x0foldestTimestamp\x12#\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\x97\x04\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -1939,7 +2337,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\rmax_timestamp\x18\a \x01(\x04R\fmaxTimestamp\x12+\n" +
 	"\x05merge\x18\b \x01(\v2\x15.cutwater.MergeIntentR\x05merge\x12-\n" +
 	"\x06freeze\x18\t \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\x125\n" +
-	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x120\n" +
+	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x12,\n" +
+	"\x06spills\x18\x1e \x01(\v2\x14.cutwater.SpillStateR\x06spills\x120\n" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\"\x91\x01\n" +
 	"\n" +
 	"Checkpoint\x12*\n" +
@@ -1973,7 +2372,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x04R\x05bound\x12\x12\n" +
-	"\x04rows\x18\x04 \x01(\fR\x04rows\"\x96\x05\n" +
+	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xc6\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +
@@ -1987,7 +2386,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0fremove_observer\x18\f \x01(\v2\x1f.cutwater.RemoveObserverCommandH\x00R\x0eremoveObserver\x127\n" +
 	"\bbackfill\x18\r \x01(\v2\x19.cutwater.BackfillCommandH\x00R\bbackfill\x122\n" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
-	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06importB\b\n" +
+	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12.\n" +
+	"\x05spill\x18\x1e \x01(\v2\x16.cutwater.SpillCommandH\x00R\x05spillB\b\n" +
 	"\x06effect\"o\n" +
 	"\vLockCommand\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
@@ -2009,7 +2409,22 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0fBackfillCommand\x120\n" +
 	"\x06column\x18\x01 \x01(\v2\x18.cutwater.ObservedColumnR\x06column\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x19\n" +
-	"\bnext_row\x18\x03 \x01(\fR\anextRow\"2\n" +
+	"\bnext_row\x18\x03 \x01(\fR\anextRow\"\xb7\x01\n" +
+	"\fSpillCommand\x12\x1a\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\x12)\n" +
+	"\x10previous_version\x18\x02 \x01(\x04R\x0fpreviousVersion\x12(\n" +
+	"\x04rows\x18\x03 \x03(\v2\x14.cutwater.SpilledRowR\x04rows\x12\x1b\n" +
+	"\tis_reload\x18\x04 \x01(\bR\bisReload\x12\x19\n" +
+	"\bnext_row\x18\x05 \x01(\fR\anextRow\"\xae\x01\n" +
+	"\n" +
+	"SpilledRow\x12\x10\n" +
+	"\x03row\x18\x01 \x01(\fR\x03row\x12)\n" +
+	"\x10oldest_timestamp\x18\x02 \x01(\x04R\x0foldestTimestamp\x12)\n" +
+	"\x10newest_timestamp\x18\x03 \x01(\x04R\x0fnewestTimestamp\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1e\n" +
+	"\n" +
+	"timestamps\x18\x05 \x03(\x04R\n" +
+	"timestamps\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"G\n" +
@@ -2073,75 +2488,88 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
 	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
 	(*ShardDescriptor)(nil),       // 2: cutwater.ShardDescriptor
 	(*ObservedColumn)(nil),        // 3: cutwater.ObservedColumn
-	(*ShardState)(nil),            // 4: cutwater.ShardState
-	(*Checkpoint)(nil),            // 5: cutwater.Checkpoint
-	(*RunList)(nil),               // 6: cutwater.RunList
-	(*Run)(nil),                   // 7: cutwater.Run
-	(*Tombstone)(nil),             // 8: cutwater.Tombstone
-	(*MergeIntent)(nil),           // 9: cutwater.MergeIntent
-	(*LockRecord)(nil),            // 10: cutwater.LockRecord
-	(*Command)(nil),               // 11: cutwater.Command
-	(*LockCommand)(nil),           // 12: cutwater.LockCommand
-	(*ReleaseCommand)(nil),        // 13: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil),    // 14: cutwater.MaintenanceCommand
-	(*RemoveObserverCommand)(nil), // 15: cutwater.RemoveObserverCommand
-	(*BackfillCommand)(nil),       // 16: cutwater.BackfillCommand
-	(*KeyValue)(nil),              // 17: cutwater.KeyValue
-	(*SafePointCommand)(nil),      // 18: cutwater.SafePointCommand
-	(*SplitCommand)(nil),          // 19: cutwater.SplitCommand
-	(*MergeCommand)(nil),          // 20: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 21: cutwater.ChecksumCommand
-	(*RestoreState)(nil),          // 22: cutwater.RestoreState
-	(*BackupChunk)(nil),           // 23: cutwater.BackupChunk
-	(*BackupNotification)(nil),    // 24: cutwater.BackupNotification
-	(*ImportCommand)(nil),         // 25: cutwater.ImportCommand
-	(*Membership)(nil),            // 26: cutwater.Membership
+	(*SpillState)(nil),            // 4: cutwater.SpillState
+	(*Spill)(nil),                 // 5: cutwater.Spill
+	(*SpillSpan)(nil),             // 6: cutwater.SpillSpan
+	(*ShardState)(nil),            // 7: cutwater.ShardState
+	(*Checkpoint)(nil),            // 8: cutwater.Checkpoint
+	(*RunList)(nil),               // 9: cutwater.RunList
+	(*Run)(nil),                   // 10: cutwater.Run
+	(*Tombstone)(nil),             // 11: cutwater.Tombstone
+	(*MergeIntent)(nil),           // 12: cutwater.MergeIntent
+	(*LockRecord)(nil),            // 13: cutwater.LockRecord
+	(*Command)(nil),               // 14: cutwater.Command
+	(*LockCommand)(nil),           // 15: cutwater.LockCommand
+	(*ReleaseCommand)(nil),        // 16: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 17: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 18: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 19: cutwater.BackfillCommand
+	(*SpillCommand)(nil),          // 20: cutwater.SpillCommand
+	(*SpilledRow)(nil),            // 21: cutwater.SpilledRow
+	(*KeyValue)(nil),              // 22: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 23: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 24: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 25: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 26: cutwater.ChecksumCommand
+	(*RestoreState)(nil),          // 27: cutwater.RestoreState
+	(*BackupChunk)(nil),           // 28: cutwater.BackupChunk
+	(*BackupNotification)(nil),    // 29: cutwater.BackupNotification
+	(*ImportCommand)(nil),         // 30: cutwater.ImportCommand
+	nil,                           // 31: cutwater.SpillState.ByObserverEntry
+	(*Membership)(nil),            // 32: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	26, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	2,  // 1: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
-	3,  // 2: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
-	9,  // 3: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
-	9,  // 4: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
-	22, // 5: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
-	4,  // 6: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
-	10, // 7: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
-	7,  // 8: cutwater.RunList.runs:type_name -> cutwater.Run
-	26, // 9: cutwater.Tombstone.removal:type_name -> cutwater.Membership
-	2,  // 10: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
-	2,  // 11: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	12, // 12: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	14, // 13: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	3,  // 14: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	18, // 15: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	19, // 16: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	20, // 17: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	21, // 18: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	15, // 19: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	16, // 20: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	22, // 21: cutwater.Command.restore:type_name -> cutwater.RestoreState
-	25, // 22: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	10, // 23: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	13, // 24: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	17, // 25: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	3,  // 26: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	0,  // 27: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	9,  // 28: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 29: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 30: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	24, // 31: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	23, // 32: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	32, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	31, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
+	6,  // 2: cutwater.Spill.current_pass:type_name -> cutwater.SpillSpan
+	6,  // 3: cutwater.Spill.next_pass:type_name -> cutwater.SpillSpan
+	2,  // 4: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
+	3,  // 5: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
+	12, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
+	12, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
+	4,  // 8: cutwater.ShardState.spills:type_name -> cutwater.SpillState
+	27, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
+	7,  // 10: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
+	13, // 11: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
+	10, // 12: cutwater.RunList.runs:type_name -> cutwater.Run
+	32, // 13: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	2,  // 14: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
+	2,  // 15: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
+	15, // 16: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	17, // 17: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	3,  // 18: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	23, // 19: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	24, // 20: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	25, // 21: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	26, // 22: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	18, // 23: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	19, // 24: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	27, // 25: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	30, // 26: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	20, // 27: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	13, // 28: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	16, // 29: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	22, // 30: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	3,  // 31: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	21, // 32: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 33: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	12, // 34: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 35: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 36: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	29, // 37: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	28, // 38: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 39: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -2150,7 +2578,7 @@ func file_cutwater_shard_proto_init() {
 		return
 	}
 	file_cutwater_raft_proto_init()
-	file_cutwater_shard_proto_msgTypes[9].OneofWrappers = []any{
+	file_cutwater_shard_proto_msgTypes[12].OneofWrappers = []any{
 		(*Command_Locking)(nil),
 		(*Command_Maintenance)(nil),
 		(*Command_Observe)(nil),
@@ -2162,6 +2590,7 @@ func file_cutwater_shard_proto_init() {
 		(*Command_Backfill)(nil),
 		(*Command_Restore)(nil),
 		(*Command_Import)(nil),
+		(*Command_Spill)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2169,7 +2598,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

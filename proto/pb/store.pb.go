@@ -2511,6 +2511,8 @@ type ProgressResponse struct {
 	QuarantinedCount uint64 `protobuf:"varint,15,opt,name=quarantined_count,json=quarantinedCount,proto3" json:"quarantined_count,omitempty"`
 	// Rows that existed at registration are unprocessed. processed_timestamp is zero.
 	IsBackfilling bool `protobuf:"varint,13,opt,name=is_backfilling,json=isBackfilling,proto3" json:"is_backfilling,omitempty"`
+	// There are notifications on disk, which the counts omit.
+	IsSpilled     bool `protobuf:"varint,30,opt,name=is_spilled,json=isSpilled,proto3" json:"is_spilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2604,6 +2606,13 @@ func (x *ProgressResponse) GetQuarantinedCount() uint64 {
 func (x *ProgressResponse) GetIsBackfilling() bool {
 	if x != nil {
 		return x.IsBackfilling
+	}
+	return false
+}
+
+func (x *ProgressResponse) GetIsSpilled() bool {
+	if x != nil {
+		return x.IsSpilled
 	}
 	return false
 }
@@ -3599,7 +3608,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x15first_start_timestamp\x18\x02 \x01(\x04R\x13firstStartTimestamp\x121\n" +
 	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\"-\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
-	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xa6\x03\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xc5\x03\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +
@@ -3609,7 +3618,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x1cprocessed_except_quarantined\x18\f \x01(\x04R\x1aprocessedExceptQuarantined\x12#\n" +
 	"\rblocked_count\x18\x0e \x01(\x04R\fblockedCount\x12+\n" +
 	"\x11quarantined_count\x18\x0f \x01(\x04R\x10quarantinedCount\x12%\n" +
-	"\x0eis_backfilling\x18\r \x01(\bR\risBackfilling\"\xed\x01\n" +
+	"\x0eis_backfilling\x18\r \x01(\bR\risBackfilling\x12\x1d\n" +
+	"\n" +
+	"is_spilled\x18\x1e \x01(\bR\tisSpilled\"\xed\x01\n" +
 	"\x0eInspectRequest\x12:\n" +
 	"\asubject\x18\x01 \x01(\x0e2 .cutwater.InspectRequest.SubjectR\asubject\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +

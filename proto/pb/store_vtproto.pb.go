@@ -954,6 +954,7 @@ func (m *ProgressResponse) CloneVT() *ProgressResponse {
 	r.BlockedCount = m.BlockedCount
 	r.QuarantinedCount = m.QuarantinedCount
 	r.IsBackfilling = m.IsBackfilling
+	r.IsSpilled = m.IsSpilled
 	if rhs := m.BlockedRows; rhs != nil {
 		tmpContainer := make([]*BlockedRow, len(rhs))
 		for k, v := range rhs {
@@ -2931,6 +2932,9 @@ func (this *ProgressResponse) EqualVT(that *ProgressResponse) bool {
 		return false
 	}
 	if this.QuarantinedCount != that.QuarantinedCount {
+		return false
+	}
+	if this.IsSpilled != that.IsSpilled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5523,6 +5527,18 @@ func (m *ProgressResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSpilled {
+		i--
+		if m.IsSpilled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.QuarantinedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantinedCount))
 		i--
@@ -7294,6 +7310,9 @@ func (m *ProgressResponse) SizeVT() (n int) {
 	}
 	if m.QuarantinedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuarantinedCount))
+	}
+	if m.IsSpilled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12845,6 +12864,26 @@ func (m *ProgressResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpilled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpilled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19806,6 +19845,26 @@ func (m *ProgressResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpilled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpilled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

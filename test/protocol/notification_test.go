@@ -269,12 +269,18 @@ func TestChangeIsSkippedAfterLostResult(t *testing.T) {
 	require.EqualValues(t, 1, f.getSum("runs:m"))
 }
 
+func newThrottlingCounter() observer.Observer {
+	counter := newRunCounter()
+	counter.ThrottlesWrites = true
+	return counter
+}
+
 // A backlog without a limit would exhaust the leader's memory.
 func TestBackpressureCountsBacklogAndIgnoresBlockedRows(t *testing.T) {
 	t.Parallel()
 	const maxBacklog = 4
 	f := startFixture(t, clustertest.Options{MaxBacklog: maxBacklog})
-	f.subscribe()
+	require.NoError(t, observer.Register(f.ctx, f.client, newThrottlingCounter()))
 	rowCount, isBlocked := 0, map[string]bool{}
 	fillBacklog := func() {
 		for range maxBacklog {
@@ -310,7 +316,7 @@ func TestBackpressureCountsBacklogAndIgnoresBlockedRows(t *testing.T) {
 func TestBlockedRowsAreBounded(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, clustertest.Options{MaxBacklog: 1})
-	failing := newRunCounter()
+	failing := newThrottlingCounter()
 	failing.Observe = func(context.Context, client.ReadWriter, []string) error { return errors.New("row is malformed") }
 	f.startWorker(f.client, failing)
 	var err error

@@ -119,7 +119,9 @@ func TestBackfillLeavesRoomForWrites(t *testing.T) {
 	f := startFixture(t, clustertest.Options{MaxBacklog: 40})
 	f.setNumberedRows("t:a", 100)
 	f.waitForAllStable()
-	require.NoError(t, observer.Register(f.ctx, f.client, newBackfilledCounter()))
+	counter := newThrottlingCounter()
+	counter.Backfill = true
+	require.NoError(t, observer.Register(f.ctx, f.client, counter))
 	f.waitForBackfillRow("t:a")
 	for index := range 10 {
 		f.setCells("x", fmt.Sprint("t:b", index))
@@ -256,7 +258,7 @@ func TestWaitNamesQuarantinedRowOfBackfill(t *testing.T) {
 func TestUnregisterEndsBackpressureAndKeepsOtherObservers(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, clustertest.Options{StoreCount: 3, MaxBacklog: 5})
-	abandoned := observer.Observer{Name: "abandoned", Table: "t", Column: column}
+	abandoned := observer.Observer{Name: "abandoned", Table: "t", Column: column, ThrottlesWrites: true}
 	require.NoError(t, observer.Register(f.ctx, f.client, abandoned))
 	f.setNumberedRows("t:m", 4)
 	f.waitForAllStable()

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"sync"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// startBackfill continues each backfill whose queue has room. The caller holds the mutex.
+func (l *leader) startBackfill() {
+	if steps := l.notifications.PlanBackfills(); len(steps) > 0 && !l.store.isCompactionLagging.Load() {
+		l.recordRequest()
+		l.startJob(&l.isBackfilling, func() {
+			for _, step := range steps {
+				l.backfillRows(step.Column, step.MaxRowCount)
+			}
+		})
+	}
+}
+
+// backfillRows notifies the next rows that have the observed cell. A lock that was
+// released before the column was registered is in the engine, and any other notifies
+// by itself. After a failure, the next maintenance round starts at the same row.
+func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
+	command := &pb.BackfillCommand{Column: column}
+	if start, end := notification.GetBackfillSpan(l.shard, column.TablePrefix, column.BackfillRow); bytes.Compare(start, end) < 0 {
+		var cells []*pb.Cell
+		scannedColumn := column.Column
+		if len(column.BackfillColumn) > 0 {
+			if !l.isStableAboveRegistration(column) {
+				return
+			}
+			scannedColumn = column.BackfillColumn
+		}
+		err := l.readEngine(start, end, 0, func(reader *mvcc.Reader) {
+			// A scan of one column never stops inside a row.
+			var resume mvcc.Position
+			cells, resume = reader.Scan(mvcc.ScanOptions{
+				Family: mvcc.FamilyCell, Column: scannedColumn, Timestamp: math.MaxUint64, MaxCells: maxRowCount, MaxBytes: maxResponseBytes,
+			})
+			command.NextRow = resume.Row
+		})
+		if err != nil {
+			return
+		}
+		for _, cell := range cells {
+			command.Rows = append(command.Rows, cell.Row)
+		}
+	}
+	_ = l.propose(&pb.Command{Effect: &pb.Command_Backfill{Backfill: command}}, nil)
+}
+
+// registrationID tells an observer from an earlier one of the same name.
+type registrationID struct {
+	observer          string
+	backfillTimestamp uint64
+}
+
+// registrationCache has, for each registration, a timestamp that was allocated after
+// every shard of its table had it. The leaders of a store share it.
+type registrationCache struct {
+	mutex      sync.Mutex
+	timestamps map[registrationID]uint64
+}
+
+// isStableAboveRegistration reports whether the engine has every commit that may have
+// notified nobody. A cell in BackfillColumn does not notify by itself, and its transaction's
+// notification can be in another shard, which is registered and unlocked at other times.
+func (l *leader) isStableAboveRegistration(column *pb.ObservedColumn) bool {
+	timestamp, err := l.store.getRegistrationTimestamp(l.ctx, column)
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
+	return err == nil && l.stableTimestamp >= timestamp
+}
+
+// getRegistrationTimestamp fails while a shard of the table lacks column.
+func (s *store) getRegistrationTimestamp(ctx context.Context, column *pb.ObservedColumn) (uint64, error) {
+	cache, id := &s.registrations, registrationID{column.Observer, column.BackfillTimestamp}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if timestamp, exists := cache.timestamps[id]; exists {
+		return timestamp, nil
+	}
+	request := &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{Observer: column.Observer}}}
+	if err := s.router.CallSpan(ctx, column.TablePrefix, notification.GetTableEnd(column.TablePrefix), request, nil); err != nil {
+		return 0, err
+	}
+	timestamp, err := s.router.AllocateTimestamp(ctx)
+	if err == nil {
+		cache.timestamps[id] = timestamp
+	}
+	return timestamp, err
+}
+
+func (a *applier) applyBackfill(command *pb.BackfillCommand) {
+	columns, added := notification.ApplyBackfill(a.state.ObservedColumns, a.writer, command)
+	a.setObservedColumns(columns)
+	a.updateLeader(func(l *leader) {
+		l.addNotifications(added)
+		l.store.events.recordForObserver(pb.EventNotifiedChanges, command.Column.Observer, len(added))
+	})
+}

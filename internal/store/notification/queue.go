@@ -1,0 +1,157 @@
+package notification
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// blockedBacklogFactor bounds the blocked rows, which the backlog limit otherwise
+// ignores, to this multiple of that limit.
+const blockedBacklogFactor = 10
+
+// queue orders a shard's notified rows for one observer.
+type queue struct {
+	rows map[string]*notifiedRow
+	// notificationCount counts the timestamps of all rows.
+	notificationCount int
+	// ready and due may still have rows that have left rows.
+	ready   []*notifiedRow
+	blocked map[*notifiedRow]struct{}
+	claimed map[*Claim][]*notifiedRow
+	// due has blocked rows to retry. They get claims of their own, one at a time,
+	// so that they do not hold up other rows.
+	due        []*notifiedRow
+	retryClaim *Claim
+	wakeUp     func()
+}
+
+func newQueue(wakeUp func()) *queue {
+	return &queue{rows: map[string]*notifiedRow{}, blocked: map[*notifiedRow]struct{}{}, claimed: map[*Claim][]*notifiedRow{}, wakeUp: wakeUp}
+}
+
+// findRow returns nil if q is nil or lacks the row.
+func (q *queue) findRow(key []byte) *notifiedRow {
+	if q == nil {
+		return nil
+	}
+	return q.rows[string(key)]
+}
+
+// listRows yields the rows in [start, end), in no order. q may be nil.
+func (q *queue) listRows(start, end []byte) iter.Seq[*notifiedRow] {
+	return func(yield func(*notifiedRow) bool) {
+		if q == nil {
+			return
+		}
+		for key, row := range q.rows {
+			if key >= string(start) && key < string(end) && !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+func (q *queue) add(notification mvcc.Notification, now time.Time) {
+	row := q.findRow(notification.Row)
+	if row == nil {
+		row = &notifiedRow{key: string(notification.Row)}
+		q.rows[row.key] = row
+		q.enqueue(row, now)
+	}
+	row.timestamps = append(row.timestamps, notification.Timestamp)
+	q.notificationCount++
+	if row.blockage != nil && row.blockage.failureCount > 0 {
+		// The observer may succeed on the new version.
+		*row.blockage = blockage{cause: row.blockage.cause}
+	}
+}
+
+func (q *queue) enqueue(row *notifiedRow, now time.Time) {
+	row.queuedAt = now
+	q.ready = append(q.ready, row)
+	q.wakeUp()
+}
+
+// remove drops notifications of row, and the row with its last one.
+func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
+	if !slices.IsSorted(timestamps) {
+		timestamps = slices.Sorted(slices.Values(timestamps))
+	}
+	q.notificationCount -= len(row.timestamps)
+	row.timestamps = slices.DeleteFunc(row.timestamps, func(timestamp uint64) bool {
+		_, isRemoved := slices.BinarySearch(timestamps, timestamp)
+		return isRemoved
+	})
+	if q.notificationCount += len(row.timestamps); len(row.timestamps) == 0 {
+		delete(q.rows, row.key)
+		delete(q.blocked, row)
+		row.claim = nil
+	}
+}
+
+// take adds rows from the front of list to c until it is full, and returns the rest.
+func (q *queue) take(list []*notifiedRow, c *Claim) []*notifiedRow {
+	count := 0
+	for ; count < len(list) && len(c.rows) < c.maxRowCount && c.byteCount < maxClaimBytes; count++ {
+		if row := list[count]; len(row.timestamps) > 0 {
+			q.assign(row, c)
+			row.isClaimComplete, c.byteCount = true, c.byteCount+len(row.key)+maxRowResultBytes
+			c.rows = append(c.rows, &pb.NotifiedRow{Row: []byte(row.key), Timestamp: slices.Max(row.timestamps)})
+		}
+	}
+	clear(list[:count])
+	return list[count:]
+}
+
+func (q *queue) assign(row *notifiedRow, c *Claim) {
+	row.claim, q.claimed[c] = c, append(q.claimed[c], row)
+}
+
+// release takes back a claimed row that still has notifications.
+func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time) {
+	row.claim = nil
+	if result.Cause == "" {
+		delete(q.blocked, row)
+		row.blockage = nil
+		q.enqueue(row, now)
+		return
+	}
+	row.blockage, q.blocked[row] = cmp.Or(row.blockage, &blockage{}), struct{}{}
+	row.blockage.recordFailure(result, now)
+}
+
+func (q *queue) expire(now time.Time) {
+	for c, rows := range q.claimed {
+		rows = slices.DeleteFunc(rows, func(row *notifiedRow) bool { return row.claim != c })
+		q.claimed[c] = rows
+		if len(rows) > 0 && !c.isExpired(now) {
+			continue
+		}
+		for _, row := range rows {
+			row.claim = nil
+			if row.blockage == nil {
+				q.enqueue(row, row.queuedAt)
+			}
+		}
+		delete(q.claimed, c)
+	}
+	if _, isRetrying := q.claimed[q.retryClaim]; isRetrying {
+		return
+	}
+	q.retryClaim = nil
+	if len(q.due) == 0 {
+		for row := range q.blocked {
+			if row.claim == nil && !now.Before(row.blockage.retryAt) {
+				q.due = append(q.due, row)
+			}
+		}
+	}
+	if len(q.due) > 0 {
+		q.wakeUp()
+	}
+}

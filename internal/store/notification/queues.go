@@ -1,0 +1,136 @@
+// Package notification decides which notified rows a worker gets, and how far each
+// observer has come. It has no I/O, goroutine or clock.
+//
+// A notification is replicated state, in one of three forms:
+//
+//	in memory    in an mvcc.Writer, and mirrored by the leader's Queues
+//	spilled      in the shard's runs, within the spans of a pb.Spill
+//	backfilled   implied by an existing cell at or after a pb.ObservedColumn's cursor
+//
+// Only the first form can be claimed. The leader converts the others to it at the pace
+// of the workers, and each holds the watermark back. Claims, retry delays and quarantine
+// are soft state of one leader.
+package notification
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// maxReportedBlocked bounds the blocked rows that one shard's progress names.
+const maxReportedBlocked = 20
+
+// Queues is a leader's view of one shard's notifications: a queue for each observer, and
+// the registrations and spills as of the same log index. It is not safe for concurrent use.
+type Queues struct {
+	// Columns and Spills are those of the shard's state. They are replaced, not modified.
+	Columns []*pb.ObservedColumn
+	Spills  *pb.SpillState
+
+	maxBacklog int
+	getWakeup  func(observer string) func()
+	byObserver map[string]*queue
+}
+
+// NewQueues returns empty queues for a shard with state. getWakeup returns the function to
+// call whenever an observer has a row to claim, which must not block.
+func NewQueues(state *pb.ShardState, maxBacklog int, getWakeup func(observer string) func()) *Queues {
+	return &Queues{Columns: state.ObservedColumns, Spills: state.Spills, maxBacklog: maxBacklog, getWakeup: getWakeup, byObserver: map[string]*queue{}}
+}
+
+// Add mirrors notifications that the shard has stored in memory.
+func (s *Queues) Add(notifications []mvcc.Notification, now time.Time) {
+	for _, notification := range notifications {
+		q := s.byObserver[notification.Observer]
+		if q == nil {
+			q = newQueue(s.getWakeup(notification.Observer))
+			s.byObserver[notification.Observer] = q
+		}
+		q.add(notification, now)
+	}
+}
+
+// RemoveObserver drops the queue of observer.
+func (s *Queues) RemoveObserver(observer string) { delete(s.byObserver, observer) }
+
+// IsFull reports whether the backlog of observer is at its limit.
+func (s *Queues) IsFull(observer string) bool {
+	q := s.byObserver[observer]
+	return q != nil && (len(q.rows)-len(q.blocked) >= s.maxBacklog || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog)
+}
+
+// Expire takes back the rows of expired claims, and offers the blocked rows that are due.
+func (s *Queues) Expire(now time.Time) {
+	for _, q := range s.byObserver {
+		q.expire(now)
+	}
+}
+
+// ListProcessed returns, for each result of request, the timestamps of the notifications
+// that it clears. fence is the shard's garbage collection fence.
+func (s *Queues) ListProcessed(request *pb.FinishClaimRequest, fence uint64) [][]uint64 {
+	processed := make([][]uint64, len(request.Rows))
+	for index, result := range request.Rows {
+		if row := s.byObserver[request.Observer].findRow(result.Row); row != nil {
+			processed[index] = row.listProcessed(request.ClaimId, result.Timestamp, fence)
+		}
+	}
+	return processed
+}
+
+// Finish records the results of request, once the shard has deleted the notifications
+// that ListProcessed returned for it.
+func (s *Queues) Finish(request *pb.FinishClaimRequest, processed [][]uint64, now time.Time) {
+	q := s.byObserver[request.Observer]
+	for index, result := range request.Rows {
+		if row := q.findRow(result.Row); row != nil {
+			q.remove(row, processed[index])
+			if row.isHeldBy(request.ClaimId) {
+				q.release(row, result, now)
+			}
+		}
+	}
+}
+
+// GetProgress covers the notifications of column, which may be nil, in the rows
+// [start, end): a client that has not learned of a merge asks once for each former shard.
+// Every commit at or below stableTimestamp must have been added.
+func (s *Queues) GetProgress(column *pb.ObservedColumn, start, end []byte, stableTimestamp uint64) *pb.ProgressResponse {
+	response := &pb.ProgressResponse{StableTimestamp: stableTimestamp, ProcessedTimestamp: stableTimestamp}
+	if oldest := getOldestSpilled(s.Spills, column.GetObserver()); oldest != noTimestamp {
+		response.ProcessedTimestamp, response.IsSpilled = min(stableTimestamp, oldest-1), true
+	}
+	response.ProcessedExceptQuarantined = response.ProcessedTimestamp
+	for row := range s.byObserver[column.GetObserver()].listRows(start, end) {
+		row.addToProgress(response)
+	}
+	slices.SortFunc(response.BlockedRows, func(first, second *pb.BlockedRow) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
+	response.BlockedRows = response.BlockedRows[:min(len(response.BlockedRows), maxReportedBlocked)]
+	// A backfill's notifications stand for changes of any age.
+	isListing, backfillTimestamp := len(column.GetBackfillRow()) > 0, column.GetBackfillTimestamp()
+	if isListing || response.ProcessedTimestamp < backfillTimestamp {
+		response.ProcessedTimestamp, response.IsBackfilling = 0, true
+	}
+	if isListing || response.ProcessedExceptQuarantined < backfillTimestamp {
+		response.ProcessedExceptQuarantined = 0
+	}
+	return response
+}
+
+// Inspect lists the notifications in memory of the rows [start, end), in no order.
+func (s *Queues) Inspect(start, end []byte) (entries []*pb.InspectedEntry) {
+	for observer, q := range s.byObserver {
+		column := FindColumn(s.Columns, observer).GetColumn()
+		for row := range q.listRows(start, end) {
+			state, cause := row.describeState()
+			for _, timestamp := range row.timestamps {
+				entries = append(entries, &pb.InspectedEntry{Row: []byte(row.key), Column: column, Timestamp: timestamp, Observer: observer, State: state, Cause: cause})
+			}
+		}
+	}
+	return entries
+}

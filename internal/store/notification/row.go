@@ -1,0 +1,99 @@
+package notification
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// quarantineFailureCount is the number of failures that quarantines a row.
+	quarantineFailureCount = 3
+	// The delay before a retry doubles from minRetryDelay. It stays short for a row that
+	// only waits for the cluster, so that the row follows soon after a failover.
+	minRetryDelay        = 100 * time.Millisecond
+	maxWaitingRetryDelay = 2 * time.Second
+	maxQuarantineDelay   = 30 * time.Second
+)
+
+// notifiedRow mirrors the notifications in memory of one row for one observer.
+type notifiedRow struct {
+	key        string
+	timestamps []uint64
+	// claim is nil unless a worker holds the row. Otherwise the row is in the
+	// queue's ready list, or blocked.
+	claim *Claim
+	// isClaimComplete is set if claim was granted by this queue after the row's last reload.
+	isClaimComplete bool
+	queuedAt        time.Time
+	blockage        *blockage
+}
+
+// blockage is why a row's last run failed.
+type blockage struct {
+	cause string
+	// failureCount counts only the failures that the row itself caused.
+	attemptCount, failureCount int
+	retryAt                    time.Time
+}
+
+func (b *blockage) recordFailure(result *pb.NotifiedRow, now time.Time) {
+	maxDelay := maxWaitingRetryDelay
+	if !result.IsWaiting {
+		b.failureCount, maxDelay = b.failureCount+1, maxQuarantineDelay
+	}
+	b.cause, b.retryAt = strings.Clone(result.Cause), now.Add(min(minRetryDelay<<min(b.attemptCount, 16), maxDelay))
+	b.attemptCount++
+}
+
+func (r *notifiedRow) isQuarantined() bool {
+	return r.blockage != nil && r.blockage.failureCount >= quarantineFailureCount
+}
+
+func (r *notifiedRow) isHeldBy(claimID uint64) bool { return r.claim != nil && r.claim.id == claimID }
+
+// listProcessed returns the timestamps that a result under claimID clears.
+func (r *notifiedRow) listProcessed(claimID, processedThrough, fence uint64) []uint64 {
+	// A run from before the shard was salvaged may have committed only on the lost stores.
+	// Under a claim of this leader, such a timestamp is that of an old ack.
+	if processedThrough < fence && !r.isHeldBy(claimID) {
+		return nil
+	}
+	// A spill and a backup keep only a row's oldest and newest notification. A run that started
+	// between the two must not clear the oldest, which holds the watermark below those omitted.
+	if isComplete := r.isHeldBy(claimID) && r.isClaimComplete; !isComplete && processedThrough < slices.Max(r.timestamps) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.timestamps), func(timestamp uint64) bool { return timestamp > processedThrough })
+}
+
+func (r *notifiedRow) addToProgress(response *pb.ProgressResponse) {
+	oldest, isQuarantined := slices.Min(r.timestamps), r.isQuarantined()
+	response.ProcessedTimestamp = min(response.ProcessedTimestamp, oldest-1)
+	if isQuarantined {
+		response.QuarantinedCount++
+	} else {
+		response.ProcessedExceptQuarantined = min(response.ProcessedExceptQuarantined, oldest-1)
+	}
+	if r.blockage == nil {
+		response.Backlog++
+		return
+	}
+	response.BlockedCount++
+	response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{Row: []byte(r.key), Cause: r.blockage.cause, Timestamp: oldest, IsQuarantined: isQuarantined})
+}
+
+func (r *notifiedRow) describeState() (state, cause string) {
+	switch {
+	case r.isQuarantined():
+		return "quarantined", r.blockage.cause
+	case r.blockage != nil:
+		return "blocked", r.blockage.cause
+	case r.claim != nil:
+		return "claimed", ""
+	default:
+		return "ready", ""
+	}
+}
