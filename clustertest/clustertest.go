@@ -1,5 +1,6 @@
 // Package clustertest runs a whole cluster inside a test process, on loopback
-// sockets and in-memory disks, for testing transactions and observers.
+// sockets and in-memory disks, for testing transactions and observers. With
+// Options.Network it uses no socket, and can run in the virtual time of testing/synctest.
 package clustertest
 
 import (
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/store"
@@ -39,6 +41,9 @@ type Options struct {
 	MaxBacklog                              int
 	Clock                                   func() time.Time
 
+	// Network, if not nil, replaces the loopback sockets. Each node is the host of its
+	// name, and clients are the host "client". A network serves one cluster.
+	Network *memnet.Network
 	// GetDisk returns the disk with which the node with a name starts. The default is empty.
 	GetDisk func(nodeName string) *vfs.MemFS
 	// GetServerOptions and GetDialOptions return the gRPC options of the node with
@@ -48,6 +53,8 @@ type Options struct {
 	// LogLevel is the least level that is written to the test's output. The
 	// default is warnings.
 	LogLevel slog.Leveler
+	// Logger, if not nil, replaces the test's output and LogLevel.
+	Logger *slog.Logger
 }
 
 // Cluster is a running cluster. It stops when its test ends.
@@ -60,6 +67,8 @@ type Cluster struct {
 	client  *client.Client
 	// formerCoordinators is set by RebuildCoordinators.
 	formerCoordinators []string
+	// nodeCount includes replaced nodes, and makes in-memory addresses unique.
+	nodeCount int
 }
 
 // Start returns a cluster that is serving.
@@ -69,6 +78,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	options.ReplicaCount = cmp.Or(options.ReplicaCount, min(options.StoreCount, 3))
 	if options.LogLevel == nil {
 		options.LogLevel = slog.LevelWarn
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: options.LogLevel}))
 	}
 	c := &Cluster{t: t, options: options}
 	t.Cleanup(c.stop)
@@ -136,10 +148,18 @@ func (c *Cluster) Coordinators() []string {
 	return addresses
 }
 
+// NewDialOptions returns dialOptions, after those that a connection to the cluster needs.
+func (c *Cluster) NewDialOptions(dialOptions ...grpc.DialOption) []grpc.DialOption {
+	if c.options.Network == nil {
+		return dialOptions
+	}
+	return append([]grpc.DialOption{grpc.WithContextDialer(c.options.Network.NewHost("client").Dial)}, dialOptions...)
+}
+
 // NewClient returns a client that is closed when the test ends.
 func (c *Cluster) NewClient(dialOptions ...grpc.DialOption) *client.Client {
 	c.t.Helper()
-	opened, err := client.Open(client.Config{Coordinators: c.Coordinators(), DialOptions: dialOptions})
+	opened, err := client.Open(client.Config{Coordinators: c.Coordinators(), DialOptions: c.NewDialOptions(dialOptions...)})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -148,7 +168,7 @@ func (c *Cluster) NewClient(dialOptions ...grpc.DialOption) *client.Client {
 }
 
 func (c *Cluster) newLogger(nodeName string) *slog.Logger {
-	return slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: c.options.LogLevel})).With("node", nodeName)
+	return c.options.Logger.With("node", nodeName)
 }
 
 func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error {

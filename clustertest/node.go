@@ -2,14 +2,21 @@ package clustertest
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
-	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/node"
 )
+
+var errKilled = errors.New("the node was killed")
 
 // Node is one coordinator or store. Its methods are for one goroutine at a time.
 type Node struct {
@@ -21,21 +28,32 @@ type Node struct {
 
 	cluster *Cluster
 	run     func(context.Context, node.Config) error
-	port    *reservedPort
+	// port is nil on an in-memory network, and host is nil on loopback.
+	port *reservedPort
+	host *memnet.Host
+	// isKilled makes the disk refuse writes until the node has stopped.
+	isKilled atomic.Bool
 	// cancel and result are nil while the node is stopped.
 	cancel context.CancelCauseFunc
 	result chan error
 }
 
 func (c *Cluster) newNode(name string, run func(context.Context, node.Config) error) *Node {
+	n := &Node{Name: name, Disk: vfs.NewCrashableMem(), cluster: c, run: run}
+	if c.options.GetDisk != nil {
+		n.Disk = c.options.GetDisk(name)
+	}
+	if c.options.Network != nil {
+		// An address without a port cannot reach a real socket by mistake.
+		c.nodeCount++
+		n.Address = fmt.Sprintf("%s.%d", name, c.nodeCount)
+		return n
+	}
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n := &Node{Name: name, Address: listener.Addr().String(), Disk: vfs.NewCrashableMem(), cluster: c, run: run, port: &reservedPort{Listener: listener}}
-	if c.options.GetDisk != nil {
-		n.Disk = c.options.GetDisk(name)
-	}
+	n.Address, n.port = listener.Addr().String(), &reservedPort{Listener: listener}
 	go n.port.forwardConnections()
 	return n
 }
@@ -44,11 +62,11 @@ func (c *Cluster) newNode(name string, run func(context.Context, node.Config) er
 func (n *Node) Start() {
 	options := n.cluster.options
 	config := node.Config{
-		Name: n.Name, DataDirectory: "/data", FS: n.Disk, Listener: n.port.newListener(), LogRetentionBytes: options.LogRetentionBytes,
-		Logger: n.cluster.newLogger(n.Name),
+		Name: n.Name, DataDirectory: "/data", Listener: n.newListener(), LogRetentionBytes: options.LogRetentionBytes,
+		FS: errorfs.Wrap(n.Disk, errorfs.InjectorFunc(n.refuseWriteIfKilled)), Logger: n.cluster.newLogger(n.Name),
 	}
 	if n.WrapDisk != nil {
-		config.FS = n.WrapDisk(n.Disk)
+		config.FS = n.WrapDisk(config.FS)
 	}
 	if options.GetServerOptions != nil {
 		config.ServerOptions = options.GetServerOptions(n.Name)
@@ -56,10 +74,32 @@ func (n *Node) Start() {
 	if options.GetDialOptions != nil {
 		config.DialOptions = options.GetDialOptions(n.Name)
 	}
+	if n.host != nil {
+		config.DialOptions = append([]grpc.DialOption{grpc.WithContextDialer(n.host.Dial)}, config.DialOptions...)
+	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	result := make(chan error, 1)
 	n.cancel, n.result = cancel, result
 	go func() { result <- n.run(ctx, config) }()
+}
+
+func (n *Node) newListener() net.Listener {
+	if n.port != nil {
+		return n.port.newListener()
+	}
+	n.host = n.cluster.options.Network.NewHost(n.Name)
+	listener, err := n.host.Listen(n.Address)
+	if err != nil {
+		n.cluster.t.Fatal(err)
+	}
+	return listener
+}
+
+func (n *Node) refuseWriteIfKilled(operation errorfs.Op) error {
+	if n.isKilled.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		return errKilled
+	}
+	return nil
 }
 
 // Stop ends the node at once, if it is running. The test fails if the node had failed.
@@ -68,12 +108,27 @@ func (n *Node) Stop() { n.stop(node.ErrAborted) }
 // Shutdown is Stop after a handover of leadership, as on SIGTERM.
 func (n *Node) Shutdown() { n.stop(nil) }
 
+// Kill is Stop as on SIGKILL: from this moment the node writes and syncs nothing, and on
+// an in-memory network it sends nothing. Its unsynced writes stay unsynced.
+func (n *Node) Kill() {
+	n.closeHost()
+	n.isKilled.Store(true)
+	defer n.isKilled.Store(false)
+	n.Stop()
+}
+
+func (n *Node) closeHost() {
+	if n.host != nil {
+		n.host.Close()
+	}
+}
+
 func (n *Node) stop(cause error) {
 	if n.cancel == nil {
 		return
 	}
 	n.cancel(cause)
-	if err := n.WaitForExit(); err != nil {
+	if err := n.WaitForExit(); err != nil && !errors.Is(err, errKilled) {
 		n.cluster.t.Errorf("%s failed: %v", n.Name, err)
 	}
 }
@@ -87,13 +142,14 @@ func (n *Node) WaitForExit() error {
 	err := <-n.result
 	n.cancel(node.ErrAborted)
 	n.cancel, n.result = nil, nil
+	n.closeHost()
 	return err
 }
 
-// CutPower stops the node, and leaves on its disk what was synced and a part,
+// CutPower kills the node, and leaves on its disk what was synced and a part,
 // chosen by random, of what was not.
 func (n *Node) CutPower(random *rand.Rand) {
-	n.Stop()
+	n.Kill()
 	n.Disk = n.Disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: random})
 }
 
@@ -103,67 +159,7 @@ func (n *Node) CopyDisk() *vfs.MemFS { return n.Disk.CrashClone(vfs.CrashCloneCf
 
 func (n *Node) close() {
 	n.Stop()
-	_ = n.port.Close()
-}
-
-// reservedPort keeps a node's address while the node is stopped, so that no other
-// test can take it. It closes the connections that arrive meanwhile.
-type reservedPort struct {
-	net.Listener
-	mutex   sync.Mutex
-	current *portListener
-}
-
-func (p *reservedPort) forwardConnections() {
-	for {
-		connection, err := p.Accept()
-		if err != nil {
-			return
-		}
-		p.mutex.Lock()
-		listener := p.current
-		p.mutex.Unlock()
-		if listener == nil {
-			_ = connection.Close()
-			continue
-		}
-		select {
-		case listener.connections <- connection:
-		case <-listener.ctx.Done():
-			_ = connection.Close()
-		}
+	if n.port != nil {
+		_ = n.port.Close()
 	}
 }
-
-func (p *reservedPort) newListener() net.Listener {
-	listener := &portListener{address: p.Addr(), connections: make(chan net.Conn)}
-	listener.ctx, listener.cancel = context.WithCancel(context.Background())
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.current = listener
-	return listener
-}
-
-// portListener is the listener of one run of a node.
-type portListener struct {
-	address     net.Addr
-	connections chan net.Conn
-	ctx         context.Context
-	cancel      context.CancelFunc
-}
-
-func (l *portListener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-l.connections:
-		return connection, nil
-	case <-l.ctx.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *portListener) Close() error {
-	l.cancel()
-	return nil
-}
-
-func (l *portListener) Addr() net.Addr { return l.address }

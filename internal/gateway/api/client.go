@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -32,6 +33,7 @@ type Client struct {
 	endpoint   string
 	token      string
 	httpClient *http.Client
+	transport  *http.Transport
 }
 
 // Credentials are what a Client needs for a gateway that has TLS.
@@ -73,7 +75,12 @@ func NewClientWithCredentials(endpoint string, credentials Credentials) (*Client
 	// A redirect could take the token to a URL in clear text.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	httpClient := &http.Client{Transport: transfer.NewTransport(transport), CheckRedirect: refuseRedirect}
-	return &Client{endpoint: strings.TrimRight(endpoint, "/"), token: credentials.Token, httpClient: httpClient}, nil
+	return &Client{endpoint: strings.TrimRight(endpoint, "/"), token: credentials.Token, httpClient: httpClient, transport: transport}, nil
+}
+
+// SetDialer replaces TCP, and any proxy, by dial. Call it before the first request.
+func (c *Client) SetDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	c.transport.Proxy, c.transport.DialContext = nil, dial
 }
 
 // Close closes the idle connections.
