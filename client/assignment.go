@@ -45,6 +45,11 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 	for _, store := range report.Stores {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, IsFailing: store.IsFailing})
 	}
+	for _, fault := range c.router.GetLinks().ListFaults() {
+		if fault.PeerAddress == "" {
+			request.UnreachableAddresses = append(request.UnreachableAddresses, fault.Address)
+		}
+	}
 	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AssignStores, request)
 	if err != nil {
 		return nil, 0, err

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/gateway"
+	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/internal/store"
@@ -104,7 +106,7 @@ func newWorkerCommand() *cobra.Command {
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		observerOptions.Name, observerOptions.Logger, observerOptions.Metrics = options.name, options.logger, options.monitor.Registry
 		observerOptions.MemoryBytes = options.budget.GetBytes()
-		config := client.Config{Coordinators: options.coordinators, DialOptions: options.security.dialOptions}
+		config := client.Config{Coordinators: options.coordinators, DialOptions: options.newClientDialOptions()}
 		return client.RunWithClient(ctx, config, func(ctx context.Context, storage *client.Client) error {
 			index, err := linkindex.OpenWhenAvailable(ctx, storage, options.logger)
 			if err != nil {
@@ -128,7 +130,7 @@ func newGatewayCommand() *cobra.Command {
 		Example: "  cutwater gateway --listen 10.0.2.1:7400 --tls-dir tls/gateway \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		config.Coordinators, config.Logger, config.Monitor = options.coordinators, options.logger, options.monitor
-		config.DialOptions, config.MemoryBudget = options.security.dialOptions, options.budget
+		config.DialOptions, config.MemoryBudget = options.newClientDialOptions(), options.budget
 		if directory := options.security.tlsDirectory; directory != "" {
 			var err error
 			if config.Credentials, err = security.LoadGatewayCredentials(directory); err != nil {
@@ -142,6 +144,11 @@ func newGatewayCommand() *cobra.Command {
 	addDurationFlag(command, &config.ShutdownDelay, "shutdown-delay", "how long to go on serving, as not ready, after SIGTERM")
 	addDurationFlag(command, &config.ShutdownTimeout, "shutdown-timeout", "how long the requests in flight may take after that (default 30s)")
 	return command
+}
+
+// newClientDialOptions returns the dial options of a worker or gateway.
+func (o nodeOptions) newClientDialOptions() []grpc.DialOption {
+	return append([]grpc.DialOption{link.WithReporting(o.name, o.logger, o.monitor)}, o.security.dialOptions...)
 }
 
 func addStatefulNodeFlags(command *cobra.Command, config *node.Config) {

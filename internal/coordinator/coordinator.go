@@ -96,6 +96,7 @@ func (c *coordinator) run() (err error) {
 		return err
 	}
 	defer c.router.Close()
+	c.AttachLinks(c.router.GetLinks())
 	if c.peers, err = newPeerTracker(c.config.Peers, c.DialOptions); err != nil {
 		return err
 	}

@@ -18,11 +18,12 @@ type leader struct {
 	term      uint64
 	startTime time.Time
 	// ctx ends with the term.
-	ctx       context.Context
-	cancel    context.CancelFunc
-	oracle    *oracle
-	collector *collector
-	workers   assignment.Table
+	ctx        context.Context
+	cancel     context.CancelFunc
+	oracle     *oracle
+	collector  *collector
+	workers    assignment.Table
+	linkFaults linkFaults
 
 	// hasState is false during a rebuild. markCurrent closes isCurrent, once the stores
 	// have shown no sign of a later group.
@@ -39,6 +40,8 @@ type leader struct {
 	mutex      sync.Mutex
 	heartbeats map[uint64]heartbeat
 	reports    map[uint64]*pb.ShardStatus
+	// slowCauses has the balancer's verdicts, by node ID.
+	slowCauses map[uint64]string
 	// lastStoreTimestamp is the greatest that a heartbeat has reported.
 	lastStoreTimestamp uint64
 }

@@ -16,11 +16,13 @@ import (
 const suspectTimeout = 2 * time.Second
 
 type heartbeat struct {
-	delay              time.Duration
-	time               time.Time
-	events             map[string]uint64
-	uptimeMilliseconds int64
-	usage              *pb.ProcessUsage
+	delay                    time.Duration
+	appendDelaysMicroseconds map[uint64]int64
+	isCatchingUp             bool
+	time                     time.Time
+	events                   map[string]uint64
+	uptimeMilliseconds       int64
+	usage                    *pb.ProcessUsage
 }
 
 // Heartbeat implements pb.CoordinatorServer.
@@ -53,7 +55,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 		return nil, err
 	}
 	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
-	response.SplitLoad = float64(l.splitLoad.Load())
+	response.SplitLoad, response.SlowCause = float64(l.splitLoad.Load()), l.getSlowCause(nodeID)
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)
 	}
@@ -111,7 +113,10 @@ func (l *leader) registerStore(store *pb.StoreRecord) error {
 func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) error {
 	command := &pb.CoordinatorCommand{}
 	l.mutex.Lock()
-	l.heartbeats[nodeID] = heartbeat{time: time.Now(), delay: time.Duration(request.DelayUs) * time.Microsecond, events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage}
+	l.heartbeats[nodeID] = heartbeat{
+		time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage,
+		delay: time.Duration(request.DelayUs) * time.Microsecond, appendDelaysMicroseconds: request.AppendDelaysUs, isCatchingUp: request.IsCatchingUp,
+	}
 	l.lastStoreTimestamp = max(l.lastStoreTimestamp, request.LastTimestamp)
 	for _, report := range request.Reports {
 		if previous := l.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {

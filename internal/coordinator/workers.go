@@ -17,7 +17,19 @@ func (c *coordinator) AssignStores(_ context.Context, request *pb.AssignmentRequ
 	stores := assignment.Stores{
 		Directory: l.replica.getDirectory(),
 		IsLive:    l.hasRecentHeartbeat,
+		IsLeader:  l.isShardLeader,
 	}
 	nodeIDs, delay := l.workers.Assign(request, stores, time.Now())
 	return &pb.AssignmentResponse{StoreNodeIds: nodeIDs, DelayMilliseconds: uint32(delay.Milliseconds()), Directory: l.getNewerDirectory(request.DirectoryVersion), History: l.getHistory()}, nil
+}
+
+func (l *leader) isShardLeader(nodeID uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, status := range l.reports {
+		if status.LeaderNodeId == nodeID {
+			return true
+		}
+	}
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +33,9 @@ type Monitor struct {
 
 	ctx            context.Context
 	readinessCheck atomic.Pointer[func() error]
+
+	mutex          sync.Mutex
+	warningSources []func() []string
 }
 
 // New returns the monitor of a node that begins to stop when ctx ends.
@@ -66,6 +70,29 @@ func (m *Monitor) SetReadinessCheck(check func() error) {
 // SetReady ends the start of a node that has no further condition for being ready.
 func (m *Monitor) SetReady() { m.SetReadinessCheck(func() error { return nil }) }
 
+// AddWarnings adds a source of ListWarnings. list must not block.
+func (m *Monitor) AddWarnings(list func() []string) {
+	if m != nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.warningSources = append(m.warningSources, list)
+	}
+}
+
+// ListWarnings describes the faults that the node works around. They leave it ready: a
+// load balancer or a rolling restart that excluded it would make matters worse.
+func (m *Monitor) ListWarnings() (warnings []string) {
+	if m == nil {
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, list := range m.warningSources {
+		warnings = append(warnings, list()...)
+	}
+	return warnings
+}
+
 func (m *Monitor) checkReadiness() error {
 	switch check := m.readinessCheck.Load(); {
 	case m.ctx.Err() != nil:
@@ -88,8 +115,11 @@ func (m *Monitor) AddRoutes(routes *http.ServeMux, logger *slog.Logger) {
 	routes.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if err := m.checkReadiness(); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
+		} else {
+			fmt.Fprintln(writer, "ok")
 		}
-		fmt.Fprintln(writer, "ok")
+		for _, warning := range m.ListWarnings() {
+			fmt.Fprintln(writer, "warning:", warning)
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
@@ -24,7 +25,10 @@ const maxQueuedBytes = 128 << 20
 // node knows its cluster, and refuses everything until Attach is called.
 type Service struct {
 	pb.UnimplementedRaftServer
-	host atomic.Pointer[Host]
+	// OnAnswer, if not nil, gets the address of each peer that confirms the receipt of a
+	// batch. The connection that carried the batch has no responses.
+	OnAnswer func(address string)
+	host     atomic.Pointer[Host]
 }
 
 // Attach starts passing traffic to host.
@@ -53,6 +57,10 @@ func (s *Service) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.Raf
 		if err != nil {
 			return err
 		}
+		host.transport.getDelivery(batch.FromNodeId).recordReceipt(batch, time.Now())
+		if batch.HasReceived && s.OnAnswer != nil {
+			s.OnAnswer(host.config.Owner.ResolveAddress(batch.FromNodeId))
+		}
 		host.events.Push(func() {
 			for _, message := range batch.Messages {
 				host.receiveMessage(batch.FromNodeId, message)
@@ -69,6 +77,9 @@ type transport struct {
 	senders sync.WaitGroup
 	lanes   map[laneKey]*lane
 	pending []*lane
+	flushID uint64
+	// deliveries maps a node ID to its *delivery. The senders and receivers use it too.
+	deliveries sync.Map
 }
 
 // Appends have a connection apart from other messages, so that bulk traffic
@@ -83,6 +94,8 @@ type lane struct {
 	buffered    []*pb.RaftMessage
 	queue       *queue.Queue[*pb.RaftMessage]
 	queuedBytes atomic.Int64
+	// delivery is set in a lane of appends.
+	delivery *delivery
 }
 
 func newTransport(host *Host) *transport {
@@ -109,7 +122,9 @@ func (t *transport) enqueue(nodeID uint64, message *pb.RaftMessage) {
 	l := t.lanes[key]
 	if l == nil {
 		l = &lane{queue: queue.New[*pb.RaftMessage]()}
-		t.lanes[key] = l
+		if t.lanes[key] = l; key.isBulk {
+			l.delivery = t.getDelivery(nodeID)
+		}
 		t.senders.Go(func() { t.runSender(nodeID, l) })
 	}
 	if l.queuedBytes.Load() > t.host.config.MemoryBudget.Scale(maxQueuedBytes) {
@@ -124,6 +139,11 @@ func (t *transport) enqueue(nodeID uint64, message *pb.RaftMessage) {
 
 func (t *transport) flush() {
 	for _, l := range t.pending {
+		if l.delivery != nil {
+			t.flushID++
+			l.buffered[len(l.buffered)-1].FlushId = t.flushID
+			l.delivery.recordFlush(t.flushID, time.Now())
+		}
 		l.queue.Push(l.buffered...)
 		clear(l.buffered)
 		l.buffered = l.buffered[:0]
@@ -197,8 +217,9 @@ func (p *peerStream) send(messages []*pb.RaftMessage) (err error) {
 			return err
 		}
 	}
-	err = p.stream.Send(&pb.RaftBatch{ClusterId: config.ClusterID, FromNodeId: config.NodeID, ToNodeId: p.nodeID, Messages: messages})
-	if err != nil {
+	batch := &pb.RaftBatch{ClusterId: config.ClusterID, FromNodeId: config.NodeID, ToNodeId: p.nodeID, Messages: messages}
+	p.transport.getDelivery(p.nodeID).addAcknowledgement(batch)
+	if err = p.stream.Send(batch); err != nil {
 		// Reading the status releases the stream.
 		_, err = p.stream.CloseAndRecv()
 		p.stream = nil

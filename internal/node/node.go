@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -96,6 +98,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 		n.AdvertiseAddress = n.Listener.Addr().String()
 	}
 	n.Name = cmp.Or(n.Name, n.AdvertiseAddress)
+	n.DialOptions = append(slices.Clip(n.DialOptions), link.WithReporting(n.Name, n.Logger, n.Monitor))
 
 	directoryLock, err := n.openDirectory(role)
 	if err != nil {

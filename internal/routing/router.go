@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/shardmap"
@@ -27,6 +28,7 @@ var ErrClosed = errors.New("client is closed")
 type Router struct {
 	ctx              context.Context
 	cancel           context.CancelCauseFunc
+	links            *link.Table
 	dialOptions      []grpc.DialOption
 	coordinators     *coordinators
 	timestampWaiters *queue.Queue[timestampWaiter]
@@ -56,15 +58,18 @@ type Directory struct {
 
 // New returns a router. It connects on first use.
 func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router, error) {
-	coordinators, err := dialCoordinators(coordinatorAddresses, dialOptions)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	links := link.NewTable(ctx, dialOptions)
+	coordinators, err := dialCoordinators(coordinatorAddresses, links.GetDialOptions())
 	if err != nil {
+		cancel(err)
 		return nil, err
 	}
-	r := &Router{dialOptions: dialOptions, coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[string]*storeClient{}}
+	r := &Router{ctx: ctx, cancel: cancel, links: links, dialOptions: links.GetDialOptions(), coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[string]*storeClient{}}
 	r.timestampResults.New = func() any { return make(chan uint64, 1) }
 	r.timestampRetrySemaphore = make(chan struct{}, 1)
-	r.ctx, r.cancel = context.WithCancelCause(context.Background())
-	r.directory.Store(&Directory{})
+	r.setDirectory(&Directory{})
+	go r.reportLinkFaults()
 	go r.runTimestampBatcher()
 	return r, nil
 }
@@ -94,7 +99,7 @@ func (r *Router) UpdateDirectory(update *pb.Directory) {
 	for _, store := range update.Stores {
 		directory.Stores[store.NodeId] = store
 	}
-	r.directory.Store(directory)
+	r.setDirectory(directory)
 }
 
 // raiseTimestamp stores timestamp in maximum, if it is greater.

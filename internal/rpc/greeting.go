@@ -20,6 +20,22 @@ var CurrentProtocol = Protocol{Version: 1, MinPeerVersion: 1}
 // greetingMagic is a whole line, so that an HTTP server at a mistaken address answers it.
 var greetingMagic = [9]byte([]byte("cutwater\n"))
 
+// probeMagic replaces it in a client that only asks for the server's greeting.
+var probeMagic = [9]byte([]byte("cutprobe\n"))
+
+// ProbeServer succeeds once a node has answered on a new connection, which has no further
+// use. It costs the node no TLS handshake, so many clients may probe one that is overloaded.
+func ProbeServer(connection io.ReadWriter) error {
+	if err := (greeting{Magic: probeMagic}).send(connection); err != nil {
+		return err
+	}
+	peer, err := receiveGreeting(connection)
+	if err == nil && peer.Magic != greetingMagic {
+		return fmt.Errorf("expected the greeting %q of a node, actual %q", greetingMagic, peer.Magic)
+	}
+	return err
+}
+
 // greeting is the first thing that each end of a connection sends, in big-endian
 // order. Its layout is the same in every release.
 type greeting struct {

@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"strings"
@@ -85,6 +87,10 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (connection net.Conn, info cr
 	peer, err := receiveGreeting(raw)
 	if err != nil {
 		return nil, nil, err
+	}
+	if peer.Magic == probeMagic {
+		// gRPC logs every error but io.EOF.
+		return nil, nil, cmp.Or(h.greeting.send(raw), io.EOF)
 	}
 	// A refused client gets a greeting too, from which it derives the same refusal.
 	if err := errors.Join(h.greeting.checkPeer(peer), h.greeting.send(raw)); err != nil {

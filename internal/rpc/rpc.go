@@ -17,6 +17,9 @@ const (
 	// ReconnectTimeout is how long after a server's return every connection has tried again.
 	ReconnectTimeout = maxReconnectDelay + maxReconnectDelay/(1/reconnectJitter)
 
+	// targetPrefix leaves the resolution of an address to the dialer.
+	targetPrefix = "passthrough:///"
+
 	maxReconnectDelay = 500 * time.Millisecond
 	reconnectJitter   = 0.2
 
@@ -50,7 +53,7 @@ func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 			MinConnectTimeout: 2 * time.Second,
 		}),
 	}
-	connection, err := grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
+	connection, err := grpc.NewClient(targetPrefix+address, append(defaults, options...)...)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}

@@ -41,11 +41,13 @@ type heartbeater struct {
 	// peakDelay is the longest delay of the Raft host, or heartbeat round trip, since peakDelayTime.
 	peakDelay     time.Duration
 	peakDelayTime time.Time
+	slow          slowState
 }
 
 func newHeartbeater(s *store) *heartbeater { return &heartbeater{store: s, startTime: time.Now()} }
 
 func (h *heartbeater) run() {
+	h.slow.publishTo(h.Monitor)
 	for {
 		startTime := time.Now()
 		response, err := h.exchange()
@@ -58,6 +60,7 @@ func (h *heartbeater) run() {
 		if delay := max(time.Since(startTime), h.host.TakeLongestDelay()); delay >= h.peakDelay || startTime.Sub(h.peakDelayTime) >= peakDelayDuration {
 			h.peakDelay, h.peakDelayTime = delay, startTime
 		}
+		h.applySlowCause(response.SlowCause)
 		if response.FirstShard != nil {
 			h.createFirstReplica(response.FirstShard)
 		}
@@ -88,6 +91,9 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		Generation:       h.GetGeneration(),
 		LastTimestamp:    h.router.GetLastTimestamp(),
 		Usage:            rpc.ReadUsage(),
+	}
+	if request.IsCatchingUp = h.CheckReadiness() != nil; !request.IsCatchingUp {
+		request.AppendDelaysUs = h.host.TakeAppendDelays()
 	}
 	reported, leaderLoad := map[uint64]*pb.ShardReport{}, 0.0
 	for _, l := range h.listLeaders() {

@@ -131,6 +131,7 @@ func (s *store) run() (err error) {
 		return err
 	}
 	defer s.router.Close()
+	s.AttachLinks(s.router.GetLinks())
 	// The first heartbeat checks the cluster's identity before any data is opened.
 	heartbeats := newHeartbeater(s)
 	if _, err := heartbeats.exchange(); err != nil {

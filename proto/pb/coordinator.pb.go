@@ -646,6 +646,10 @@ type HeartbeatRequest struct {
 	Events map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The longest recent log write, wait for the event loop or heartbeat round trip.
 	DelayUs int64 `protobuf:"varint,7,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	// By node ID, how long the store's recent appends were on their way, on average.
+	AppendDelaysUs map[uint64]int64 `protobuf:"bytes,70,rep,name=append_delays_us,json=appendDelaysUs,proto3" json:"append_delays_us,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The store has not caught up since it started.
+	IsCatchingUp bool `protobuf:"varint,71,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The store's age when it read events, so that rates need no other clock.
 	UptimeMs int64         `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	Usage    *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
@@ -736,6 +740,20 @@ func (x *HeartbeatRequest) GetDelayUs() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetAppendDelaysUs() map[uint64]int64 {
+	if x != nil {
+		return x.AppendDelaysUs
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
+}
+
 func (x *HeartbeatRequest) GetUptimeMs() int64 {
 	if x != nil {
 		return x.UptimeMs
@@ -776,8 +794,10 @@ type HeartbeatResponse struct {
 	FirstShard *ShardDescriptor `protobuf:"bytes,5,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
 	// The rows per second at which a shard should split to spread the cluster's
 	// load, or zero if no split is needed for that.
-	SplitLoad     float64 `protobuf:"fixed64,6,opt,name=split_load,json=splitLoad,proto3" json:"split_load,omitempty"`
-	Generation    uint64  `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	SplitLoad float64 `protobuf:"fixed64,6,opt,name=split_load,json=splitLoad,proto3" json:"split_load,omitempty"`
+	// If not empty, why the store is to lead no shard.
+	SlowCause     string `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	Generation    uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +874,13 @@ func (x *HeartbeatResponse) GetSplitLoad() float64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
+	}
+	return ""
+}
+
 func (x *HeartbeatResponse) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -876,8 +903,10 @@ type AssignmentRequest struct {
 	Usage            *ProcessUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The rows that the worker has run again after a failed transaction.
 	RepeatedRowCount uint64 `protobuf:"varint,8,opt,name=repeated_row_count,json=repeatedRowCount,proto3" json:"repeated_row_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nodes that the worker reaches on no path.
+	UnreachableAddresses []string `protobuf:"bytes,70,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AssignmentRequest) Reset() {
@@ -964,6 +993,13 @@ func (x *AssignmentRequest) GetRepeatedRowCount() uint64 {
 		return x.RepeatedRowCount
 	}
 	return 0
+}
+
+func (x *AssignmentRequest) GetUnreachableAddresses() []string {
+	if x != nil {
+		return x.UnreachableAddresses
+	}
+	return nil
 }
 
 type StoreLoad struct {
@@ -1435,6 +1471,7 @@ type ClusterStatus struct {
 	Shards       []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	SafePoint    uint64                 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	Workers      []*WorkerStatus        `protobuf:"bytes,10,rep,name=workers,proto3" json:"workers,omitempty"`
+	LinkFaults   []*LinkFault           `protobuf:"bytes,70,rep,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
 	History      *History               `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
 	// Stores and workers may not have reported to this leader yet.
 	IsLeaderNew   bool `protobuf:"varint,43,opt,name=is_leader_new,json=isLeaderNew,proto3" json:"is_leader_new,omitempty"`
@@ -1503,6 +1540,13 @@ func (x *ClusterStatus) GetSafePoint() uint64 {
 func (x *ClusterStatus) GetWorkers() []*WorkerStatus {
 	if x != nil {
 		return x.Workers
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetLinkFaults() []*LinkFault {
+	if x != nil {
+		return x.LinkFaults
 	}
 	return nil
 }
@@ -1674,12 +1718,14 @@ func (x *CoordinatorStatus) GetUsage() *ProcessUsage {
 }
 
 type StoreStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         *StoreRecord           `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Events        map[string]uint64      `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	UptimeMs      int64                  `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	Usage         *ProcessUsage          `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store *StoreRecord           `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	State string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// As in HeartbeatResponse.
+	SlowCause     string            `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	Events        map[string]uint64 `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	UptimeMs      int64             `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Usage         *ProcessUsage     `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1724,6 +1770,13 @@ func (x *StoreStatus) GetStore() *StoreRecord {
 func (x *StoreStatus) GetState() string {
 	if x != nil {
 		return x.State
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
 	}
 	return ""
 }
@@ -2107,7 +2160,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
+	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
 	"\x05Empty\"\xdc\x01\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
@@ -2157,7 +2210,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
 	"\fis_underused\x18\x05 \x01(\bR\visUnderused\x12&\n" +
-	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\"\x8d\x04\n" +
+	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\"\xd0\x05\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -2166,7 +2219,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\areports\x18\x04 \x03(\v2\x15.cutwater.ShardReportR\areports\x12'\n" +
 	"\x0fleaderless_rows\x18\x05 \x03(\fR\x0eleaderlessRows\x12>\n" +
 	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\x19\n" +
-	"\bdelay_us\x18\a \x01(\x03R\adelayUs\x12\x1b\n" +
+	"\bdelay_us\x18\a \x01(\x03R\adelayUs\x12X\n" +
+	"\x10append_delays_us\x18F \x03(\v2..cutwater.HeartbeatRequest.AppendDelaysUsEntryR\x0eappendDelaysUs\x12$\n" +
+	"\x0eis_catching_up\x18G \x01(\bR\fisCatchingUp\x12\x1b\n" +
 	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
 	"\x05usage\x18\x14 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12\x1e\n" +
 	"\n" +
@@ -2175,7 +2230,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0elast_timestamp\x18) \x01(\x04R\rlastTimestamp\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb6\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
+	"\x13AppendDelaysUsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd5\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2185,10 +2243,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vfirst_shard\x18\x05 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x12\x1d\n" +
 	"\n" +
-	"split_load\x18\x06 \x01(\x01R\tsplitLoad\x12\x1e\n" +
+	"split_load\x18\x06 \x01(\x01R\tsplitLoad\x12\x1d\n" +
+	"\n" +
+	"slow_cause\x18F \x01(\tR\tslowCause\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
-	"generation\"\xc2\x02\n" +
+	"generation\"\xf7\x02\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -2199,7 +2259,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12+\n" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x05usage\x18\a \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
-	"\x12repeated_row_count\x18\b \x01(\x04R\x10repeatedRowCount\"W\n" +
+	"\x12repeated_row_count\x18\b \x01(\x04R\x10repeatedRowCount\x123\n" +
+	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddresses\"W\n" +
 	"\tStoreLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
@@ -2231,7 +2292,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x03\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -2239,7 +2300,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x120\n" +
 	"\aworkers\x18\n" +
-	" \x03(\v2\x16.cutwater.WorkerStatusR\aworkers\x12+\n" +
+	" \x03(\v2\x16.cutwater.WorkerStatusR\aworkers\x124\n" +
+	"\vlink_faults\x18F \x03(\v2\x13.cutwater.LinkFaultR\n" +
+	"linkFaults\x12+\n" +
 	"\ahistory\x18* \x01(\v2\x11.cutwater.HistoryR\ahistory\x12\"\n" +
 	"\ris_leader_new\x18+ \x01(\bR\visLeaderNew\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
@@ -2255,10 +2318,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12,\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\"\x91\x02\n" +
+	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\"\xb0\x02\n" +
 	"\vStoreStatus\x12+\n" +
 	"\x05store\x18\x01 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\x129\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
+	"\n" +
+	"slow_cause\x18F \x01(\tR\tslowCause\x129\n" +
 	"\x06events\x18\x03 \x03(\v2!.cutwater.StoreStatus.EventsEntryR\x06events\x12\x1b\n" +
 	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
 	"\x05usage\x18\n" +
@@ -2310,7 +2375,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf6\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xac\a\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -2323,7 +2388,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fStartHistory\x12\x1d.cutwater.StartHistoryRequest\x1a\x0f.cutwater.Empty\x12<\n" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
 	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x12;\n" +
-	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x125\n" +
+	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x124\n" +
+	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x125\n" +
 	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
@@ -2338,7 +2404,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
@@ -2370,89 +2436,96 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Rebuild)(nil),                 // 27: cutwater.Rebuild
 	(*CoordinatorCommand)(nil),      // 28: cutwater.CoordinatorCommand
 	nil,                             // 29: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 30: cutwater.ShardTerms.TermsEntry
-	nil,                             // 31: cutwater.StoreStatus.EventsEntry
-	nil,                             // 32: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 33: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 34: cutwater.ShardLocation
-	(*History)(nil),                 // 35: cutwater.History
-	(*ShardDescriptor)(nil),         // 36: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 37: cutwater.Membership
-	(*TimestampRequest)(nil),        // 38: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),       // 39: cutwater.TimestampResponse
+	nil,                             // 30: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                             // 31: cutwater.ShardTerms.TermsEntry
+	nil,                             // 32: cutwater.StoreStatus.EventsEntry
+	nil,                             // 33: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 34: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 35: cutwater.ShardLocation
+	(*History)(nil),                 // 36: cutwater.History
+	(*ShardDescriptor)(nil),         // 37: cutwater.ShardDescriptor
+	(*LinkFault)(nil),               // 38: cutwater.LinkFault
+	(*Membership)(nil),              // 39: cutwater.Membership
+	(*TimestampRequest)(nil),        // 40: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 41: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 42: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	3,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	34, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	35, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	4,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	35, // 4: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	36, // 5: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	36, // 4: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	37, // 5: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	3,  // 6: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	8,  // 7: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
 	29, // 8: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	2,  // 9: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	4,  // 10: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	36, // 11: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	36, // 12: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	12, // 13: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	2,  // 14: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	4,  // 15: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	35, // 16: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	30, // 17: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	23, // 18: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	24, // 19: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	25, // 20: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	22, // 21: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	35, // 22: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	2,  // 23: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	2,  // 24: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 25: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	31, // 26: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	2,  // 27: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	8,  // 28: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	37, // 29: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	4,  // 30: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	36, // 31: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	36, // 32: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	32, // 33: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	27, // 34: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	3,  // 35: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	36, // 36: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	36, // 37: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	33, // 38: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	27, // 39: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	0,  // 40: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	38, // 41: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 42: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	0,  // 43: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	9,  // 44: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	11, // 45: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	14, // 46: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	15, // 47: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	16, // 48: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	17, // 49: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	18, // 50: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	20, // 51: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	0,  // 52: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,  // 53: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	39, // 54: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	6,  // 55: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	7,  // 56: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	10, // 57: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	13, // 58: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	0,  // 59: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	0,  // 60: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	0,  // 61: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	0,  // 62: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	19, // 63: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	20, // 64: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	21, // 65: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	53, // [53:66] is the sub-list for method output_type
-	40, // [40:53] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	30, // 9: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	2,  // 10: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	4,  // 11: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	37, // 12: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	37, // 13: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	12, // 14: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	2,  // 15: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	4,  // 16: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	36, // 17: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	31, // 18: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	23, // 19: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	24, // 20: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	25, // 21: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	22, // 22: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	38, // 23: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	36, // 24: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	2,  // 25: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	2,  // 26: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 27: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	32, // 28: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	2,  // 29: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	8,  // 30: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	39, // 31: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	4,  // 32: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	37, // 33: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	37, // 34: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	33, // 35: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	27, // 36: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	3,  // 37: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	37, // 38: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	37, // 39: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	34, // 40: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	27, // 41: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	0,  // 42: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	40, // 43: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 44: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	0,  // 45: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	9,  // 46: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	11, // 47: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	14, // 48: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	15, // 49: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	16, // 50: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	17, // 51: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	18, // 52: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	20, // 53: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	41, // 54: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	0,  // 55: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,  // 56: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	42, // 57: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	6,  // 58: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	7,  // 59: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	10, // 60: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	13, // 61: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	0,  // 62: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	0,  // 63: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	0,  // 64: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	0,  // 65: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	19, // 66: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	20, // 67: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	0,  // 68: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	21, // 69: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	56, // [56:70] is the sub-list for method output_type
+	42, // [42:56] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -2460,6 +2533,7 @@ func file_cutwater_coordinator_proto_init() {
 	if File_cutwater_coordinator_proto != nil {
 		return
 	}
+	file_cutwater_link_proto_init()
 	file_cutwater_raft_proto_init()
 	file_cutwater_shard_proto_init()
 	file_cutwater_store_proto_init()
@@ -2470,7 +2544,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

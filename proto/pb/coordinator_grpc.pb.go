@@ -31,6 +31,7 @@ const (
 	Coordinator_RetireStore_FullMethodName        = "/cutwater.Coordinator/RetireStore"
 	Coordinator_FenceStores_FullMethodName        = "/cutwater.Coordinator/FenceStores"
 	Coordinator_RegisterTerms_FullMethodName      = "/cutwater.Coordinator/RegisterTerms"
+	Coordinator_ReportLinks_FullMethodName        = "/cutwater.Coordinator/ReportLinks"
 	Coordinator_GetStatus_FullMethodName          = "/cutwater.Coordinator/GetStatus"
 )
 
@@ -57,6 +58,8 @@ type CoordinatorClient interface {
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*FenceStoresResponse, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error)
+	// A process repeats it while it has faults, which ClusterStatus then lists.
+	ReportLinks(ctx context.Context, in *LinkReport, opts ...grpc.CallOption) (*Empty, error)
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
 
@@ -191,6 +194,16 @@ func (c *coordinatorClient) RegisterTerms(ctx context.Context, in *ShardTerms, o
 	return out, nil
 }
 
+func (c *coordinatorClient) ReportLinks(ctx context.Context, in *LinkReport, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_ReportLinks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
@@ -224,6 +237,8 @@ type CoordinatorServer interface {
 	FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error)
+	// A process repeats it while it has faults, which ClusterStatus then lists.
+	ReportLinks(context.Context, *LinkReport) (*Empty, error)
 	GetStatus(context.Context, *Empty) (*ClusterStatus, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
@@ -270,6 +285,9 @@ func (UnimplementedCoordinatorServer) FenceStores(context.Context, *FenceStoresR
 }
 func (UnimplementedCoordinatorServer) RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterTerms not implemented")
+}
+func (UnimplementedCoordinatorServer) ReportLinks(context.Context, *LinkReport) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportLinks not implemented")
 }
 func (UnimplementedCoordinatorServer) GetStatus(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -500,6 +518,24 @@ func _Coordinator_RegisterTerms_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ReportLinks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LinkReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ReportLinks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ReportLinks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ReportLinks(ctx, req.(*LinkReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -568,6 +604,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RegisterTerms",
 			Handler:    _Coordinator_RegisterTerms_Handler,
+		},
+		{
+			MethodName: "ReportLinks",
+			Handler:    _Coordinator_ReportLinks_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -155,13 +155,17 @@ func (x *Membership) GetTerm() uint64 {
 }
 
 type RaftBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	FromNodeId    uint64                 `protobuf:"fixed64,2,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
-	ToNodeId      uint64                 `protobuf:"fixed64,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	Messages      []*RaftMessage         `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	FromNodeId uint64                 `protobuf:"fixed64,2,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
+	ToNodeId   uint64                 `protobuf:"fixed64,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	Messages   []*RaftMessage         `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	// Since its last batch to the receiver, the sender has received one from it.
+	HasReceived bool `protobuf:"varint,5,opt,name=has_received,json=hasReceived,proto3" json:"has_received,omitempty"`
+	// The last flush_id that it has received from it.
+	ReceivedFlushId uint64 `protobuf:"varint,6,opt,name=received_flush_id,json=receivedFlushId,proto3" json:"received_flush_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -222,6 +226,20 @@ func (x *RaftBatch) GetMessages() []*RaftMessage {
 	return nil
 }
 
+func (x *RaftBatch) GetHasReceived() bool {
+	if x != nil {
+		return x.HasReceived
+	}
+	return false
+}
+
+func (x *RaftBatch) GetReceivedFlushId() uint64 {
+	if x != nil {
+		return x.ReceivedFlushId
+	}
+	return 0
+}
+
 type RaftReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -276,7 +294,9 @@ type RaftMessage struct {
 	RecoveryQuery *RecoveryQuery         `protobuf:"bytes,13,opt,name=recovery_query,json=recoveryQuery,proto3" json:"recovery_query,omitempty"`
 	RecoveryReply *RecoveryReply         `protobuf:"bytes,14,opt,name=recovery_reply,json=recoveryReply,proto3" json:"recovery_reply,omitempty"`
 	// If set, no other field is.
-	Probe         *Probe `protobuf:"bytes,15,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe *Probe `protobuf:"bytes,15,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Increasing. Set on the last of the appends that were queued together.
+	FlushId       uint64 `protobuf:"varint,20,opt,name=flush_id,json=flushId,proto3" json:"flush_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +434,13 @@ func (x *RaftMessage) GetProbe() *Probe {
 		return x.Probe
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetFlushId() uint64 {
+	if x != nil {
+		return x.FlushId
+	}
+	return 0
 }
 
 // Probe is a heartbeat for many groups that its sender leads. The reply repeats
@@ -961,7 +988,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.cutwater.MemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\x9d\x01\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xec\x01\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -969,8 +996,10 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x03 \x01(\x06R\btoNodeId\x121\n" +
-	"\bmessages\x18\x04 \x03(\v2\x15.cutwater.RaftMessageR\bmessages\"\r\n" +
-	"\vRaftReceipt\"\xe6\x03\n" +
+	"\bmessages\x18\x04 \x03(\v2\x15.cutwater.RaftMessageR\bmessages\x12!\n" +
+	"\fhas_received\x18\x05 \x01(\bR\vhasReceived\x12*\n" +
+	"\x11received_flush_id\x18\x06 \x01(\x04R\x0freceivedFlushId\"\r\n" +
+	"\vRaftReceipt\"\x81\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -988,7 +1017,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\aentries\x18\f \x03(\v2\x13.cutwater.RaftEntryR\aentries\x12>\n" +
 	"\x0erecovery_query\x18\r \x01(\v2\x17.cutwater.RecoveryQueryR\rrecoveryQuery\x12>\n" +
 	"\x0erecovery_reply\x18\x0e \x01(\v2\x17.cutwater.RecoveryReplyR\rrecoveryReply\x12%\n" +
-	"\x05probe\x18\x0f \x01(\v2\x0f.cutwater.ProbeR\x05probe\"W\n" +
+	"\x05probe\x18\x0f \x01(\v2\x0f.cutwater.ProbeR\x05probe\x12\x19\n" +
+	"\bflush_id\x18\x14 \x01(\x04R\aflushId\"W\n" +
 	"\x05Probe\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x19\n" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x18\n" +

@@ -19,6 +19,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/gateway"
+	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store"
@@ -133,7 +134,7 @@ func (c *child) runRole(ctx context.Context) error {
 	case roleCoordinator, roleStore:
 		return c.runNode(ctx)
 	case roleGateway:
-		return gateway.Run(ctx, gateway.Config{ListenAddress: c.Address, Coordinators: c.Coordinators, Logger: c.logger, DialOptions: []grpc.DialOption{c.injector.GetDialOption()}})
+		return gateway.Run(ctx, gateway.Config{ListenAddress: c.Address, Coordinators: c.Coordinators, Logger: c.logger, DialOptions: []grpc.DialOption{c.injector.GetDialOption(), link.WithReporting(c.Name, c.logger, nil)}})
 	default:
 		return c.runWorkload(ctx)
 	}
@@ -182,7 +183,7 @@ func (c *child) runWorkload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := client.Open(client.Config{Coordinators: c.Coordinators, DialOptions: []grpc.DialOption{c.injector.GetDialOption(), c.staller.GetDialOption()}})
+	cluster, err := client.Open(client.Config{Coordinators: c.Coordinators, DialOptions: []grpc.DialOption{c.injector.GetDialOption(), link.WithReporting(c.Name, c.logger, nil), c.staller.GetDialOption()}})
 	if err != nil {
 		return err
 	}

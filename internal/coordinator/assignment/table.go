@@ -5,8 +5,8 @@
 // by: they talk to no store, and ask for work often enough that one of them
 // arrives every few milliseconds.
 //
-// A call only ever adds stores to the caller, which learns of them before their
-// previous worker learns of the loss. So a change leaves no store unserved. All
+// A caller learns of its new stores before their previous worker learns of the loss.
+// So a change leaves no store unserved, unless its worker could not commit. All
 // state is soft, and no safety property depends on it. journal/fan-out.md has
 // the alternatives.
 package assignment
@@ -38,6 +38,8 @@ type Stores struct {
 	Directory *pb.Directory
 	// IsLive reports whether a store is sending heartbeats.
 	IsLive func(nodeID uint64) bool
+	// IsLeader reports whether it leads any shard.
+	IsLeader func(nodeID uint64) bool
 }
 
 // Table holds the assignments of all observers. The zero value is empty. It is
@@ -67,6 +69,9 @@ type worker struct {
 	// loads has the load of each assigned store, and failing those that the worker cannot serve.
 	loads   map[uint64]float64
 	failing map[uint64]bool
+	// cutOffTime is zero unless the worker has been cut off since then. It is given no
+	// store before exclusionEnd, if another worker can serve.
+	cutOffTime, exclusionEnd time.Time
 }
 
 // Assign records a worker's report, and returns its stores and the delay until its next call.
@@ -82,7 +87,12 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 		return nil, 0
 	}
 	caller.expiry = now.Add(leaseTimeout)
-	p.rebalance(caller, stores)
+	if p.updateExclusion(caller, stores.includesLeader(request.UnreachableAddresses), now) {
+		maps.Copy(p.orphanLoads, caller.loads)
+		clear(caller.loads)
+	} else {
+		p.rebalance(caller, stores)
+	}
 	if len(caller.loads) > 0 {
 		p.active[caller.id] = caller
 		delete(p.warm, caller.id)
@@ -90,6 +100,10 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 	}
 	if p.active[caller.id] != nil {
 		p.deactivateWorker(caller)
+	}
+	if caller.isExcluded(now) {
+		// A warm worker keeps the others from being activated.
+		delete(p.warm, caller.id)
 	}
 	p.removeExpired(p.workers, now)
 	peerCount := p.countStandby()

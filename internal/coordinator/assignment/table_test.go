@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -19,7 +20,8 @@ type simulatedWorker struct {
 	nodeIDs  []uint64
 	nextCall time.Time
 	// failingNodeID is a store that the worker cannot reach, or zero.
-	failingNodeID uint64
+	failingNodeID        uint64
+	unreachableAddresses []string
 }
 
 // simulation runs workers that call the table when it tells them to.
@@ -42,7 +44,7 @@ func newSimulation(storeCount, workerCount int) *simulation {
 		now: time.Unix(1_000_000, 0), workers: map[uint64]*simulatedWorker{}, loads: map[uint64]float64{}, activatedIDs: map[uint64]bool{},
 	}
 	for index := range storeCount {
-		s.directory.Stores = append(s.directory.Stores, &pb.StoreRecord{NodeId: uint64(index + 1)})
+		s.directory.Stores = append(s.directory.Stores, &pb.StoreRecord{NodeId: uint64(index + 1), Address: strconv.Itoa(index + 1)})
 	}
 	for index := range workerCount {
 		s.workers[uint64(index+1)] = &simulatedWorker{}
@@ -73,12 +75,12 @@ func (s *simulation) listActiveWorkers() []uint64 {
 
 func (s *simulation) callTable(id uint64, isLeaving bool, workerCounts map[uint64]int) {
 	worker := s.workers[id]
-	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving}
+	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving, UnreachableAddresses: worker.unreachableAddresses}
 	for _, nodeID := range worker.nodeIDs {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: nodeID, Load: s.loads[nodeID] / float64(workerCounts[nodeID]), IsFailing: nodeID == worker.failingNodeID})
 	}
 	var delay time.Duration
-	worker.nodeIDs, delay = s.table.Assign(request, assignment.Stores{Directory: s.directory, IsLive: func(uint64) bool { return true }}, s.now)
+	worker.nodeIDs, delay = s.table.Assign(request, assignment.Stores{Directory: s.directory, IsLive: func(uint64) bool { return true }, IsLeader: func(nodeID uint64) bool { return nodeID > 1 }}, s.now)
 	worker.nextCall = s.now.Add(delay - time.Duration(s.random.Int64N(int64(delay/2+1))))
 	if s.callCount++; len(worker.nodeIDs) > 0 {
 		s.activatedIDs[id] = true
@@ -199,6 +201,25 @@ func TestFailingStoreGetsOneMoreWorker(t *testing.T) {
 	}
 	s.runFor(5 * time.Second)
 	require.Equal(t, map[uint64]int{1: 1, 2: 2, 3: 1}, s.countWorkersByStore())
+}
+
+func TestWorkerThatCannotReachLeaderGivesBackItsStores(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(3, 2)
+	cutOffActiveWorker := func(address string, duration time.Duration) (previousIDs []uint64) {
+		previousIDs = s.listActiveWorkers()
+		s.workers[previousIDs[0]].unreachableAddresses = []string{address}
+		s.runFor(duration)
+		s.workers[previousIDs[0]].unreachableAddresses = nil
+		s.runFor(time.Second)
+		require.Equal(t, map[uint64]int{1: 1, 2: 1, 3: 1}, s.countWorkersByStore())
+		return previousIDs
+	}
+	s.runFor(time.Second)
+	require.Equal(t, cutOffActiveWorker("1", 5*time.Second), s.listActiveWorkers(), "the store leads no shard")
+	require.Equal(t, cutOffActiveWorker("2", time.Second), s.listActiveWorkers(), "the store may have died")
+	require.NotEqual(t, cutOffActiveWorker("2", 2*time.Second), s.listActiveWorkers())
+	require.Equal(t, cutOffActiveWorker("2", 5*time.Second), s.listActiveWorkers(), "no other worker is better")
 }
 
 func TestLostStoreIsUnassigned(t *testing.T) {

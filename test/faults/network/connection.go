@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/link"
 )
 
 // preambleMarker starts a preamble. HTTP/2 starts with another byte.
@@ -20,7 +22,7 @@ func WithName(name string) grpc.DialOption { return NewInjector(name).GetDialOpt
 
 // GetDialOption is WithName for the injector's node, within its bandwidth.
 func (i *Injector) GetDialOption() grpc.DialOption {
-	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	return link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err

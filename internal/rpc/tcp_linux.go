@@ -1,0 +1,16 @@
+package rpc
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// setUserTimeout ends a connection whose data stays unacknowledged for keepaliveTimeout.
+// gRPC does that only for a *net.TCPConn that no other type wraps.
+func setUserTimeout(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		// Without the option, gRPC's keepalive still ends the connection.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(keepaliveTimeout.Milliseconds()))
+	})
+}
