@@ -27,6 +27,9 @@ type Status struct {
 	Stores       []StoreStatus       `json:"stores"`
 	Shards       []ShardStatus       `json:"shards"`
 	Workers      []WorkerStatus      `json:"workers"`
+	// IsLeaderNew reports that the coordinators' leader may not have heard from every
+	// running store and worker yet.
+	IsLeaderNew bool `json:"leader_is_new"`
 	// SafePoint is the oldest timestamp that can still be read.
 	SafePoint Timestamp `json:"safe_point"`
 	// Events sums the Events of the stores.
@@ -48,7 +51,7 @@ type StoreStatus struct {
 	Name          string `json:"name"`
 	Address       string `json:"address"`
 	FailureDomain string `json:"failure_domain"`
-	// State is live, suspect, dead, draining or lost.
+	// State is live, suspect, dead, draining, drained or lost, or unknown while Status.IsLeaderNew.
 	State        string `json:"state"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
@@ -132,7 +135,7 @@ func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
 
 func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
-		SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
+		IsLeaderNew: cluster.IsLeaderNew, SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
 		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)),
 	}
 	for _, coordinator := range cluster.Coordinators {

@@ -3,11 +3,14 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func newObserversCommand() *cobra.Command {
@@ -31,6 +34,32 @@ func printObservers(ctx context.Context, connection *connection, _ []string) err
 			rows.addRow(status.Name, status.Table, status.Column, status.Backlog, status.BlockedCount, status.QuarantinedCount, describeLag(status))
 		}
 	})
+}
+
+// addObserverRows adds the workers of the link index, and every other observer, to the summary of status.
+func addObserverRows(rows table, status *api.StatusResponse) {
+	describeWorkers := func(workerCount int) string {
+		switch {
+		case workerCount > 0:
+			return formatCount(workerCount, "worker")
+		case status.Cluster.IsLeaderNew:
+			return "no worker has reported to the new leader of the coordinators yet"
+		default:
+			return "no worker is running"
+		}
+	}
+	indexWorkers := slices.DeleteFunc(slices.Clone(status.Cluster.Workers), func(worker client.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
+	rows.addRow("workers", describeWorkers(len(indexWorkers)))
+	if status.ObserversError != "" {
+		rows.addRow("observers", "unknown: "+status.ObserversError)
+	}
+	for _, other := range status.Observers {
+		progress := "lag " + describeLag(other)
+		if other.Error == "" {
+			progress += fmt.Sprintf(", backlog %s, %d quarantined", formatCount(other.Backlog, "row"), other.QuarantinedCount)
+		}
+		rows.addRow("observer", fmt.Sprintf("%s: %s, %s", other.Name, progress, describeWorkers(*other.WorkerCount)))
+	}
 }
 
 func describeLag(status api.ObserverStatus) string {

@@ -68,6 +68,7 @@ func TestStatusShowsUnavailableShardsAndBlockedPages(t *testing.T) {
 		Index: &api.IndexStatus{LagMilliseconds: 2500, Backlog: 1200, QuarantinedCount: 1, BlockedRows: []api.BlockedRow{{URL: "https://a.example/", Cause: "corrupt version", Quarantined: true}}},
 	})
 	require.Equal(t, `index    lag 2.5 s, backlog 1,200 pages, 1 quarantined
+workers  no worker is running
 shards   1 of 2 available, 1.0 MiB, 4 locks
 gateway  0 changes committed, 0 rejected, 0 requests refused since its start
 

@@ -24,9 +24,9 @@ func newStatusCommand() *cobra.Command {
 	command, options := newClientCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show nodes, shards, lag, backlog, locks and quarantined pages",
-		Long: `Show the index, the coordinators, the stores and the shards that are unavailable.
-Workers and gateways have no state and are not listed. The exit code is 0 whenever
-the status could be read, healthy or not.`,
+		Long: `Show the index and other observers, the coordinators, the stores and the shards that
+are unavailable. Workers are counted, and gateways are not listed. The exit code is 0
+whenever the status could be read, healthy or not.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		status, err := callGateway(ctx, connection, connection.gateway.GetStatus)
@@ -52,6 +52,7 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 		rows.addRow("index", fmt.Sprintf("lag %s, backlog %s, %d quarantined",
 			formatDuration(time.Duration(index.LagMilliseconds)*time.Millisecond), formatCount(index.Backlog, "page"), index.QuarantinedCount))
 	}
+	addObserverRows(rows, status)
 
 	var unavailableCount, lockCount int
 	var sizeBytes int64

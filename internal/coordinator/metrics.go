@@ -39,7 +39,7 @@ func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
 	for state, count := range coordinatorCounts {
 		scrape.AddGauge("cluster_coordinators", "Coordinators by state.", float64(count), "state", state)
 	}
-	storeCounts := map[string]int{"live": 0, "draining": 0, "suspect": 0, "dead": 0, "lost": 0}
+	storeCounts := map[string]int{"live": 0, "draining": 0, "drained": 0, "suspect": 0, "dead": 0, "lost": 0}
 	for _, store := range cluster.Stores {
 		storeCounts[store.State]++
 	}

@@ -13,6 +13,21 @@ var storeStateNames = map[placement.StoreState]string{
 	placement.StoreLive: "live", placement.StoreSuspect: "suspect", placement.StoreDead: "dead", placement.StoreDraining: "draining",
 }
 
+// describeStoreState returns the value of pb.StoreStatus.State.
+func describeStoreState(store *pb.StoreRecord, state placement.StoreState, hasReplicas, isLeaderNew bool) string {
+	switch {
+	case store.IsLost:
+		return "lost"
+	case store.IsDraining && !hasReplicas:
+		// It no longer matters whether the store runs.
+		return "drained"
+	case state == placement.StoreSuspect && isLeaderNew:
+		return "unknown"
+	default:
+		return storeStateNames[state]
+	}
+}
+
 // GetStatus implements pb.CoordinatorServer.
 func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, error) {
 	l, err := c.getLeader()
@@ -22,7 +37,8 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 	if err := l.confirm(); err != nil {
 		return nil, err
 	}
-	cluster := &pb.ClusterStatus{Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Workers: l.workers.ListWorkers(time.Now())}
+	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Workers: l.workers.ListWorkers(time.Now())}
+	cluster.IsLeaderNew = time.Since(l.startTime) < suspectTimeout
 	hasReplicas := map[uint64]bool{}
 	for _, shard := range cluster.Shards {
 		for _, member := range shard.Report.Shard.Membership.Members {
@@ -30,13 +46,10 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 		}
 	}
 	for _, store := range l.replica.getDirectory().GetStores() {
-		status := &pb.StoreStatus{Store: store, State: storeStateNames[l.getStoreState(store)]}
-		if store.IsLost {
-			status.State = "lost"
-			if !hasReplicas[store.NodeId] {
-				continue
-			}
+		if store.IsLost && !hasReplicas[store.NodeId] {
+			continue
 		}
+		status := &pb.StoreStatus{Store: store, State: describeStoreState(store, l.getStoreState(store), hasReplicas[store.NodeId], cluster.IsLeaderNew)}
 		l.mutex.Lock()
 		status.Events = l.heartbeats[store.NodeId].events
 		status.UptimeMs = l.heartbeats[store.NodeId].uptimeMilliseconds

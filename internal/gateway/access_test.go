@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -146,7 +145,7 @@ func TestConsoleAsksForToken(t *testing.T) {
 func TestConsoleDataIsClosedToOtherOrigins(t *testing.T) {
 	skipWithoutChromium(t)
 	statusCodes := make(chan int, 100)
-	handler := newHandler(new(atomic.Pointer[service]), nil, accessPolicy{isLoopback: true}, newRequestMetrics(nil), slog.New(slog.DiscardHandler))
+	handler := newHandler(new(currentService), accessPolicy{isLoopback: true}, newRequestMetrics(nil), slog.New(slog.DiscardHandler))
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
 		recorder := httptest.NewRecorder()
 		handler.ServeHTTP(recorder, incoming)

@@ -76,7 +76,7 @@ func classifyError(ctx context.Context, err error) *api.Error {
 // rather than to the data.
 func isTransientError(err error) bool {
 	return client.IsTransient(err) || errors.Is(err, context.DeadlineExceeded) ||
-		errors.Is(err, context.Canceled) || errors.Is(err, errShuttingDown)
+		errors.Is(err, context.Canceled) || errors.Is(err, errShuttingDown) || errors.Is(err, client.ErrClusterReplaced)
 }
 
 // maxNamedBlockedRows bounds the pages that an error message names.

@@ -12,7 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -24,7 +24,6 @@ import (
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/security"
-	"github.com/cutwater/cutwater/linkindex"
 )
 
 const (
@@ -79,11 +78,6 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 		}
 	}
 	defer listener.Close()
-	cluster, err := client.Open(client.Config{Coordinators: config.Coordinators, DialOptions: config.DialOptions})
-	if err != nil {
-		return fmt.Errorf("gateway: %w", err)
-	}
-	defer cluster.Close()
 
 	// Requests outlive ctx by up to ShutdownDelay and ShutdownTimeout, so that ingests can finish.
 	requestContext, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -95,9 +89,11 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	}
 	running, endStreams := context.WithCancel(requestContext)
 	defer endStreams()
-	var current atomic.Pointer[service]
+	var current currentService
+	config.Monitor.AddSource(current.readMetrics)
+	config.Monitor.SetReadinessCheck(current.checkOpen)
 	server := &http.Server{
-		Handler:           newHandler(&current, cluster, policy, newRequestMetrics(config.Monitor), logger),
+		Handler:           newHandler(&current, policy, newRequestMetrics(config.Monitor), logger),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
@@ -107,32 +103,29 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	logger.Info("gateway is listening", "address", listener.Addr().String())
 
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			return fmt.Errorf("gateway: %w", err)
-		}
-		return nil
+	// The first request finds a client, which declare-lost needs.
+	startServer := sync.OnceFunc(func() {
+		group.Go(func() error {
+			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+				return fmt.Errorf("gateway: %w", err)
+			}
+			return nil
+		})
 	})
 	group.Go(func() error {
-		// floor is above every snapshot that an earlier run of this gateway can have reported.
-		var floor client.Timestamp
-		index, err := linkindex.OpenWhenAvailable(groupContext, cluster, logger)
-		if err == nil {
-			floor, err = cluster.AllocateTimestamp(groupContext)
-		}
-		if groupContext.Err() != nil {
+		clientConfig := client.Config{Coordinators: config.Coordinators, DialOptions: config.DialOptions}
+		err := client.RunWithClient(requestContext, clientConfig, func(ctx context.Context, cluster *client.Client) error {
+			current.Store(&service{cluster: cluster})
+			startServer()
+			return current.serveCluster(ctx, running, cluster, limits, logger)
+		})
+		if requestContext.Err() != nil {
 			return nil
-		} else if err != nil {
-			return fmt.Errorf("gateway: %w", err)
 		}
-		current.Store(newService(requestContext, running, cluster, index, floor, limits, logger))
-		config.Monitor.AddSource(current.Load().readIngestMetrics)
-		config.Monitor.SetReady()
-		logger.Info("gateway is ready")
-		return nil
+		return fmt.Errorf("gateway: %w", err)
 	})
 	<-groupContext.Done()
-	if service := current.Load(); service != nil && ctx.Err() != nil {
+	if service := current.Load(); service.isOpen() && ctx.Err() != nil {
 		service.isStopping.Store(true)
 		time.Sleep(config.ShutdownDelay)
 	}
@@ -144,9 +137,5 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	if !isIdle {
 		_ = server.Close()
 	}
-	err = group.Wait()
-	if service := current.Load(); service != nil {
-		service.batcher.waitForTransactions()
-	}
-	return err
+	return group.Wait()
 }

@@ -7,10 +7,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"sync/atomic"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/transfer"
 	"github.com/cutwater/cutwater/internal/security"
@@ -23,10 +21,10 @@ type request struct {
 	parameters url.Values
 }
 
-// newHandler returns the handler of the whole API. It answers 503 while current
-// is nil, except to declare-lost, which the index may be waiting for. It refuses
+// newHandler returns the handler of the whole API. It answers 503 until the index
+// is open, except to declare-lost, which the index may be waiting for. It refuses
 // the requests that a page of another origin makes a browser send.
-func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
+func newHandler(current *currentService, policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
 	mux, uploads := http.NewServeMux(), transfer.NewUploads(api.MaxChunkBytes)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
 		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q; /openapi.yaml lists them", incoming.URL.Path))
@@ -38,11 +36,7 @@ func newHandler(current *atomic.Pointer[service], cluster *client.Client, policy
 		recordRequest := metrics.newRecorder(route.path)
 		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
 			startTime := time.Now()
-			s := current.Load()
-			if s == nil && route.path == declareLostPath {
-				s = &service{cluster: cluster}
-			}
-			response, failure := route.serveRequest(s, policy, uploads, &request{Request: incoming, writer: writer})
+			response, failure := route.serveRequest(current.Load(), policy, uploads, &request{Request: incoming, writer: writer})
 			recordRequest(startTime, failure)
 			switch {
 			case failure != nil:
@@ -87,9 +81,9 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 	if err != nil {
 		return nil, classifyError(incoming.Context(), err)
 	}
-	if s == nil {
+	if !s.isOpen() && r.path != declareLostPath {
 		discardBody(incoming)
-		return nil, newError(api.CodeUnavailable, "gateway is starting: the index is not open yet")
+		return nil, newError(api.CodeUnavailable, "%v", errIndexNotOpen)
 	}
 	if isComplete, failure := incoming.assembleBody(uploads); !isComplete {
 		return nil, failure

@@ -11,24 +11,38 @@ import (
 )
 
 func (s *service) handleObservers(ctx context.Context, _ *request) (any, error) {
+	observers, err := s.listObservers(ctx, "")
+	return api.ObserversResponse{Observers: observers}, err
+}
+
+// countBacklog returns the backlog as users see it. A row whose run was refused, or needs
+// an unavailable shard, still waits to be processed.
+func countBacklog(unblockedCount, blockedCount, quarantinedCount int) int {
+	return unblockedCount + blockedCount - quarantinedCount
+}
+
+// listObservers returns the progress of every observer but excludedName.
+func (s *service) listObservers(ctx context.Context, excludedName string) ([]api.ObserverStatus, error) {
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list observers: %w", err)
 	}
-	response := api.ObserversResponse{Observers: make([]api.ObserverStatus, len(subscriptions))}
+	subscriptions = slices.DeleteFunc(subscriptions, func(subscription client.Subscription) bool { return subscription.Observer == excludedName })
+	observers := make([]api.ObserverStatus, len(subscriptions))
 	for index, subscription := range subscriptions {
 		progress, err := s.cluster.GetProgress(ctx, subscription)
-		response.Observers[index] = api.ObserverStatus{
+		observers[index] = api.ObserverStatus{
 			Name: escapeBytes(subscription.Observer), Table: subscription.Table, Column: escapeBytes(subscription.Column),
 			Processed: progress.Processed, IsBackfilling: progress.IsBackfilling,
-			Backlog: progress.Backlog, BlockedCount: progress.BlockedCount, QuarantinedCount: progress.QuarantinedCount,
+			Backlog:      countBacklog(progress.Backlog, progress.BlockedCount, progress.QuarantinedCount),
+			BlockedCount: progress.BlockedCount, QuarantinedCount: progress.QuarantinedCount,
 		}
 		// An interrupted registration or removal leaves an observer in only some shards.
 		if err != nil {
-			response.Observers[index].Error = err.Error()
+			observers[index].Error = err.Error()
 		}
 	}
-	return response, nil
+	return observers, nil
 }
 
 func (s *service) handleRemoveObserver(ctx context.Context, incoming *request) (any, error) {

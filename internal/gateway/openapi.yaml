@@ -834,6 +834,7 @@ components:
       type: object
       required: [commit_timestamp, committed, unchanged, skipped, rejected, dropped_links, skipped_by_reason, rejected_by_reason, rejections]
       properties:
+        index_id: {$ref: "#/components/schemas/Timestamp", description: "The index that has the valid records, as in `/v1/ready`. Absent if there is none."}
         commit_timestamp: {$ref: "#/components/schemas/Timestamp", description: "At this timestamp each valid record, or a version that wins over it, is committed. 0 if no record was valid."}
         committed: {$ref: "#/components/schemas/Count", description: Valid page changes.}
         unchanged: {$ref: "#/components/schemas/Count", description: "Those of `committed` that needed no write: replays and losing versions."}
@@ -856,9 +857,10 @@ components:
               cause: {type: string}
     ReadyResponse:
       type: object
-      required: [index_id]
+      required: [index_id, confirmed]
       properties:
-        index_id: {$ref: "#/components/schemas/Timestamp", description: When the index was created in this cluster. It distinguishes one index from another.}
+        index_id: {$ref: "#/components/schemas/Timestamp", description: "When the index was created, restored or recovered from a lost quorum. While it is the same, no commit is lost."}
+        confirmed: {type: boolean, description: False if the coordinators did not answer. `index_id` may then be stale.}
 
     WaitResponse:
       allOf:
@@ -1134,7 +1136,7 @@ components:
         name: {type: string}
         address: {type: string}
         failure_domain: {type: string}
-        state: {type: string, enum: [live, suspect, dead, draining, lost]}
+        state: {type: string, enum: [live, suspect, dead, draining, drained, lost, unknown]}
         replica_count: {$ref: "#/components/schemas/Count"}
         leader_count: {$ref: "#/components/schemas/Count"}
         events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
@@ -1184,7 +1186,7 @@ components:
         processed: {$ref: "#/components/schemas/Timestamp", description: "The watermark: the views reflect every change at or below it."}
         lag_ms: {type: integer, format: int64, description: How far `processed` is behind the oracle.}
         backlog: {$ref: "#/components/schemas/Count", description: Pages that wait to be indexed.}
-        blocked_count: {$ref: "#/components/schemas/Count", description: Pages whose last run failed. They are not part of `backlog`.}
+        blocked_count: {$ref: "#/components/schemas/Count", description: Pages whose last run failed. Only the quarantined ones are not part of `backlog`.}
         quarantined_count: {$ref: "#/components/schemas/Count", description: Those of them that are quarantined.}
         blocked_rows: {type: array, items: {$ref: "#/components/schemas/BlockedRow"}, description: The oldest 20 of each shard.}
     ScanResponse:
@@ -1215,19 +1217,21 @@ components:
       properties:
         observers:
           type: array
-          items:
-            type: object
-            required: [name, table, column, processed, backfilling, backlog, blocked_count, quarantined_count]
-            properties:
-              name: {type: string}
-              table: {type: string}
-              column: {type: string}
-              processed: {$ref: "#/components/schemas/Timestamp", description: The watermark of the observed column. It is 0 during a backfill.}
-              backfilling: {type: boolean}
-              backlog: {$ref: "#/components/schemas/Count"}
-              blocked_count: {$ref: "#/components/schemas/Count"}
-              quarantined_count: {$ref: "#/components/schemas/Count"}
-              error: {type: string, description: Why the progress could not be read.}
+          items: {$ref: "#/components/schemas/ObserverStatus"}
+    ObserverStatus:
+      type: object
+      required: [name, table, column, processed, backfilling, backlog, blocked_count, quarantined_count]
+      properties:
+        name: {type: string}
+        table: {type: string}
+        column: {type: string}
+        processed: {$ref: "#/components/schemas/Timestamp", description: The watermark of the observed column. It is 0 during a backfill.}
+        backfilling: {type: boolean}
+        backlog: {$ref: "#/components/schemas/Count"}
+        blocked_count: {$ref: "#/components/schemas/Count"}
+        quarantined_count: {$ref: "#/components/schemas/Count"}
+        error: {type: string, description: Why the progress could not be read.}
+        worker_count: {$ref: "#/components/schemas/Count", description: Only in the status and the overview.}
     ShardState:
       type: string
       enum: [unavailable, degraded, moving, healthy]
@@ -1286,10 +1290,12 @@ components:
             count_by_state: {$ref: "#/components/schemas/CountByName"}
             size_bytes: {$ref: "#/components/schemas/Count", description: Of one copy.}
             lock_count: {$ref: "#/components/schemas/Count"}
+        leader_is_new: {type: boolean, description: The coordinators' leader may not have heard from every store and worker yet.}
         safe_point: {$ref: "#/components/schemas/Timestamp"}
         index:
           description: As in StatusResponse, with at most 1,000 blocked rows, the quarantined ones first.
           oneOf: [{$ref: "#/components/schemas/IndexStatus"}, {type: "null"}]
+        observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: Those that programs have registered.}
         index_error: {type: string}
     StatusResponse:
       type: object
@@ -1303,11 +1309,14 @@ components:
             stores: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}}
             shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
             workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}}
+            leader_is_new: {type: boolean, description: The coordinators' leader may not have heard from every store and worker yet.}
             safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}
             events: {$ref: "#/components/schemas/CountByName", description: The sum of the stores' events.}
         index:
           description: Null, with `index_error`, if a shard of the pages does not answer in 2 s.
           oneOf: [{$ref: "#/components/schemas/IndexStatus"}, {type: "null"}]
+        observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: Those that programs have registered.}
+        observers_error: {type: string, description: Why `observers` could not be read.}
         index_error: {type: string}
         usage: {$ref: "#/components/schemas/ProcessUsage", description: That of this gateway.}
         ingest:

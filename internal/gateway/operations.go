@@ -20,16 +20,6 @@ const (
 	statusCoordinatorTimeout = 5 * time.Second
 )
 
-func (s *service) handleReady(ctx context.Context, _ *request) (any, error) {
-	if s.isStopping.Load() {
-		return nil, errShuttingDown
-	}
-	if err := s.index.Refresh(ctx); err != nil {
-		return nil, err
-	}
-	return api.ReadyResponse{IndexID: s.index.GetCreationTimestamp()}, nil
-}
-
 func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {
 	return s.readStatus(ctx)
 }
@@ -49,12 +39,27 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 			response.IndexError = fmt.Sprintf("read watermark: %v", err)
 		}
 	})
+	group.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, statusWatermarkTimeout)
+		defer cancel()
+		var err error
+		if response.Observers, err = s.listObservers(ctx, linkindex.ObserverName); err != nil {
+			response.ObserversError = err.Error()
+		}
+	})
 	cluster, err := s.cluster.GetStatus(ctx)
 	group.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("read cluster status: %w", err)
 	}
 	response.Cluster = cluster
+	workerCounts := map[string]int{}
+	for _, worker := range cluster.Workers {
+		workerCounts[escapeBytes(worker.Observer)]++
+	}
+	for index, status := range response.Observers {
+		response.Observers[index].WorkerCount = new(workerCounts[status.Name])
+	}
 	return response, nil
 }
 
@@ -68,7 +73,7 @@ func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) 
 	return &api.IndexStatus{
 		Processed:        watermark.Processed,
 		LagMilliseconds:  watermark.Visible.Time().Sub(watermark.Processed.Time()).Milliseconds(),
-		Backlog:          watermark.Backlog,
+		Backlog:          countBacklog(watermark.Backlog, watermark.BlockedCount, watermark.QuarantinedCount),
 		BlockedCount:     watermark.BlockedCount,
 		QuarantinedCount: watermark.QuarantinedCount,
 		BlockedRows:      convertBlockedRows(watermark.BlockedRows),

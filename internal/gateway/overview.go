@@ -94,6 +94,7 @@ func summarizeStatus(status *api.StatusResponse) (api.OverviewResponse, []api.Sh
 		Coordinators: cluster.Coordinators, Stores: make([]api.StoreOverview, len(cluster.Stores)),
 		Shards:    api.ShardTotals{Count: len(cluster.Shards), CountByState: map[string]int{}},
 		SafePoint: cluster.SafePoint, Index: limitBlockedRows(status.Index), IndexError: status.IndexError,
+		Observers: status.Observers, IsLeaderNew: cluster.IsLeaderNew,
 	}
 	storeByID := map[string]*api.StoreOverview{}
 	for index, store := range cluster.Stores {
@@ -111,7 +112,7 @@ func summarizeStatus(status *api.StatusResponse) (api.OverviewResponse, []api.Sh
 			if store.SizeBytes += shard.SizeBytes; shard.Replicas[replicaIndex] == shard.Leader {
 				store.RowsPerSecond += shard.RowsPerSecond
 			}
-			if store.State != "live" && store.State != "draining" {
+			if store.State != "live" && store.State != "draining" && store.State != "unknown" {
 				state = api.ShardDegraded
 			}
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -29,13 +30,15 @@ func describeSnapshot(timestamp client.Timestamp) api.Snapshot {
 
 func (s *service) handleWait(ctx context.Context, incoming *request) (any, error) {
 	through, err := incoming.getTimestamp("through")
-	if err == nil && through == 0 {
-		through, err = s.cluster.AllocateTimestamp(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
-	if err := s.waitUntilIndexed(ctx, through); err != nil {
+	// Even if through is given, this shows whether the cached watermark is of the present history.
+	now, err := s.cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.waitUntilIndexed(ctx, cmp.Or(through, now)); err != nil {
 		return nil, err
 	}
 	// Loading processed first keeps floor at or above its visible timestamp.
@@ -44,7 +47,8 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 }
 
 // waitUntilIndexed returns once every snapshot at or above s.floor reflects all
-// changes committed at or below through.
+// changes committed at or below through. It may send no request, so its result
+// holds only in the history that the client knew of at the call.
 func (s *service) waitUntilIndexed(ctx context.Context, through client.Timestamp) error {
 	// A watermark from before a restore says nothing about the restored notifications.
 	if processed := s.processed.load(); through == 0 || (through <= processed && processed >= s.index.GetCreationTimestamp()) {
@@ -74,9 +78,10 @@ func (s *service) refuseFutureTimestamp(ctx context.Context, timestamp client.Ti
 // openSnapshot returns the exact snapshot that options names, or else a fresh one,
 // which satisfies every other option.
 func (s *service) openSnapshot(ctx context.Context, options api.ReadOptions) (*client.Snapshot, error) {
+	creation := s.index.GetCreationTimestamp()
 	if options.Exact != 0 {
 		// A new cluster has no garbage collection to refuse the snapshot of an earlier one.
-		if creation := s.index.GetCreationTimestamp(); options.Exact < creation {
+		if options.Exact < creation {
 			return nil, newError(api.CodeSnapshotTooOld, "snapshot %s precedes the creation of this index at %s; repeat the request without snapshot and cursor", options.Exact, creation)
 		}
 		return s.cluster.NewSnapshotAt(ctx, options.Exact)
@@ -87,7 +92,11 @@ func (s *service) openSnapshot(ctx context.Context, options api.ReadOptions) (*c
 	if err := s.waitUntilIndexed(ctx, options.IndexedThrough); err != nil {
 		return nil, err
 	}
-	return s.cluster.NewSnapshot(ctx)
+	snapshot, err := s.cluster.NewSnapshot(ctx)
+	if err == nil && s.index.GetCreationTimestamp() != creation {
+		return s.openSnapshot(ctx, options)
+	}
+	return snapshot, err
 }
 
 // readViews runs read at the snapshot that options selects. read may run more
@@ -99,7 +108,7 @@ func (s *service) readViews(ctx context.Context, options api.ReadOptions, read f
 		if err == nil {
 			err = s.index.Refresh(ctx)
 		}
-		// After a restore, read may have computed domains from the replaced suffix list.
+		// In a new history, read may have relied on a stale suffix list or watermark.
 		if err != nil || s.index.GetCreationTimestamp() == creation {
 			return snapshot, err
 		}

@@ -19,6 +19,8 @@ type ObserverStatus struct {
 	Backlog          int              `json:"backlog"`
 	BlockedCount     int              `json:"blocked_count"`
 	QuarantinedCount int              `json:"quarantined_count"`
+	// WorkerCount includes the workers that stand by. Only status and the overview set it.
+	WorkerCount *int `json:"worker_count,omitempty"`
 	// Error says why the progress could not be read.
 	Error string `json:"error,omitempty"`
 }

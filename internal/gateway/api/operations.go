@@ -66,7 +66,7 @@ type IndexStatus struct {
 	Processed client.Timestamp `json:"processed"`
 	// LagMilliseconds is how far Processed is behind the oracle.
 	LagMilliseconds int64 `json:"lag_ms"`
-	// Backlog counts the pages that wait to be indexed.
+	// Backlog counts the pages that wait to be indexed, apart from quarantined ones.
 	Backlog int `json:"backlog"`
 	// BlockedCount counts all blocked pages, of which BlockedRows has the oldest.
 	BlockedCount     int          `json:"blocked_count"`
@@ -94,7 +94,10 @@ type StatusResponse struct {
 	// Index is nil if the watermark could not be read; IndexError then says why.
 	Index      *IndexStatus `json:"index"`
 	IndexError string       `json:"index_error,omitempty"`
-	Ingest     IngestStatus `json:"ingest"`
+	// Observers has those that programs have registered, unless ObserversError is set.
+	Observers      []ObserverStatus `json:"observers,omitempty"`
+	ObserversError string           `json:"observers_error,omitempty"`
+	Ingest         IngestStatus     `json:"ingest"`
 	// Usage is that of the gateway that answered.
 	Usage client.ProcessUsage `json:"usage"`
 }

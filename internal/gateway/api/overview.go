@@ -75,6 +75,9 @@ type OverviewResponse struct {
 	// the quarantined ones first.
 	Index      *IndexStatus `json:"index"`
 	IndexError string       `json:"index_error,omitempty"`
+	// Observers is as in StatusResponse, and IsLeaderNew as in client.Status.
+	Observers   []ObserverStatus `json:"observers,omitempty"`
+	IsLeaderNew bool             `json:"leader_is_new"`
 }
 
 // MaxOverviewBlockedRows bounds OverviewResponse.Index.BlockedRows.

@@ -79,8 +79,11 @@ const MaxBulkBodyBytes = 40 << 20
 
 // ReadyResponse reports that the gateway has opened the index.
 type ReadyResponse struct {
-	// IndexID is the timestamp at which the index was created in this cluster.
+	// IndexID is the timestamp at which the index was created, restored or recovered from
+	// a lost quorum. While it is the same, no commit is lost.
 	IndexID client.Timestamp `json:"index_id"`
+	// IsConfirmed is false if the coordinators did not answer. IndexID may then be stale.
+	IsConfirmed bool `json:"confirmed"`
 }
 
 // IngestResponse reports a request whose valid records are all committed.
@@ -88,6 +91,8 @@ type IngestResponse struct {
 	// CommitTimestamp is a timestamp at which every valid record, or a version
 	// that wins over it, is committed. It is zero if there was no valid record.
 	CommitTimestamp client.Timestamp `json:"commit_timestamp"`
+	// IndexID is the ReadyResponse.IndexID of the index that has the valid records, if there are any.
+	IndexID client.Timestamp `json:"index_id,omitzero"`
 	// Committed counts the valid page changes.
 	Committed int64 `json:"committed"`
 	// Unchanged counts those of Committed that needed no write, because the same

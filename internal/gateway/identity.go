@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// All that a gateway knows of a cluster is in one service, which it discards when another
+// cluster takes the coordinators' addresses. Within a cluster, a timestamp below the ID of
+// the index, linkindex.Index.GetCreationTimestamp, belongs to an earlier history. Every
+// timestamp and read brings that ID up to date, so a handler compares after one of those.
+
+// confirmationTimeout bounds the wait of /v1/ready for the coordinators. It is below the
+// shortest common timeout of a health check, which is the 1 s of Kubernetes.
+const confirmationTimeout = 750 * time.Millisecond
+
+var errIndexNotOpen = errors.New("gateway is starting: the index is not open yet")
+
+// currentService holds the service of the present cluster. Until the index is open, that
+// has only a client.
+type currentService struct{ atomic.Pointer[service] }
+
+func (s *service) isOpen() bool { return s != nil && s.index != nil }
+
+// serveCluster opens the index of cluster, and serves it until ctx ends.
+func (c *currentService) serveCluster(ctx, running context.Context, cluster *client.Client, limits ingestLimits, logger *slog.Logger) error {
+	index, err := linkindex.OpenWhenAvailable(ctx, cluster, logger)
+	if err != nil {
+		return err
+	}
+	// floor is above every snapshot that an earlier run of this gateway can have reported.
+	floor, err := cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	s := newService(ctx, running, cluster, index, floor, limits, logger)
+	c.Store(s)
+	logger.Info("gateway is ready", "index_id", index.GetCreationTimestamp())
+	<-ctx.Done()
+	s.batcher.waitForTransactions()
+	if errors.Is(context.Cause(ctx), client.ErrClusterReplaced) {
+		logger.Warn("opening the index again", "error", context.Cause(ctx))
+	}
+	return context.Cause(ctx)
+}
+
+func (c *currentService) checkOpen() error {
+	if !c.Load().isOpen() {
+		return errIndexNotOpen
+	}
+	return nil
+}
+
+func (c *currentService) readMetrics(scrape monitor.Scrape) {
+	if s := c.Load(); s.isOpen() {
+		s.readIngestMetrics(scrape)
+	}
+}
+
+// handleReady succeeds without the coordinators too, because default queries do.
+func (s *service) handleReady(ctx context.Context, _ *request) (any, error) {
+	if s.isStopping.Load() {
+		return nil, errShuttingDown
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	_, err := s.cluster.AllocateTimestamp(ctx)
+	if errors.Is(err, client.ErrClusterReplaced) {
+		return nil, err
+	}
+	return api.ReadyResponse{IndexID: s.index.GetCreationTimestamp(), IsConfirmed: err == nil}, nil
+}
+
+// getIndexOfCommits returns the ID of the index that has the commits of one request, the
+// earliest of them at firstCommit.
+func (s *service) getIndexOfCommits(firstCommit client.Timestamp) (client.Timestamp, error) {
+	indexID := s.index.GetCreationTimestamp()
+	if firstCommit < indexID {
+		return 0, newError(api.CodeUnavailable, "the cluster recovered from a lost quorum at %s, and may lack the pages that this request committed at %s", indexID, firstCommit)
+	}
+	return indexID, nil
+}
