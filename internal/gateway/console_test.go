@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/observer"
 )
 
 func TestAssetsOpenFromOtherSitesUnderStrictPolicy(t *testing.T) {
@@ -95,6 +97,15 @@ func TestConsoleSearch(t *testing.T) {
 	browser.checkLayout("search-empty")
 	browser.openRoute("#/search?q=ftp://a.com/")
 	browser.waitForText(".alert", "not valid.*not http or https")
+	for _, query := range []string{"http:/target.com/", `"http://target.com/"`, "<http://target.com>", "'target.com/'"} {
+		browser.openRoute("#/search?q=" + url.QueryEscape(query))
+		browser.waitForText("h1, .choices a", `^http://target.com/\|Inlinks119\|`)
+	}
+	for _, query := range []string{"about/team", "https//target.com", `"target.com`, "user@target.com", "/about"} {
+		browser.openRoute("#/search?q=" + url.QueryEscape(query))
+		browser.waitForText(".alert", "not valid.*names no host")
+	}
+	browser.checkLayout("search-no-host")
 }
 
 func TestConsoleShowsCrawledTextAsText(t *testing.T) {
@@ -141,7 +152,7 @@ func TestConsoleFollowsBacklogQuarantineAndOutage(t *testing.T) {
 	gateway := startGateway(t, cluster, defaultIngestLimits)
 	browser := startBrowser(t, gateway)
 	browser.openRoute("#/quarantine")
-	browser.waitForText("#health, .empty strong", `^Healthy\|No page is quarantined$`)
+	browser.waitForText("#health, .empty strong", `^No worker is running\|No page is quarantined$`)
 	browser.checkLayout("quarantine-empty")
 
 	browser.typeKeys("1")
@@ -180,11 +191,44 @@ func TestConsoleFollowsBacklogQuarantineAndOutage(t *testing.T) {
 	browser.waitForText(".alert strong", `^\d+ shards unavailable\|Freshness and backlog unknown\|1 store not responding$`)
 	browser.checkLayout("overview-outage")
 	cluster.CoordinatorNodes[0].Stop()
-	browser.waitForText("#health, .alert", `^Disconnected\|No current data.*coordinators.*Showing the sample of`)
-	browser.checkLayout("overview-disconnected")
+	browser.waitForText("#health, .alert", `^No coordinator quorum\|No current data.*coordinators.*Showing the sample of`)
+	browser.checkLayout("overview-no-quorum")
 	cluster.CoordinatorNodes[0].Start()
 	cluster.StoreNodes[0].Start()
 	browser.waitForText("#health", `^1 page quarantined$`)
+}
+
+func TestConsoleBadgeFollowsStoresObserversAndTheGateway(t *testing.T) {
+	skipWithoutChromium(t)
+	cluster := clustertest.Start(t, clustertest.Options{StoreCount: 4, DeadStoreTimeout: time.Second})
+	startWorker(t, cluster)
+	gateway := startGateway(t, cluster, defaultIngestLimits)
+	browser := startBrowser(t, gateway)
+	cluster.StoreNodes[3].Stop()
+	browser.openRoute("#/nodes")
+	browser.waitForText("td", `store-4\|dead\|[^|]*\|[^|]*\|0\|`)
+	browser.typeKeys("1")
+	browser.waitForText("#health, .alert", `^1 store not responding\|.*declare-lost`)
+
+	clusterClient, index := openTestIndex(t, cluster)
+	require.NoError(t, observer.Register(t.Context(), clusterClient, index.NewPageObserver("titles", nil)))
+	gateway.indexLines(sampleLines...)
+	browser.waitForText(".alert", `Observer titles has no worker4 rows in its backlog`)
+	browser.checkLayout("overview-dead-store-and-observer")
+	require.NoError(t, gateway.RemoveObserver(t.Context(), "titles"))
+	require.NoError(t, gateway.Drain(t.Context(), "store-4"))
+	browser.waitForText("#health, .statistic strong", `^Healthy\|3 / 3\|`)
+
+	// The gateway freezes. The badge must not wait for the timeout of the overview request.
+	var hasOverviewEnded atomic.Bool
+	browser.intercept.Store(new(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if <-request.Context().Done(); request.URL.Path == "/v1/overview" {
+			hasOverviewEnded.Store(true)
+		}
+	})))
+	browser.waitForText("#health", `^Disconnected$`)
+	require.False(t, hasOverviewEnded.Load())
+	browser.checkLayout("overview-disconnected")
 }
 
 func TestConsoleLoadingErrorAndHiddenStates(t *testing.T) {

@@ -2,6 +2,8 @@ import { formatQuery } from "./route.js";
 
 // This outlasts the gateway's own timeout of 30 s, whose error names the cause.
 const REQUEST_TIMEOUT_MS = 35_000;
+// A gateway answers /v1/ready within a second, whatever the state of the cluster.
+const PROBE_TIMEOUT_MS = 2500;
 const TOKEN_KEY = "cutwater-token";
 
 /** Keeps the token until the tab is closed. No other origin can read it, and no request has it unless a script adds it. */
@@ -18,6 +20,16 @@ export class GatewayError extends Error {
   constructor(code, message) {
     super(message);
     this.code = code;
+  }
+}
+
+/** Returns "unreachable", "no_leader" if the gateway gets no answer from the coordinators, or else undefined. */
+export async function probeGateway(signal) {
+  try {
+    const { confirmed } = await callGateway("ready", {}, AbortSignal.any([signal, AbortSignal.timeout(PROBE_TIMEOUT_MS)]));
+    return confirmed ? undefined : "no_leader";
+  } catch (error) {
+    return error.code === "unreachable" ? error.code : undefined;
   }
 }
 

@@ -10,18 +10,29 @@ export function listProblems(overview) {
   const silentStoreCount = overview.stores.filter(isStoreSilent).length;
   const downCoordinatorCount = overview.coordinators.filter((coordinator) => coordinator.state === "down").length;
   const quarantinedCount = overview.index?.quarantined_count;
+  const storeAdvice = degraded > 0 ? `${formatCount(degraded, "shard")} serving with a replica missing.` : "Restart a store, or run cutwater declare-lost if its disk is gone.";
   return [
     unavailable && ["critical", `${formatCount(unavailable, "shard")} unavailable`, "Their rows cannot be read or written.", formatRoute("shards", { state: "unavailable" })],
     !overview.index && ["critical", "Freshness and backlog unknown", "They need an answer from every shard that holds pages.", formatRoute("shards", { order: "state" })],
-    overview.workers.length === 0 && overview.index?.backlog > 0 && ["critical", "No worker is running", "Pages are committed, but not indexed.", formatRoute("nodes", { role: "workers" })],
+    overview.workers.length === 0 && !overview.leader_is_new && [overview.index?.backlog > 0 ? "critical" : "warning", "No worker is running", "Pages are committed, but not indexed.", formatRoute("nodes", { role: "workers" })],
     quarantinedCount && ["warning", `${formatCount(quarantinedCount, "page")} quarantined`, "They hold the watermark back. Other pages are still indexed.", formatRoute("quarantine")],
-    silentStoreCount && ["warning", `${formatCount(silentStoreCount, "store")} not responding`, degraded > 0 && `${formatCount(degraded, "shard")} serving with a replica missing.`, formatRoute("nodes", { order: "state" })],
+    silentStoreCount && ["warning", `${formatCount(silentStoreCount, "store")} not responding`, storeAdvice, formatRoute("nodes", { order: "state" })],
     downCoordinatorCount && ["warning", `${formatCount(downCoordinatorCount, "coordinator")} down`, "The others have a quorum.", formatRoute("nodes", { role: "coordinators" })],
     !quarantinedCount && overview.index?.lag_ms > MAX_HEALTHY_LAG_MS && ["warning", "Indexing is behind", `${formatCount(overview.index.backlog, "page")} in the backlog.`, formatRoute("nodes", { role: "workers" })],
+    ...(overview.observers ?? []).map((observer) => findObserverProblem(observer, overview.leader_is_new)),
+    overview.leader_is_new && ["warning", "New coordinator leader", "Stores and workers are reporting to it.", formatRoute("nodes", { role: "coordinators" })],
   ].filter(Boolean).map(([severity, title, explanation, href]) => ({ severity, title, explanation, href }));
 }
 
-/** A drained store that has been stopped holds nothing, and is no problem. */
+function findObserverProblem({ name, worker_count, backlog, quarantined_count }, isLeaderNew) {
+  const href = formatRoute("nodes", { role: "workers" });
+  if (worker_count === 0 && !isLeaderNew) {
+    return ["warning", `Observer ${name} has no worker`, `${formatCount(backlog, "row")} in its backlog. Start its program, or run cutwater remove-observer.`, href];
+  }
+  return quarantined_count > 0 && ["warning", `Observer ${name} is failing`, `${formatCount(quarantined_count, "row")} quarantined.`, href];
+}
+
+/** A dead store counts even after its replicas are rebuilt, until it is drained or declared lost. */
 export function isStoreSilent(store) {
-  return store.state !== "live" && store.state !== "draining" && (store.replica_count > 0 || store.state === "suspect");
+  return ["suspect", "dead", "lost"].includes(store.state);
 }

@@ -1,12 +1,12 @@
 // Holds the state, fetches what the current page needs, and renders after each change.
 
-import { callGateway } from "./api.js";
 import { renderAlert, renderEmptyState, renderLoadingState } from "./components.js";
 import { createElement, escapeControls, updateChildren } from "./dom.js";
 import { formatClock } from "./format.js";
 import { listProblems } from "./health.js";
 import { nodesPage } from "./nodes.js";
 import { getChartRange, overviewPage } from "./overview.js";
+import { loadOverview } from "./overview_query.js";
 import { quarantinePage } from "./quarantine.js";
 import { changeRoute, formatRoute, parseRoute } from "./route.js";
 import { searchPage } from "./search.js";
@@ -15,6 +15,7 @@ import { addTokenListener, renderTokenForm } from "./token.js";
 
 const HISTORY_MS = 15 * 60_000;
 const RETRY_DELAY_MS = 1000;
+const LABEL_BY_ERROR_CODE = new Map([["unreachable", "Disconnected"], ["no_leader", "No coordinator leader"], ["no_quorum", "No coordinator quorum"]]);
 
 // A page has title and render(state), and may have loadResult(route, signal),
 // reloadsWithSamples and needsNoOverview.
@@ -49,7 +50,7 @@ function isTokenRequired() {
 function renderHealth() {
   const problems = state.overview ? listProblems(state.overview) : [];
   const [severity, label] = isTokenRequired() ? ["neutral", "Token required"]
-    : state.overviewError ? ["critical", "Disconnected"]
+    : state.overviewError ? ["critical", LABEL_BY_ERROR_CODE.get(state.overviewError.code) ?? "Status unavailable"]
     : !state.overview ? ["neutral", "Connecting"]
     : problems.length > 0 ? [problems[0].severity, problems[0].title] : ["good", "Healthy"];
   return createElement(`a.badge.${severity}`, { href: formatRoute("") }, label);
@@ -95,6 +96,12 @@ function showRoute() {
   loadResult();
 }
 
+function markOverviewStale(error) {
+  if (!state.overview || (error.code === "no_leader" && state.overviewError?.code === "no_quorum")) return;
+  state.overviewError = error;
+  renderConsole();
+}
+
 // A hidden tab sends nothing, and the gateway samples only on request.
 async function pollOverview() {
   clearTimeout(overviewTimer);
@@ -102,7 +109,7 @@ async function pollOverview() {
   if (document.hidden) return;
   const { signal } = (overviewRequest = new AbortController());
   try {
-    const overview = await callGateway("overview", { since_ms: state.samples.at(-1)?.time_ms }, signal);
+    const overview = await loadOverview(state.samples.at(-1)?.time_ms, signal, markOverviewStale);
     const samples = [...state.samples, ...overview.samples];
     Object.assign(state, { overview, overviewError: undefined, samples: samples.filter((sample) => sample.time_ms >= samples.at(-1).time_ms - HISTORY_MS) });
     if (getPage().reloadsWithSamples && !resultRequest) loadResult();

@@ -6,7 +6,7 @@ import { createElement } from "./dom.js";
 import { formatBytes, formatDuration, formatInteger } from "./format.js";
 import { changeRoute, formatRoute } from "./route.js";
 
-const STORE_STATES = ["lost", "dead", "suspect", "draining", "live"];
+const STORE_STATES = ["lost", "dead", "suspect", "unknown", "draining", "live", "drained"];
 // The grid helps only when the table does not show all stores at a glance.
 const MIN_GRID_STORE_COUNT = 12;
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;

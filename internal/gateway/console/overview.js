@@ -53,7 +53,7 @@ function renderSummary({ stores, coordinators, workers, shards, index }) {
   const quarantinedCount = index?.quarantined_count;
   return renderStatistics([
     {
-      label: "Stores live", value: formatFraction(stores.filter((store) => store.state === "live").length, stores.length), href: formatRoute("nodes"),
+      label: "Stores live", value: formatFraction(stores.filter((store) => store.state === "live").length, stores.filter((store) => store.state !== "drained").length), href: formatRoute("nodes"),
       detail: `${formatCount(upCoordinatorCount, "coordinator")}, ${formatCount(workers.length, "worker")}`, severity: stores.some(isStoreSilent) ? "warning" : undefined,
     },
     {

@@ -5,9 +5,20 @@ import { PAGE_SIZE } from "./components.js";
 
 const ENDPOINT_BY_TAB = new Map([["", "inlinks"], ["duplicates", "duplicates"], ["outlinks", "page"]]);
 
+// Browsers accept any number of slashes after http and https.
+const SCHEME_PATTERN = /^(https?:|[a-z][a-z\d+.-]*:\/\/)/i;
+// A path, or an e-mail address, would become a host once it has a scheme before it.
+const NO_HOST_PATTERN = /^([/\\?#]|[^/?#]*@)/;
+const PLAIN_HOST_PATTERN = /^([\w-]+(\.[\w-]+)+|\[.*\])$/;
+const QUOTED_PATTERN = /^(?:"(.*)"|'(.*)'|`(.*)`|<(.*)>|“(.*)”|‘(.*)’)$/;
+
+function createNoHostError() {
+  return new GatewayError("invalid_request", "It names no host. Type a URL such as https://example.com/about, or a domain such as example.com.");
+}
+
 /** Returns the URLs that a query may mean, the likeliest first. */
 function listCandidateURLs(query, isDomainQuery) {
-  if (/^[a-z][a-z\d+.-]*:\/\//i.test(query)) return [query];
+  if (SCHEME_PATTERN.test(query)) return [query];
   const names = isDomainQuery && !/^www\./i.test(query) ? [query, `www.${query}`] : [query];
   return names.flatMap((name) => [`https://${name}`, `http://${name}`]);
 }
@@ -15,14 +26,20 @@ function listCandidateURLs(query, isDomainQuery) {
 export async function loadSearchResult({ parameters }, signal) {
   const query = parameters.q?.trim();
   if (!query) return { query };
-  const isDomainQuery = !query.includes("/");
+  const subject = query.replace(QUOTED_PATTERN, "$1$2$3$4$5$6").trim();
+  const hasScheme = SCHEME_PATTERN.test(subject);
+  if (!hasScheme && NO_HOST_PATTERN.test(subject)) throw createNoHostError();
+  const isDomainQuery = !hasScheme && !subject.includes("/");
   const lookup = await callGateway("lookup", { snapshot: parameters.snapshot }, signal,
-    { urls: listCandidateURLs(query, isDomainQuery), views: ["count", "duplicates", "domain", "page"], limit: 1 });
+    { urls: listCandidateURLs(subject, isDomainQuery), views: ["count", "duplicates", "domain", "page"], limit: 1 });
   const isLive = (result) => result.page.state === "live";
   const knownResults = lookup.results.filter((result) => !result.error && (result.count > 0 || result.page.state !== "absent" || result.page.pending))
     .sort((first, second) => second.count - first.count || isLive(second) - isLive(first));
   const [selected = lookup.results[0], ...variants] = knownResults;
   if (selected.error) throw new GatewayError("invalid_request", selected.error);
+  // A word, or text with punctuation, is a host only if the index knows it as one.
+  const { domain, pages, inlinks } = selected.domain;
+  if (!hasScheme && !PLAIN_HOST_PATTERN.test(domain) && knownResults.length + pages + inlinks === 0) throw createNoHostError();
 
   const tab = ENDPOINT_BY_TAB.has(parameters.tab) ? parameters.tab : "";
   const paging = tab === "outlinks" ? {} : { limit: PAGE_SIZE, cursor: parameters.cursor };
