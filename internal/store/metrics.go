@@ -96,7 +96,7 @@ func (l *leader) addProgress(totals map[string]observerProgress, now time.Time) 
 	defer l.mutex.Unlock()
 	for _, column := range l.notifications.Columns {
 		total, progress := totals[column.Observer], l.computeProgress(column, l.shard.Start, l.shard.End)
-		total.backlog += progress.Backlog
+		total.backlog += progress.Backlog + progress.BlockedCount - progress.QuarantinedCount
 		total.blockedCount += progress.BlockedCount
 		total.quarantinedCount += progress.QuarantinedCount
 		if progress.IsSpilled {
@@ -132,7 +132,7 @@ func (s *store) readProgressMetrics(scrape monitor.Scrape, now time.Time, leader
 	scrape.AddGauge("store_locked_rows", "Locked rows in the shards that the store leads.", float64(lockedRowCount))
 	for observer, total := range totals {
 		scrape.AddGauge("observer_watermark_age_seconds", "Age of the oldest watermark of the store's shards.", total.watermarkAge.Seconds(), "observer", observer)
-		scrape.AddGauge("observer_backlog_rows", "Notified rows that wait for a worker or are being processed.", float64(total.backlog), "observer", observer)
+		scrape.AddGauge("observer_backlog_rows", "Notified rows that are not processed yet, apart from quarantined ones.", float64(total.backlog), "observer", observer)
 		scrape.AddGauge("observer_blocked_rows", "Notified rows whose last run failed, quarantined ones included.", float64(total.blockedCount), "observer", observer)
 		scrape.AddGauge("observer_quarantined_rows", "Notified rows on which the observer keeps failing.", float64(total.quarantinedCount), "observer", observer)
 		scrape.AddGauge("observer_spilled_shards", "Shards that keep notifications of the observer on disk, because its backlog passed the limit.", float64(total.spilledShardCount), "observer", observer)
