@@ -5,6 +5,8 @@ PYTHON ?= python3
 CHROMIUM ?= chromium
 PROMETHEUS ?= prometheus
 PROMTOOL ?= promtool
+NGINX ?= nginx
+HAPROXY ?= haproxy
 DIST_ARCHITECTURES ?= amd64 arm64
 # Extra arguments of go test, such as TEST_FLAGS='-run TestIngest -count=1'.
 TEST_FLAGS ?=
@@ -34,7 +36,7 @@ CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-install test test-race fuzz check-links check-parquet check-crawlers check-console check-model format-fixtures lint format check-format vet generate check-generated tools clean help
+.PHONY: build dist profile check-deploy check-proxies check-install test test-race fuzz check-links check-parquet check-crawlers check-console check-model format-fixtures lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -76,6 +78,9 @@ check-deploy: build ## Check the alerts and the dashboard with Prometheus, and t
 	$(PROMTOOL) test rules deploy/prometheus/alerts_test.yml
 	test/install/check_units.sh
 	CUTWATER_PROMETHEUS="$(PROMETHEUS)" $(GO) test -count=1 -run TestPrometheus $(TEST_FLAGS) ./test/endtoend
+
+check-proxies: ## Run the commands through nginx and HAProxy while a gateway is killed.
+	CUTWATER_NGINX="$(NGINX)" CUTWATER_HAPROXY="$(HAPROXY)" $(GO) test -count=1 -run TestProxy $(TEST_FLAGS) ./test/endtoend
 
 check-install: ## Run HEAD from a release archive and from "go install", outside the checkout.
 	test/install/run.sh

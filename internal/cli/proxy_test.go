@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -203,4 +204,23 @@ func TestBackupThatLostChunksInTransitIsRefusedBeforeAnyRequest(t *testing.T) {
 	target.requireSuccess(t, "restore", "--input-dir", directoryWithoutRows, "--accept-inconsistent")
 	target.runCommand(t, "verify").requireExitCode(t, exitFailure)
 	target.requireSuccess(t, "verify", "--repair")
+}
+
+func TestExportEndsWithRowCountForPlainClient(t *testing.T) {
+	t.Parallel()
+	gateway := startIndex(t)
+	gateway.indexLines(t, formatPageLine("https://source.example/", backupTarget))
+	endpoint := startHTTP10Proxy(t, bytes.Clone, gateway).endpoint
+	const row = `{"target":"` + backupTarget + `","count":1}` + "\n"
+	for path, expectedSuffix := range map[string]string{
+		"inlink_counts.jsonl":                  row,
+		"inlink_counts.jsonl?row_count=true":   row + `{"row_count":1}` + "\n",
+		"inlink_counts.parquet?row_count=true": `has its number of rows"}}` + "\n",
+	} {
+		response, err := http.Get(endpoint + "/v1/export/" + path)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.True(t, strings.HasSuffix(string(body), expectedSuffix), "%s: %s", path, body)
+	}
 }

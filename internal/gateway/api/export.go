@@ -87,17 +87,13 @@ func ListExportFiles() []string {
 	return []string{FileInlinkCounts, FileInlinks, FileClusters, FileDomains, FilePages}
 }
 
-// Export is ExportFiles for ListExportFiles().
-func (c *Client) Export(ctx context.Context, options ReadOptions, consume func(fileName string, stream *ExportStream) error) (Snapshot, error) {
-	return c.ExportFiles(ctx, ListExportFiles(), options, consume)
-}
-
-// ExportFiles opens fileNames, at least one, at one pinned snapshot and calls
+// Export opens all of ListExportFiles at one pinned snapshot and calls
 // consume for each file concurrently. It returns the first error, or an error if
 // consume returns nil before its stream has returned io.EOF.
-func (c *Client) ExportFiles(ctx context.Context, fileNames []string, options ReadOptions, consume func(fileName string, stream *ExportStream) error) (Snapshot, error) {
+func (c *Client) Export(ctx context.Context, options ReadOptions, consume func(fileName string, stream *ExportStream) error) (Snapshot, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	fileNames := ListExportFiles()
 	streams := make([]*ExportStream, 0, len(fileNames))
 	defer func() {
 		for _, stream := range streams {
