@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,9 @@ const StdinPath = "-"
 // crawlFileExtensions selects the files of a directory. Each may be followed by
 // .gz or .zst. The content, not the name, decides how a file is parsed.
 var crawlFileExtensions = []string{".jsonl", ".jsonlines", ".jl", ".ndjson", ".warc", ".wat", ".wacz"}
+
+// partFilePattern matches the JSON Lines files of a directory that Spark or DuckDB wrote.
+var partFilePattern = regexp.MustCompile(`^(part-|data_)\d.*\.json$`)
 
 // inputFile is one file to ingest, or a path that could not be listed.
 type inputFile struct {
@@ -100,7 +104,7 @@ func describeInputFile(path string) *inputFile {
 
 func isCrawlFileName(name string) bool {
 	name = strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(name), ".gz"), ".zst")
-	return slices.Contains(crawlFileExtensions, filepath.Ext(name))
+	return slices.Contains(crawlFileExtensions, filepath.Ext(name)) || partFilePattern.MatchString(name)
 }
 
 // sumInputBytes returns the total size of files, or zero if one is a stream.

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+func TestUploadCommitsNothingOfMemberWithWrongChecksum(t *testing.T) {
+	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), defaultIngestLimits)
+	// The member exceeds the window of DEFLATE, so lines are decoded long before the checksum.
+	damaged := compressLines(t, slices.Repeat([]string{formatLine("http://a.com/", 1, linkToTarget)}, 2000)...)
+	damaged[len(damaged)-6] ^= 1
+	body := slices.Concat(damaged, compressLines(t, formatLine("http://b.com/", 1, linkToTarget)))
+	for _, encoding := range []string{"gzip", ""} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, gateway.endpoint+"/v1/ingest", bytes.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Content-Encoding", encoding)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		var result api.IngestResponse
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&result))
+		require.NoError(t, response.Body.Close())
+		require.EqualValues(t, 1, result.Committed)
+		require.Equal(t, map[string]int64{crawl.ReasonInvalidCompression: 1}, result.RejectedByReason)
+	}
+}
