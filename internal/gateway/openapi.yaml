@@ -30,7 +30,8 @@ paths:
       summary: Commit page changes
       description: |
         The body may have any length and is committed while it streams. Its format and
-        compression are detected from its bytes, whatever its Content-Type.
+        compression are detected from its bytes, whatever its Content-Type. A gzip member
+        or zstd frame is committed only after its checksum has passed.
 
         Status 200 means that every valid record is committed, not that every record was
         valid: check `rejected`. After any other outcome, any subset of the records may be
@@ -48,7 +49,7 @@ paths:
           application/jsonl:
             schema: {type: array, items: {$ref: "#/components/schemas/PageChange"}}
           application/octet-stream:
-            schema: {description: "JSON Lines, WARC or WAT; plain, gzip or zstd."}
+            schema: {description: "JSON Lines, WARC or WAT; plain, gzip, zstd or WACZ."}
       responses:
         "200":
           description: Every valid record is committed.
