@@ -105,6 +105,25 @@ func TestDamageLosesExactlyTheRecordsOfItsMember(t *testing.T) {
 	}
 }
 
+func TestFlippedBitInCompressedHTTPBodyAltersNoPage(t *testing.T) {
+	page := formatRecords(func(index int) string { return fmt.Sprintf("<a href=/%d>link %[1]d</a>", index) }, 10)
+	for coding, compress := range map[string]func(testing.TB, []byte) []byte{"gzip": compressGzip, "x-gzip": storeGzip, "zstd": compressZstd} {
+		readChanges := func(body []byte) []crawl.Change {
+			block := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Encoding: %s\r\n\r\n%s", coding, body)
+			return listChanges(readAll(t, fmt.Appendf(nil, "WARC/1.1\r\nWARC-Type: response\r\nWARC-Date: 2027-01-01T00:00:00Z\r\n"+
+				"WARC-Target-URI: https://example.com/\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(block), block)))
+		}
+		body := compress(t, page)
+		intact := readChanges(body)
+		require.Len(t, intact[0].Links, 10)
+		for bitIndex := range 8 * len(body) {
+			damaged := bytes.Clone(body)
+			damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+			require.Subset(t, intact, readChanges(damaged), "%s, bit %d", coding, bitIndex)
+		}
+	}
+}
+
 func TestRecordIsNotJoinedAcrossDamagedMember(t *testing.T) {
 	for name, formatRecord := range formatters {
 		// As with bgzip, members end inside records. Each has the length of one record, so
