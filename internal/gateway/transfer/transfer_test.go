@@ -18,17 +18,33 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/test/bufconn"
 )
 
 const serverURL = "http://localhost/"
 
+// pipeListener accepts one end of a net.Pipe. The deadlines of bufconn do not suit net/http:
+// one can still expire after it has been cleared.
+type pipeListener struct{ connection net.Conn }
+
+func (l *pipeListener) Addr() net.Addr { return &net.UnixAddr{} }
+func (l *pipeListener) Close() error   { return nil }
+
+func (l *pipeListener) Accept() (connection net.Conn, err error) {
+	if connection, l.connection = l.connection, nil; connection == nil {
+		return nil, net.ErrClosed
+	}
+	return connection, nil
+}
+
 // startServer serves handler over in-memory connections, which work in virtual time.
 func startServer(t *testing.T, handler http.HandlerFunc) *http.Client {
-	listener, server := bufconn.Listen(64<<10), &http.Server{Handler: handler}
-	go func() { _ = server.Serve(listener) }()
+	server := &http.Server{Handler: handler}
 	t.Cleanup(func() { _ = server.Close() })
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
+	dial := func(context.Context, string, string) (net.Conn, error) {
+		clientEnd, serverEnd := net.Pipe()
+		_ = server.Serve(&pipeListener{serverEnd}) // The connection outlives the listener.
+		return clientEnd, nil
+	}
 	return &http.Client{Transport: NewTransport(&http.Transport{DialContext: dial})}
 }
 
