@@ -85,6 +85,8 @@ type Group struct {
 	// leaderCommitIndex is the greatest commit index received, which may be past the log.
 	// keepUpIndex is its value at the last tick, or zero.
 	leaderCommitIndex, keepUpIndex uint64
+	// positionQuery is nil unless the replica has restarted without recovery.
+	positionQuery *positionQuery
 	// wonTerm is the last term that the replica has led since it started.
 	wonTerm uint64
 	// heldVoteRequests have a term above registeredTerm, and wait for the TermRegistry.
@@ -130,7 +132,11 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		HasRegistry: h.config.TermRegistry != nil, RefreshTicks: recoveryRefreshTicks,
 	})
 	g.probe = h.prober.NewReplica(id.Group, id.Replica, probedGroup{g})
-	if config.CampaignsAtOnce || (isRestart && bounds != nil && g.isFirstCandidate()) {
+	skipsRecovery := isRestart && bounds != nil
+	if skipsRecovery {
+		g.positionQuery = &positionQuery{nonce: rand.Uint64()}
+	}
+	if config.CampaignsAtOnce || (skipsRecovery && g.isFirstCandidate()) {
 		g.campaignTicks = electionTicks
 	}
 	g.node, err = raft.NewRawNode(&raft.Config{
@@ -252,6 +258,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		g.receiveRecoveryQuery(message.From, message.RecoveryQuery)
 	case message.RecoveryReply != nil:
 		g.handleRecoveryOutput(g.recovery.ReceiveReply(message.From, message.RecoveryReply))
+		g.receiveLeaderPosition(message.RecoveryReply)
 		if message.RecoveryReply.IsAbsent {
 			g.seedAbsentVoter(message.From)
 		}

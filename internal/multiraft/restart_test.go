@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
@@ -89,6 +90,28 @@ func TestReplicaWithoutProofWaitsForThird(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: a replica that has skipped recovery, and waits for entries or a snapshot, takes
+// the commit index of a heartbeat for its leader's. Its node reports that it is ready.
+func TestReplicaWithProofHasNotKeptUpWhileItLacksEntries(t *testing.T) {
+	runWithThirdNodeDown(t, func(s *simulation, _, follower, third *simulatedNode) {
+		third.start()
+		s.requireProgress()
+		follower.kill()
+		s.requireProgress()
+		s.setFilter(func(e envelope) bool {
+			return (e.toNodeID == follower.id && e.Type == int32(raftpb.MsgApp)) || (e.fromNodeID == follower.id && e.Type == int32(raftpb.MsgHeartbeatResp)) || s.interceptMessage(e)
+		})
+		follower.start()
+		advanceClock(5 * time.Second)
+		group := follower.replica.Load().group
+		require.NotZero(s.t, group.GetLeaderNodeID())
+		require.False(s.t, group.HasKeptUp())
+		s.setFilter(s.interceptMessage)
+		s.requireProgress()
+		require.True(s.t, follower.replica.Load().group.HasKeptUp())
+	})
 }
 
 // Failure: a replica is killed between its recovery and the sync of the term that it

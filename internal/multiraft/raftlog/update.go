@@ -12,6 +12,11 @@ type ID struct{ Group, Replica uint64 }
 // Position identifies an entry by its term and index.
 type Position struct{ Term, Index uint64 }
 
+// IsAtLeast is Raft's comparison of the ends of two logs.
+func (p Position) IsAtLeast(other Position) bool {
+	return p.Term > other.Term || (p.Term == other.Term && p.Index >= other.Index)
+}
+
 // HardState is the durable election and commit state of a replica.
 type HardState struct{ Term, Vote, Commit uint64 }
 

@@ -104,7 +104,7 @@ func (t *Tracker) IsRecovered() bool { return t.bounds != nil }
 // IsCaughtUp reports whether the replica's log has had all that it may have acknowledged.
 // Only then may it campaign. The result never changes back.
 func (t *Tracker) IsCaughtUp() bool {
-	if !t.isCaughtUp && t.IsRecovered() && isAtLeast(t.config.Log.GetLastPosition(), t.bounds.Position) {
+	if !t.isCaughtUp && t.IsRecovered() && t.config.Log.GetLastPosition().IsAtLeast(t.bounds.Position) {
 		t.isCaughtUp, t.round = true, nil
 	}
 	return t.isCaughtUp
@@ -127,7 +127,7 @@ func (t *Tracker) AdmitMessage(message *pb.RaftMessage) (isAdmitted bool, minTer
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := raftlog.Position{Term: message.LogTerm, Index: message.Index}
-		return message.Term > t.bounds.Term && (t.isCaughtUp || isAtLeast(candidate, t.bounds.Position)), 0
+		return message.Term > t.bounds.Term && (t.isCaughtUp || candidate.IsAtLeast(t.bounds.Position)), 0
 	case raftpb.MsgTimeoutNow:
 		return t.IsCaughtUp(), 0
 	case raftpb.MsgHeartbeat:
@@ -222,9 +222,4 @@ func (t *Tracker) finishRound() Output {
 		}
 	}
 	return output
-}
-
-// isAtLeast is Raft's comparison of the ends of two logs.
-func isAtLeast(position, other raftlog.Position) bool {
-	return position.Term > other.Term || (position.Term == other.Term && position.Index >= other.Index)
 }

@@ -44,7 +44,7 @@ func newPosition(term, index uint64) raftlog.Position {
 
 func (s *transcript) GetLastPosition() raftlog.Position { return s.last }
 
-func (s *transcript) HasPosition(position raftlog.Position) bool { return isAtLeast(s.last, position) }
+func (s *transcript) HasPosition(position raftlog.Position) bool { return s.last.IsAtLeast(position) }
 
 func (s *transcript) requireOutput(output Output, expected string) {
 	s.t.Helper()

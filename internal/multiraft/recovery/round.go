@@ -77,7 +77,7 @@ func (r *round) isComplete(self uint64, isLost func(nodeID uint64) bool) bool {
 func (r *round) getBounds() (bounds Bounds) {
 	for _, reply := range r.replies {
 		bounds.Term, bounds.LastIndex = max(bounds.Term, reply.Term), max(bounds.LastIndex, reply.LastIndex)
-		if last := (raftlog.Position{Term: reply.LastTerm, Index: reply.LastIndex}); isAtLeast(last, bounds.Position) {
+		if last := (raftlog.Position{Term: reply.LastTerm, Index: reply.LastIndex}); last.IsAtLeast(bounds.Position) {
 			bounds.Position = last
 		}
 	}
