@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -135,6 +136,20 @@ func (c *Cluster) RebuildCoordinators() {
 	}
 	c.formerCoordinators = c.Coordinators()
 	for _, n := range c.CoordinatorNodes {
+		n.Start()
+	}
+}
+
+// ReplaceAllNodes stops the cluster, and starts an empty one at the same addresses. It does
+// not wait until that serves. Earlier clients fail with client.ErrClusterReplaced.
+func (c *Cluster) ReplaceAllNodes() {
+	nodes := slices.Concat(c.StoreNodes, c.CoordinatorNodes)
+	for _, n := range nodes {
+		n.Stop()
+		n.Disk = vfs.NewCrashableMem()
+	}
+	c.formerCoordinators, c.client = nil, c.NewClient()
+	for _, n := range nodes {
 		n.Start()
 	}
 }

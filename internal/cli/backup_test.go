@@ -338,10 +338,12 @@ func TestRunningNodesAdoptTheRestoredSuffixList(t *testing.T) {
 		}
 		return nil
 	})
-	otherGateway := startGatewayFor(t, target.coordinators)
+	otherGateway, informedGateway := startGatewayFor(t, target.coordinators), startGatewayFor(t, target.coordinators)
 	target.requireSuccess(t, "restore", "--input-dir", directory)
 	target.runObservers(t, index.Observer())
-	for _, gateway := range []testGateway{otherGateway, target.testGateway} {
+	// This request learns of the restore, and does not need the suffix list.
+	informedGateway.requireSuccess(t, "status")
+	for _, gateway := range []testGateway{otherGateway, informedGateway, target.testGateway} {
 		summary := decodeResult[api.DomainResponse](t, gateway.requireSuccess(t, "domain", "www.user.hosting.example", "--json"))
 		require.Equal(t, api.DomainSummary{Domain: "user.hosting.example", Pages: 1}, summary.DomainSummary)
 		gateway.requireSuccess(t, "verify")

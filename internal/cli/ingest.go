@@ -98,11 +98,7 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 		Concurrency:    options.concurrency,
 		CheckpointPath: options.checkpointPath,
 		GetIndexID: func(ctx context.Context) (client.Timestamp, error) {
-			readiness, err := callGateway(ctx, connection, connection.gateway.GetReadiness)
-			if err != nil {
-				return 0, err
-			}
-			return readiness.IndexID, nil
+			return callGateway(ctx, connection, connection.gateway.GetIndexID)
 		},
 		Send: func(ctx context.Context, body []byte) (*api.IngestResponse, int, error) {
 			return sendIngestRequest(ctx, connection, body, options.priority)

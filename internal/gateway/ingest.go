@@ -132,6 +132,9 @@ func (s *service) ingestBody(ctx context.Context, incoming *request) (*api.Inges
 		return nil, fmt.Errorf("read and queue the records of the body: %w", err)
 	}
 	outcome, err := submission.waitForPages(ctx)
+	if err == nil && outcome.committed > 0 {
+		response.IndexID, err = s.getIndexOfCommits(submission.firstCommit)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -104,10 +104,10 @@ func (s *service) openSnapshot(ctx context.Context, options api.ReadOptions) (*c
 func (s *service) readViews(ctx context.Context, options api.ReadOptions, read func(client.Reader) error) (api.Snapshot, error) {
 	for {
 		creation := s.index.GetCreationTimestamp()
-		snapshot, err := s.readViewsOnce(ctx, options, read)
-		if err == nil {
-			err = s.index.Refresh(ctx)
+		if err := s.index.Refresh(ctx); err != nil {
+			return api.Snapshot{}, err
 		}
+		snapshot, err := s.readViewsOnce(ctx, options, read)
 		// In a new history, read may have relied on a stale suffix list or watermark.
 		if err != nil || s.index.GetCreationTimestamp() == creation {
 			return snapshot, err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -49,6 +50,8 @@ type submission struct {
 	outcome        submissionOutcome
 	failedCount    int
 	firstErr       error
+	// firstCommit is the least timestamp of the committed pages.
+	firstCommit client.Timestamp
 }
 
 func (b *batcher) newSubmission() *submission {
@@ -96,6 +99,7 @@ func (s *submission) recordCommit(timestamp client.Timestamp, isWritten bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.outcome.timestamp = max(s.outcome.timestamp, timestamp)
+	s.firstCommit = min(cmp.Or(s.firstCommit, timestamp), timestamp)
 	s.outcome.committed++
 	if !isWritten {
 		s.outcome.unchanged++

@@ -82,6 +82,8 @@ type Loader struct {
 	// checkpoint may be nil.
 	checkpoint *checkpoint
 	pipeline   *pipeline
+	// indexID is that of the checkpoint, or zero.
+	indexID client.Timestamp
 }
 
 // Open lists the input files, and loads and locks the checkpoint.
@@ -94,6 +96,7 @@ func Open(ctx context.Context, config Config) (*Loader, error) {
 		}
 	}
 	l.totalBytes, l.pipeline = sumInputBytes(l.files), newPipeline(config, l.checkpoint)
+	l.pipeline.indexID.Store(uint64(l.indexID))
 	return l, nil
 }
 
@@ -112,12 +115,11 @@ func (l *Loader) selectFiles() {
 	l.files = slices.DeleteFunc(files, func(file *inputFile) bool { return file.err == nil && !l.config.Partition.containsPath(file.path) })
 }
 
-func (l *Loader) resumeFromCheckpoint(ctx context.Context) error {
-	indexID, err := l.config.GetIndexID(ctx)
-	if err != nil {
+func (l *Loader) resumeFromCheckpoint(ctx context.Context) (err error) {
+	if l.indexID, err = l.config.GetIndexID(ctx); err != nil {
 		return err
 	}
-	if l.checkpoint, err = openCheckpoint(l.config.CheckpointPath, indexID); err == nil {
+	if l.checkpoint, err = openCheckpoint(l.config.CheckpointPath, l.indexID); err == nil {
 		l.files, err = l.checkpoint.restoreProgress(l.files)
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/transfer"
@@ -91,6 +92,9 @@ type pipeline struct {
 	// spareBodies has the buffers of committed batches.
 	spareBodies chan []byte
 	abort       context.CancelCauseFunc
+
+	// indexID is that of the checkpoint or of the first commit, and zero before either.
+	indexID atomic.Uint64
 
 	// Progress: the input bytes read, those whose batches are settled, and the
 	// committed changes.
@@ -304,6 +308,9 @@ func (p *pipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*api.Inge
 		return &api.IngestResponse{}, nil
 	}
 	response, attemptCount, err := p.config.Send(ctx, batch.body)
+	if err == nil && response.Committed > 0 {
+		err = p.checkIndexID(response.IndexID)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -327,6 +334,15 @@ func (p *pipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*api.Inge
 		}
 	}
 	return response, nil
+}
+
+// checkIndexID fails unless indexID is the same as in all earlier calls.
+func (p *pipeline) checkIndexID(indexID client.Timestamp) error {
+	p.indexID.CompareAndSwap(0, uint64(indexID))
+	if earlier := client.Timestamp(p.indexID.Load()); earlier != indexID {
+		return fmt.Errorf("the cluster was replaced, restored or recovered, so index %s may lack the records that were committed to index %s; start again, with a new checkpoint if you use one", indexID, earlier)
+	}
+	return nil
 }
 
 // settleBatch prints the problems of a committed batch and adds it to summary.

@@ -145,6 +145,9 @@ func (l *leader) readEngine(start, end []byte, timestamp uint64, read func(*mvcc
 		err = errWrongStore
 	} else if timestamp != 0 && timestamp < safePoint {
 		err = pb.NewFailure(pb.Failure_TOO_OLD, "timestamp %d is below the garbage collection safe point %d", timestamp, safePoint)
+	} else if historyStart := l.store.router.GetHistoryStart(); timestamp != 0 && timestamp < historyStart {
+		// Other reads at this timestamp may have seen commits that are now lost.
+		err = pb.NewFailure(pb.Failure_TOO_OLD, "timestamp %d precedes the restore or the recovery from a lost quorum at %d", timestamp, historyStart)
 	} else {
 		read(reader)
 	}

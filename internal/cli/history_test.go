@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/loader"
+)
+
+// recoverShards empties two of the three stores, and runs recover-shards.
+func (s testSystem) recoverShards(t *testing.T) {
+	lostStores := s.cluster.StoreNodes[:2]
+	for _, store := range lostStores {
+		store.Stop()
+		store.Disk = vfs.NewCrashableMem()
+	}
+	for _, store := range lostStores {
+		store.Start()
+	}
+	require.Eventually(t, func() bool {
+		return runCommand(t, "recover-shards", "--coordinators", s.coordinators, "--accept-data-loss").exitCode == 0
+	}, 2*time.Minute, 100*time.Millisecond)
+}
+
+// Failure: the ingest exits with 0, and its checkpoint skips records that the cluster lacks.
+func TestIngestAndItsCheckpointEndWithTheHistory(t *testing.T) {
+	t.Parallel()
+	const pageCount = api.MaxReportedRejections + 1
+	for name, testCase := range map[string]struct {
+		storeCount int
+		endHistory func(testSystem, *testing.T)
+	}{
+		"replaced cluster":     {1, func(s testSystem, _ *testing.T) { s.cluster.ReplaceAllNodes() }},
+		"rebuilt coordinators": {1, func(s testSystem, _ *testing.T) { s.cluster.RebuildCoordinators() }},
+		"recovered shards":     {3, testSystem.recoverShards},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			system := startSystem(t, clustertest.Options{StoreCount: testCase.storeCount})
+			system.startWorker(t)
+			ingest := []string{"ingest", writePagesFile(t, pageCount), "--concurrency", "1"}
+			resumableIngest := slices.Concat(ingest, []string{"--checkpoint", filepath.Join(t.TempDir(), "checkpoint")})
+			var requestCount atomic.Int64
+			proxy := system.interceptRequests(t, "/v1/ingest", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+				if requestCount.Add(1) == 2 {
+					testCase.endHistory(system, t)
+				}
+				forward.ServeHTTP(response, request)
+			})
+			earlier := system.takeSnapshot(t).Timestamp().String()
+			require.Contains(t, proxy.runCommand(t, resumableIngest...).requireExitCode(t, exitFailure).stderr, "may lack the records")
+			require.Contains(t, system.runCommand(t, resumableIngest...).requireExitCode(t, exitFailure).stderr, "but the gateway serves index")
+			require.Contains(t, system.runCommand(t, "count", testTarget, "--snapshot", earlier).requireExitCode(t, exitFailure).stderr, "precedes")
+			require.Contains(t, system.runCommand(t, "watch", "--since", earlier).requireExitCode(t, exitFailure).stderr, "export the views again")
+
+			// The gateway and the worker go on without a restart.
+			system.requireSuccess(t, ingest...)
+			system.requireSuccess(t, "wait")
+			if name == "recovered shards" {
+				system.requireSuccess(t, "verify", "--repair")
+			}
+			system.requireInlinkCount(t, pageCount)
+		})
+	}
+}
+
+func TestIdleGatewayRefusesTheCheckpointOfAReplacedCluster(t *testing.T) {
+	t.Parallel()
+	system := startSystem(t, clustertest.Options{})
+	ingest := []string{"ingest", writePagesFile(t, 1), "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
+	system.requireSuccess(t, ingest...)
+	system.cluster.ReplaceAllNodes()
+	require.Contains(t, system.runCommand(t, ingest...).requireExitCode(t, exitFailure).stderr, "but the gateway serves index")
+}
+
+// Failure: a gateway answers from the watermark that it cached before the restore.
+func TestOtherGatewaysWaitForTheRestoredNotifications(t *testing.T) {
+	t.Parallel()
+	source := startGateway(t)
+	committed := decodeResult[loader.Summary](t, source.requireSuccess(t, "ingest", writePagesFile(t, 100), "--json")).CommitTimestamp.String()
+	directory, _ := source.writeBackup(t)
+
+	// The target has no worker, so the pages stay unindexed.
+	target := startGateway(t)
+	requestsByPath := map[string]*http.Request{}
+	for path, method := range map[string]string{
+		"/v1/wait?through=":                                 http.MethodPost,
+		"/v1/export/inlinks.jsonl?indexed_through=":         http.MethodGet,
+		"/v1/count?url=" + testTarget + "&indexed_through=": http.MethodGet,
+	} {
+		other := startGatewayFor(t, target.coordinators)
+		other.requireSuccess(t, "wait")
+		request, err := http.NewRequestWithContext(t.Context(), method, other.endpoint+path+committed+"&timeout=300ms", nil)
+		require.NoError(t, err)
+		request.Close, requestsByPath[path] = true, request
+	}
+	target.requireSuccess(t, "restore", "--input-dir", directory)
+	for path, request := range requestsByPath {
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode, path)
+	}
+}
+
+// Failure: a scan in progress continues in the new history, and ends as if it were complete.
+func TestSnapshotAndTransactionEndWithTheHistory(t *testing.T) {
+	t.Parallel()
+	system := startSystem(t, clustertest.Options{StoreCount: 3})
+	key := client.Key{Table: "other", Row: "row", Column: "column"}
+	system.writeCells(t, func(transaction client.ReadWriter) { transaction.Set(key, nil) })
+	snapshot := system.takeSnapshot(t)
+	system.recoverShards(t)
+	_, err := snapshot.Get(t.Context(), key)
+	require.ErrorIs(t, err, client.ErrSnapshotTooOld)
+
+	transaction, err := system.client.Begin(t.Context())
+	require.NoError(t, err)
+	system.cluster.ReplaceAllNodes()
+	system.requireSuccess(t, "ingest", writePagesFile(t, 1))
+	_, err = transaction.Get(t.Context(), key)
+	require.ErrorContains(t, err, "the cluster was replaced")
+	transaction.Set(key, nil)
+	_, err = transaction.Commit(t.Context())
+	require.ErrorIs(t, err, client.ErrClusterReplaced)
+}
