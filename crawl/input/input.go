@@ -20,12 +20,13 @@ type Options struct {
 	// few thousand of them are parsed, since they may hold the request of a later response.
 	SkipCount int64
 	// KeepLines delivers each JSON line that starts with "{" unparsed, as Record.Line,
-	// for a caller that forwards it. Such a line cannot be taken for another format.
+	// for a caller that forwards it. Such a line cannot be taken for another format. With it,
+	// ReadRecords may wait for a call of Read that is in progress when its context ends.
 	KeepLines bool
-	// OnConsumed, if not nil, is called on another goroutine with the size of each
+	// OnConsumed, if not nil, is called on any goroutine with the size of each
 	// further part of the input whose records are being read.
 	OnConsumed func(byteCount int64)
-	// VisitWARC, if not nil, is called on another goroutine with each intact WARC record,
+	// VisitWARC, if not nil, is called on any goroutine with each intact WARC record,
 	// in input order. The record must not be modified.
 	VisitWARC func(*warc.Record)
 	// Now returns the current time, which bounds fetch times. It is called from
@@ -61,6 +62,12 @@ func ReadRecords(ctx context.Context, reader io.Reader, options Options, handle 
 	}
 	if options.Now == nil {
 		options.Now = time.Now
+	}
+	if options.KeepLines {
+		var firstByte byte
+		if firstByte, reader = peekFirstByte(reader); firstByte == '{' {
+			return forwardLines(ctx, reader, options, handle)
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

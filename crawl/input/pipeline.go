@@ -62,6 +62,8 @@ type pipeline struct {
 	now                      func() time.Time
 	keepsLines, ignoresLines bool
 	visitWARC                func(*warc.Record)
+	// handleInline, unless nil, receives each record from addTask, and no batch is formed.
+	handleInline func(Record) error
 	// skipCount is the number of tasks still to discard.
 	skipCount int64
 	// contextCount is the number of further tasks that are parsed only for their requests.
@@ -83,6 +85,13 @@ func (p *pipeline) addTask(ctx context.Context, byteCount int, parse task) error
 	if p.skipCount > 0 {
 		p.skipCount--
 		return nil
+	}
+	if p.handleInline != nil {
+		if err := p.handleInline(parse(p.now())); err != nil {
+			// Like a failed read, this is no fault of the content.
+			return readError{err}
+		}
+		return ctx.Err()
 	}
 	p.pending.tasks = append(p.pending.tasks, parse)
 	p.pending.byteCount = min(p.pending.byteCount+int64(byteCount), maxInFlightBytes)

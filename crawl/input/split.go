@@ -248,7 +248,9 @@ func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
 		s.recordCount = earlierCount + lines.GetLineNumber()
 		position := s.getPosition()
 		if err == nil {
-			line := bytes.Clone(line)
+			if s.pipeline.handleInline == nil {
+				line = bytes.Clone(line)
+			}
 			err = s.addTask(ctx, len(line), func(now time.Time) Record {
 				if s.pipeline.keepsLines && line[0] == '{' {
 					return Record{Position: position, Line: line}
