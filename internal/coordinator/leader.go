@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/assignment"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -35,7 +36,7 @@ type leader struct {
 	splitLoad atomic.Int64
 
 	// directoryMutex is held from reading the directory until its change is applied.
-	directoryMutex sync.Mutex
+	directoryMutex queue.LongMutex
 
 	mutex      sync.Mutex
 	heartbeats map[uint64]heartbeat

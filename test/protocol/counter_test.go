@@ -28,32 +28,33 @@ func (f *fixture) forceRollup(row string) int64 {
 // A duplicate prewrite of a delta conflicts with nothing, so it locks and is rolled
 // forward again. It must rewrite the same cell, also below a rollup.
 func TestDuplicateDeltaIsAddedOnce(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.splitAt("t:l")
-	x := f.beginRaw("t:a")
-	repeatRequests := func() {
-		x.prewriteEach(newAdd("t:a", 1000), newAdd("t:m", 1000), newAdd("t:m", 1000))
-		x.commitPrimary()
-		x.resolveRows("t:m", "t:m")
-	}
-	repeatRequests()
-	repeatRequests()
-	require.EqualValues(t, 1000, f.getSum("t:m"))
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("t:l")
+		x := f.beginRaw("t:a")
+		repeatRequests := func() {
+			x.prewriteEach(newAdd("t:a", 1000), newAdd("t:m", 1000), newAdd("t:m", 1000))
+			x.commitPrimary()
+			x.resolveRows("t:m", "t:m")
+		}
+		repeatRequests()
+		repeatRequests()
+		require.EqualValues(t, 1000, f.getSum("t:m"))
 
-	expected := 1000 + f.forceRollup("t:m")
-	repeatRequests()
-	require.Equal(t, expected, f.getSum("t:m"))
-	x.prewriteEach(newAdd("t:m", 1000))
-	f.enableResolvers()
-	require.Equal(t, expected, f.getSum("t:m"))
-	require.EqualValues(t, 1000, f.getSumAt("t:m", x.commitTimestamp))
-	require.EqualValues(t, 1000, f.getSum("t:a"))
+		expected := 1000 + f.forceRollup("t:m")
+		repeatRequests()
+		require.Equal(t, expected, f.getSum("t:m"))
+		x.prewriteEach(newAdd("t:m", 1000))
+		f.enableResolvers()
+		require.Equal(t, expected, f.getSum("t:m"))
+		require.EqualValues(t, 1000, f.getSumAt("t:m", x.commitTimestamp))
+		require.EqualValues(t, 1000, f.getSum("t:a"))
 
-	// Once the delta is collected, the fence refuses the duplicate.
-	f.collectGarbage()
-	requireFailure(t, pb.Failure_TOO_OLD, x.tryPrewrite(newAdd("t:m", 1000)))
-	require.Equal(t, expected, f.getSum("t:m"))
+		// Once the delta is collected, the fence refuses the duplicate.
+		f.collectGarbage()
+		requireFailure(t, pb.Failure_TOO_OLD, x.tryPrewrite(newAdd("t:m", 1000)))
+		require.Equal(t, expected, f.getSum("t:m"))
+	})
 }
 
 // If the stable timestamp passed a locked delta, a rollup would omit that delta and
@@ -88,63 +89,66 @@ func TestLockedDeltaHoldsBackStableTimestampAndRollups(t *testing.T) {
 // A transaction that started long ago must not commit below a stable timestamp
 // that was published before its lock arrived, nor pull that timestamp back.
 func TestLateLockIsBoundedByPublishedStableTimestamp(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	x := f.beginRaw("t:m")
-	earlyTimestamp := f.allocateTimestamp()
-	f.waitForStable("t:m")
-	published := f.getProgress("t:m").StableTimestamp
-	x.prewriteEach(newAdd("t:m", 1))
-	f.restartStores()
-	require.GreaterOrEqual(t, f.getProgress("t:m").StableTimestamp, published)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		x := f.beginRaw("t:m")
+		earlyTimestamp := f.allocateTimestamp()
+		f.waitForStable("t:m")
+		published := f.getProgress("t:m").StableTimestamp
+		x.prewriteEach(newAdd("t:m", 1))
+		f.restartStores()
+		require.GreaterOrEqual(t, f.getProgress("t:m").StableTimestamp, published)
 
-	_, err := f.router.Decide(f.ctx, []byte("t:m"), &pb.DecideRequest{Action: pb.DecideRequest_COMMIT, StartTimestamp: x.startTimestamp, CommitTimestamp: earlyTimestamp})
-	requireFailure(t, pb.Failure_INVALID, err)
-	x.commitPrimary()
-	require.Zero(t, f.getSumAt("t:m", published))
-	require.EqualValues(t, 1, f.getSum("t:m"))
+		_, err := f.router.Decide(f.ctx, []byte("t:m"), &pb.DecideRequest{Action: pb.DecideRequest_COMMIT, StartTimestamp: x.startTimestamp, CommitTimestamp: earlyTimestamp})
+		requireFailure(t, pb.Failure_INVALID, err)
+		x.commitPrimary()
+		require.Zero(t, f.getSumAt("t:m", published))
+		require.EqualValues(t, 1, f.getSum("t:m"))
+	})
 }
 
 func TestOverlappingAddsNeverConflict(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	transactions := []*rawTransaction{f.beginRaw("t:m"), f.beginRaw("t:m"), f.beginRaw("t:m")}
-	for index, x := range transactions {
-		x.prewriteEach(newAdd("t:m", 1<<index))
-	}
-	transactions[2].commitPrimary()
-	transactions[1].requireOutcome(pb.DecideRequest_ROLL_BACK, pb.DecideResponse_ROLLED_BACK)
-	transactions[0].commitPrimary()
-	require.Zero(t, f.getSumAt("t:m", transactions[2].commitTimestamp-1))
-	require.EqualValues(t, 4, f.getSumAt("t:m", transactions[2].commitTimestamp))
-	require.EqualValues(t, 5, f.getSumAt("t:m", transactions[0].commitTimestamp))
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		transactions := []*rawTransaction{f.beginRaw("t:m"), f.beginRaw("t:m"), f.beginRaw("t:m")}
+		for index, x := range transactions {
+			x.prewriteEach(newAdd("t:m", 1<<index))
+		}
+		transactions[2].commitPrimary()
+		transactions[1].requireOutcome(pb.DecideRequest_ROLL_BACK, pb.DecideResponse_ROLLED_BACK)
+		transactions[0].commitPrimary()
+		require.Zero(t, f.getSumAt("t:m", transactions[2].commitTimestamp-1))
+		require.EqualValues(t, 4, f.getSumAt("t:m", transactions[2].commitTimestamp))
+		require.EqualValues(t, 5, f.getSumAt("t:m", transactions[0].commitTimestamp))
+	})
 }
 
 // A leader caches long sums at its stable timestamp, which a lock holds still here.
 func TestCachedSumServesOnlyItsCounterAndTimestamp(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.splitAt("u:")
-	const deltaCount = mvcc.LongSumLength
-	var lastCommit uint64
-	for range deltaCount {
-		f.addToCounter("t:a", 2)
-		lastCommit = f.addToCounter("t:m", 1)
-	}
-	holdStable := func() (*rawTransaction, uint64) {
-		x := f.beginRaw("t:m")
-		x.prewriteEach(newAdd("t:m", 1000))
-		f.waitForStable("u:")
-		f.waitForStable("u:")
-		return x, f.getProgress("t:m").StableTimestamp
-	}
-	x, stable := holdStable()
-	for range 2 {
-		require.EqualValues(t, deltaCount, f.getSumAt("t:m", stable))
-		require.EqualValues(t, 2*deltaCount, f.getSumAt("t:a", stable))
-		require.EqualValues(t, deltaCount-1, f.getSumAt("t:m", lastCommit-1))
-	}
-	x.commitPrimary()
-	_, stable = holdStable()
-	require.EqualValues(t, 1000+deltaCount, f.getSumAt("t:m", stable))
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("u:")
+		const deltaCount = mvcc.LongSumLength
+		var lastCommit uint64
+		for range deltaCount {
+			f.addToCounter("t:a", 2)
+			lastCommit = f.addToCounter("t:m", 1)
+		}
+		holdStable := func() (*rawTransaction, uint64) {
+			x := f.beginRaw("t:m")
+			x.prewriteEach(newAdd("t:m", 1000))
+			f.waitForStable("u:")
+			f.waitForStable("u:")
+			return x, f.getProgress("t:m").StableTimestamp
+		}
+		x, stable := holdStable()
+		for range 2 {
+			require.EqualValues(t, deltaCount, f.getSumAt("t:m", stable))
+			require.EqualValues(t, 2*deltaCount, f.getSumAt("t:a", stable))
+			require.EqualValues(t, deltaCount-1, f.getSumAt("t:m", lastCommit-1))
+		}
+		x.commitPrimary()
+		_, stable = holdStable()
+		require.EqualValues(t, 1000+deltaCount, f.getSumAt("t:m", stable))
+	})
 }

@@ -141,31 +141,32 @@ func TestClientCrashAtEveryStepIsResolvedAtomically(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, clustertest.Options{})
-			f.splitAt("t:", "u:")
-			runCounter := newRunCounter()
-			f.subscribe()
-			var transactions []*crashedTransaction
-			for index, steps := range listCrashPoints() {
-				transactions = append(transactions, f.runUntilCrash(fmt.Sprintf("%02d", index), steps))
-			}
-			resolve(f, transactions)
-			f.enableResolvers()
-			f.waitForAllStable()
-			for _, x := range transactions {
-				x.requireAtomicAt(f.allocateTimestamp())
-				x.resumeCommit()
-			}
-			f.startWorker(f.client, runCounter)
-			f.waitForObserver(runCounter)
-			for _, x := range transactions {
-				x.requireAtomicAt(f.allocateTimestamp())
-				// The counter is 1 exactly if the transaction committed.
-				for _, row := range []string{x.name + "a", x.name + "b"} {
-					require.Equal(t, f.getSum(x.counterRow), f.getSum("runs:"+row), "runs of row %s, crash after %q", row, x.steps)
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.splitAt("t:", "u:")
+				runCounter := newRunCounter()
+				f.subscribe()
+				var transactions []*crashedTransaction
+				for index, steps := range listCrashPoints() {
+					transactions = append(transactions, f.runUntilCrash(fmt.Sprintf("%02d", index), steps))
 				}
-			}
+				resolve(f, transactions)
+				f.enableResolvers()
+				f.waitForAllStable()
+				for _, x := range transactions {
+					x.requireAtomicAt(f.allocateTimestamp())
+					x.resumeCommit()
+				}
+				f.startWorker(f.client, runCounter)
+				f.waitForObserver(runCounter)
+				for _, x := range transactions {
+					x.requireAtomicAt(f.allocateTimestamp())
+					// The counter is 1 exactly if the transaction committed.
+					for _, row := range []string{x.name + "a", x.name + "b"} {
+						require.Equal(t, f.getSum(x.counterRow), f.getSum("runs:"+row), "runs of row %s, crash after %q", row, x.steps)
+					}
+				}
+			})
 		})
 	}
 }

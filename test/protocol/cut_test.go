@@ -164,56 +164,57 @@ func TestProtocolSurvivesCutBatches(t *testing.T) {
 	const accountCount, writerCount, transferCount, accountsPerTransfer = 10, 3, 8, 5
 	for name, maxRowCount := range map[string]int{"single rows": 1, "random runs": 3} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, clustertest.Options{})
-			f.enableResolvers()
-			f.splitAt("t:5")
-			cutter := &batchCutter{maxRowCount: maxRowCount, random: rand.New(rand.NewPCG(1, 1)), delivered: map[string]map[string]bool{}, cutCounts: map[string]int{}}
-			for _, table := range []string{"mirror", "t"} {
-				for account := range accountCount {
-					cutter.allRows = append(cutter.allRows, fmt.Appendf(nil, "%s:%d", table, account))
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.enableResolvers()
+				f.splitAt("t:5")
+				cutter := &batchCutter{maxRowCount: maxRowCount, random: rand.New(rand.NewPCG(1, 1)), delivered: map[string]map[string]bool{}, cutCounts: map[string]int{}}
+				for _, table := range []string{"mirror", "t"} {
+					for account := range accountCount {
+						cutter.allRows = append(cutter.allRows, fmt.Appendf(nil, "%s:%d", table, account))
+					}
 				}
-			}
-			c := f.cluster.NewClient(interceptRequests(cutter.cutRequest))
-			mirror := observer.Observer{Name: "mirror", Table: "t", Column: column, Observe: mirrorBalances}
-			f.startWorker(c, mirror)
+				c := f.cluster.NewClient(interceptRequests(cutter.cutRequest))
+				mirror := observer.Observer{Name: "mirror", Table: "t", Column: column, Observe: mirrorBalances}
+				f.startWorker(c, mirror)
 
-			expected := make([]int64, accountCount)
-			var writers errgroup.Group
-			random := rand.New(rand.NewPCG(2, 2))
-			for range writerCount {
-				var transfers [][]int
-				for range transferCount {
-					accounts := random.Perm(accountCount)[:accountsPerTransfer]
-					for _, account := range accounts {
-						expected[account]++
+				expected := make([]int64, accountCount)
+				var writers errgroup.Group
+				random := rand.New(rand.NewPCG(2, 2))
+				for range writerCount {
+					var transfers [][]int
+					for range transferCount {
+						accounts := random.Perm(accountCount)[:accountsPerTransfer]
+						for _, account := range accounts {
+							expected[account]++
+						}
+						expected[accounts[0]] -= accountsPerTransfer
+						transfers = append(transfers, accounts)
 					}
-					expected[accounts[0]] -= accountsPerTransfer
-					transfers = append(transfers, accounts)
+					writers.Go(func() (err error) {
+						for index := 0; err == nil && index < len(transfers); index++ {
+							err = f.runTransfer(c, transfers[index])
+						}
+						return err
+					})
 				}
-				writers.Go(func() (err error) {
-					for index := 0; err == nil && index < len(transfers); index++ {
-						err = f.runTransfer(c, transfers[index])
-					}
-					return err
+				result := make(chan error, 1)
+				go func() { result <- writers.Wait() }()
+				f.waitUntil("the writers finish", func() bool {
+					f.requireBalances(accountCount)
+					return len(result) > 0
 				})
-			}
-			result := make(chan error, 1)
-			go func() { result <- writers.Wait() }()
-			f.waitUntil("the writers finish", func() bool {
-				f.requireBalances(accountCount)
-				return len(result) > 0
-			})
-			require.NoError(t, <-result)
-			require.Equal(t, expected, f.requireBalances(accountCount))
+				require.NoError(t, <-result)
+				require.Equal(t, expected, f.requireBalances(accountCount))
 
-			f.waitForObserver(mirror)
-			for account, balance := range expected {
-				require.Equal(t, balance, f.getSum(fmt.Sprintf("mirror:%d", account)), "account %d", account)
-			}
-			cutter.mutex.Lock()
-			defer cutter.mutex.Unlock()
-			require.Len(t, cutter.cutCounts, 3, "each kind of batch must have been cut: %v", cutter.cutCounts)
+				f.waitForObserver(mirror)
+				for account, balance := range expected {
+					require.Equal(t, balance, f.getSum(fmt.Sprintf("mirror:%d", account)), "account %d", account)
+				}
+				cutter.mutex.Lock()
+				defer cutter.mutex.Unlock()
+				require.Len(t, cutter.cutCounts, 3, "each kind of batch must have been cut: %v", cutter.cutCounts)
+			})
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/observer"
@@ -47,7 +48,7 @@ type fixture struct {
 func startFixture(t *testing.T, options clustertest.Options) *fixture {
 	t.Helper()
 	f := &fixture{t: t}
-	options.LogLevel = slog.LevelError
+	options.LogLevel, options.Network = slog.LevelError, &memnet.Network{}
 	options.GetDialOptions = func(string) []grpc.DialOption {
 		return []grpc.DialOption{interceptRequests(f.interceptResolver)}
 	}
@@ -60,7 +61,7 @@ func startFixture(t *testing.T, options clustertest.Options) *fixture {
 }
 
 func (f *fixture) newRouter(options ...grpc.DialOption) *routing.Router {
-	router, err := routing.New(f.cluster.Coordinators(), options)
+	router, err := routing.New(f.cluster.Coordinators(), f.cluster.NewDialOptions(options...))
 	require.NoError(f.t, err)
 	f.t.Cleanup(router.Close)
 	return router
@@ -191,10 +192,11 @@ func forEachLeaderChange(t *testing.T, test func(t *testing.T, f *fixture, chang
 		"merge":    {1, func(f *fixture) { f.mergeAt("t:a", "t:l") }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, clustertest.Options{StoreCount: change.storeCount})
-			f.splitAt("t:l")
-			test(t, f, func() { change.apply(f) })
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: change.storeCount})
+				f.splitAt("t:l")
+				test(t, f, func() { change.apply(f) })
+			})
 		})
 	}
 }

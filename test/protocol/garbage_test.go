@@ -41,28 +41,29 @@ func (f *fixture) isFenced(row string, startTimestamp uint64) bool {
 // If the primary's outcome were collected while a secondary in another shard is
 // locked, that secondary could never be rolled forward.
 func TestLockedSecondaryHoldsBackGarbageCollection(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{Retention: shortRetention})
-	f.splitAt("t:l")
-	earlier := f.allocateTimestamp()
-	x := f.beginRaw("t:a")
-	x.prewriteEach(newSet("t:a", "x"))
-	require.NoError(t, x.tryPrewrite(newSet("t:m", "x"), newSet("t:n", "x")))
-	x.commitPrimary()
-	f.waitUntil("the primary's shard is fenced", func() bool { return f.isFenced("t:b", earlier) })
-	// The release of a part of the lock record is not enough.
-	x.resolveRows("t:m")
-	// An unhindered collector runs eight rounds in one retention period.
-	fenced := client.Timestamp(f.allocateTimestamp()).Time()
-	f.waitUntil("two retention periods have passed", func() bool {
-		require.LessOrEqual(t, uint64(f.getSafePoint()), x.startTimestamp)
-		x.requireOutcome(pb.DecideRequest_CHECK, pb.DecideResponse_COMMITTED)
-		return client.Timestamp(f.allocateTimestamp()).Time().Sub(fenced) > 2*shortRetention
-	})
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{Retention: shortRetention})
+		f.splitAt("t:l")
+		earlier := f.allocateTimestamp()
+		x := f.beginRaw("t:a")
+		x.prewriteEach(newSet("t:a", "x"))
+		require.NoError(t, x.tryPrewrite(newSet("t:m", "x"), newSet("t:n", "x")))
+		x.commitPrimary()
+		f.waitUntil("the primary's shard is fenced", func() bool { return f.isFenced("t:b", earlier) })
+		// The release of a part of the lock record is not enough.
+		x.resolveRows("t:m")
+		// An unhindered collector runs eight rounds in one retention period.
+		fenced := client.Timestamp(f.allocateTimestamp()).Time()
+		f.waitUntil("two retention periods have passed", func() bool {
+			require.LessOrEqual(t, uint64(f.getSafePoint()), x.startTimestamp)
+			x.requireOutcome(pb.DecideRequest_CHECK, pb.DecideResponse_COMMITTED)
+			return client.Timestamp(f.allocateTimestamp()).Time().Sub(fenced) > 2*shortRetention
+		})
 
-	f.enableResolvers()
-	f.waitUntil("the outcome is collected", func() bool { return x.sendAction(pb.DecideRequest_CHECK) == pb.DecideResponse_UNKNOWN })
-	require.Equal(t, "xxx", f.getValue("t:a")+f.getValue("t:m")+f.getValue("t:n"))
+		f.enableResolvers()
+		f.waitUntil("the outcome is collected", func() bool { return x.sendAction(pb.DecideRequest_CHECK) == pb.DecideResponse_UNKNOWN })
+		require.Equal(t, "xxx", f.getValue("t:a")+f.getValue("t:m")+f.getValue("t:n"))
+	})
 }
 
 // Once its rollback record is collected, only the fence refuses a late prewrite.
@@ -101,70 +102,72 @@ func TestReadBelowSafePointFails(t *testing.T) {
 
 // A rollup above the safe point covers deltas that an older snapshot still sums.
 func TestSumAtSafePointSurvivesNewerRollup(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.addToCounter("t:m", 100)
-	f.addToCounter("t:m", 200)
-	safePoint := f.addToCounter("t:m", 300)
-	// A shard collects once the safe point passes the writes that it had when it
-	// planned to. The sweep of this lock shows that it has planned, and will not
-	// wait for the later writes.
-	orphan := f.beginRaw("t:a")
-	orphan.prewriteEach(newSet("t:b", "x"))
-	f.enableResolvers()
-	f.waitUntil("the leader sweeps", func() bool { return f.checkCount.Load() > 0 })
-	orphan.resolveRows("t:b")
-	between := f.addToCounter("t:m", 400)
-	total := 1000 + f.forceRollup("t:m")
-	f.advanceSafePoint(safePoint)
-	f.waitUntil("garbage is collected", func() bool { return f.getEventCount("collected_keys") > 0 })
-	require.EqualValues(t, 600, f.getSumAt("t:m", safePoint))
-	require.EqualValues(t, 1000, f.getSumAt("t:m", between))
-	require.Equal(t, total, f.getSum("t:m"))
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.addToCounter("t:m", 100)
+		f.addToCounter("t:m", 200)
+		safePoint := f.addToCounter("t:m", 300)
+		// A shard collects once the safe point passes the writes that it had when it
+		// planned to. The sweep of this lock shows that it has planned, and will not
+		// wait for the later writes.
+		orphan := f.beginRaw("t:a")
+		orphan.prewriteEach(newSet("t:b", "x"))
+		f.enableResolvers()
+		f.waitUntil("the leader sweeps", func() bool { return f.checkCount.Load() > 0 })
+		orphan.resolveRows("t:b")
+		between := f.addToCounter("t:m", 400)
+		total := 1000 + f.forceRollup("t:m")
+		f.advanceSafePoint(safePoint)
+		f.waitUntil("garbage is collected", func() bool { return f.getEventCount("collected_keys") > 0 })
+		require.EqualValues(t, 600, f.getSumAt("t:m", safePoint))
+		require.EqualValues(t, 1000, f.getSumAt("t:m", between))
+		require.Equal(t, total, f.getSum("t:m"))
+	})
 }
 
 func TestPinHoldsSnapshotUntilItEnds(t *testing.T) {
 	t.Parallel()
 	for _, ending := range []string{"release", "lapse"} {
 		t.Run(ending, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, clustertest.Options{Retention: shortRetention})
-			var isCutOff atomic.Bool
-			c := f.cluster.NewClient(grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, response any,
-				connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-			) error {
-				if method == pb.Coordinator_PinSnapshot_FullMethodName && isCutOff.Load() {
-					return status.Error(codes.Unavailable, "injected outage")
-				}
-				return invoke(ctx, method, request, response, connection, options...)
-			}))
-			f.setCells("older", "t:m")
-			f.setCells("pinned", "t:m")
-			snapshot, err := c.NewSnapshot(f.ctx)
-			require.NoError(t, err)
-			release, err := snapshot.Pin(f.ctx)
-			require.NoError(t, err)
-			defer release()
-			isCutOff.Store(ending == "lapse")
-			f.setCells("new", "t:m")
-
-			f.waitUntil("the safe point reaches the pin", func() bool { return f.getSafePoint() >= snapshot.Timestamp() })
-			if ending == "release" {
-				require.Equal(t, snapshot.Timestamp(), f.getSafePoint())
-				require.Equal(t, "pinned", f.getValueAt("t:m", uint64(snapshot.Timestamp())))
-				release()
-			}
-			f.waitUntil("the snapshot is refused", func() bool {
-				cell, err := snapshot.Get(f.ctx, parseKey("t:m"))
-				if errors.Is(err, client.ErrSnapshotTooOld) {
-					return true
-				}
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{Retention: shortRetention})
+				var isCutOff atomic.Bool
+				c := f.cluster.NewClient(grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, response any,
+					connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+				) error {
+					if method == pb.Coordinator_PinSnapshot_FullMethodName && isCutOff.Load() {
+						return status.Error(codes.Unavailable, "injected outage")
+					}
+					return invoke(ctx, method, request, response, connection, options...)
+				}))
+				f.setCells("older", "t:m")
+				f.setCells("pinned", "t:m")
+				snapshot, err := c.NewSnapshot(f.ctx)
 				require.NoError(t, err)
-				require.Equal(t, "pinned", string(cell.Value))
-				return false
+				release, err := snapshot.Pin(f.ctx)
+				require.NoError(t, err)
+				defer release()
+				isCutOff.Store(ending == "lapse")
+				f.setCells("new", "t:m")
+
+				f.waitUntil("the safe point reaches the pin", func() bool { return f.getSafePoint() >= snapshot.Timestamp() })
+				if ending == "release" {
+					require.Equal(t, snapshot.Timestamp(), f.getSafePoint())
+					require.Equal(t, "pinned", f.getValueAt("t:m", uint64(snapshot.Timestamp())))
+					release()
+				}
+				f.waitUntil("the snapshot is refused", func() bool {
+					cell, err := snapshot.Get(f.ctx, parseKey("t:m"))
+					if errors.Is(err, client.ErrSnapshotTooOld) {
+						return true
+					}
+					require.NoError(t, err)
+					require.Equal(t, "pinned", string(cell.Value))
+					return false
+				})
+				_, err = f.openSnapshot(uint64(snapshot.Timestamp())).Pin(f.ctx)
+				require.ErrorIs(t, err, client.ErrSnapshotTooOld)
 			})
-			_, err = f.openSnapshot(uint64(snapshot.Timestamp())).Pin(f.ctx)
-			require.ErrorIs(t, err, client.ErrSnapshotTooOld)
 		})
 	}
 }
@@ -192,56 +195,58 @@ func (f *fixture) getTotalSize() (byteCount int64) {
 // Versions, deltas, rollups, outcomes and notifications must all be collected: the
 // usage returns to one bound after every burst, and no engine key outlives its data.
 func TestStorageStaysFlatUnderRewrites(t *testing.T) {
-	t.Parallel()
-	const rowCount, valueLength, burstCount, rewriteCount = 20, 1000, 3, 50
-	f := startFixture(t, clustertest.Options{Retention: shortRetention})
-	f.enableResolvers()
-	f.splitAt("z:")
-	idle := newRunCounter()
-	idle.Weak, idle.Observe = true, func(context.Context, client.ReadWriter, []string) error { return nil }
-	f.startWorker(f.client, idle)
-	updateRows := func(update func(client.ReadWriter, client.Key)) {
-		_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
-			for index := range rowCount {
-				update(transaction, parseKey(fmt.Sprintf("t:%d", index)))
-			}
-			return nil
-		})
-		require.NoError(t, err)
-	}
-	for burst := range burstCount {
-		for range rewriteCount {
-			updateRows(func(transaction client.ReadWriter, key client.Key) {
-				transaction.Set(key, []byte(strings.Repeat("x", valueLength)))
-				transaction.Add(key, 1)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const rowCount, valueLength, burstCount, rewriteCount = 20, 1000, 3, 50
+		f := startFixture(t, clustertest.Options{Retention: shortRetention})
+		f.enableResolvers()
+		f.splitAt("z:")
+		idle := newRunCounter()
+		idle.Weak, idle.Observe = true, func(context.Context, client.ReadWriter, []string) error { return nil }
+		f.startWorker(f.client, idle)
+		updateRows := func(update func(client.ReadWriter, client.Key)) {
+			_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+				for index := range rowCount {
+					update(transaction, parseKey(fmt.Sprintf("t:%d", index)))
+				}
+				return nil
 			})
+			require.NoError(t, err)
 		}
-		written := client.Timestamp(f.allocateTimestamp())
-		f.waitUntil("the usage is within twice the live data", func() bool {
-			size := f.getTotalSize()
-			return f.getSafePoint() > written && size >= rowCount*valueLength && size <= 2*rowCount*valueLength
+		for burst := range burstCount {
+			for range rewriteCount {
+				updateRows(func(transaction client.ReadWriter, key client.Key) {
+					transaction.Set(key, []byte(strings.Repeat("x", valueLength)))
+					transaction.Add(key, 1)
+				})
+			}
+			written := client.Timestamp(f.allocateTimestamp())
+			f.waitUntil("the usage is within twice the live data", func() bool {
+				size := f.getTotalSize()
+				return f.getSafePoint() > written && size >= rowCount*valueLength && size <= 2*rowCount*valueLength
+			})
+			require.EqualValues(t, (burst+1)*rewriteCount, f.getSum("t:0"))
+		}
+		updateRows(func(transaction client.ReadWriter, key client.Key) {
+			transaction.Delete(key)
+			transaction.Add(key, -burstCount*rewriteCount)
 		})
-		require.EqualValues(t, (burst+1)*rewriteCount, f.getSum("t:0"))
-	}
-	updateRows(func(transaction client.ReadWriter, key client.Key) {
-		transaction.Delete(key)
-		transaction.Add(key, -burstCount*rewriteCount)
+		f.waitUntil("the shard has no engine key", func() bool { return f.getChecksum("t:0") == f.getChecksum("z:") })
+		f.waitUntil("the usage is zero", func() bool { return f.getTotalSize() == 0 })
 	})
-	f.waitUntil("the shard has no engine key", func() bool { return f.getChecksum("t:0") == f.getChecksum("z:") })
-	f.waitUntil("the usage is zero", func() bool { return f.getTotalSize() == 0 })
 }
 
 // A round of garbage collection reaches the shards at different times. A merge that
 // kept the left shard's lower fence and safe point would expose the right one's rows.
 func TestMergeKeepsHigherFenceAndSafePoint(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.splitAt("t:l")
-	x := f.beginRaw("t:m")
-	safePoint := f.allocateTimestamp()
-	f.callRow("t:m", &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: safePoint, SafePoint: safePoint}}})
-	f.mergeAt("t:a", "t:l")
-	requireFailure(t, pb.Failure_TOO_OLD, x.tryPrewrite(newSet("t:m", "late")))
-	_, err := f.openSnapshot(x.startTimestamp).Get(f.ctx, parseKey("t:m"))
-	require.ErrorIs(t, err, client.ErrSnapshotTooOld)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("t:l")
+		x := f.beginRaw("t:m")
+		safePoint := f.allocateTimestamp()
+		f.callRow("t:m", &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: safePoint, SafePoint: safePoint}}})
+		f.mergeAt("t:a", "t:l")
+		requireFailure(t, pb.Failure_TOO_OLD, x.tryPrewrite(newSet("t:m", "late")))
+		_, err := f.openSnapshot(x.startTimestamp).Get(f.ctx, parseKey("t:m"))
+		require.ErrorIs(t, err, client.ErrSnapshotTooOld)
+	})
 }

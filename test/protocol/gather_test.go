@@ -33,86 +33,90 @@ func (f *fixture) startNamedWorker(c *client.Client, name string, o observer.Obs
 
 // A transaction per store would multiply the messages by the number of stores.
 func TestRowsOfSeveralStoresShareTransaction(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{StoreCount: 2})
-	f.splitAt("t:m")
-	var isShared atomic.Bool
-	recording := newRunCounter()
-	recording.Observe = func(_ context.Context, _ client.ReadWriter, rows []string) error {
-		isShared.CompareAndSwap(false, slices.Equal(rows, []string{"a", "z"}))
-		return nil
-	}
-	f.startWorker(f.client, recording)
-	f.subscribe()
-	members := f.findShard("t:a").Membership.Members
-	f.waitUntil("a batch has the rows of both stores", func() bool {
-		for index, row := range []string{"t:a", "t:z"} {
-			transfer := &pb.TransferLeaderRequest{ToNodeId: members[index].NodeId}
-			if _, err := f.router.CallRow(f.ctx, []byte(row), &pb.Request{Body: &pb.Request_TransferLeader{TransferLeader: transfer}}); err != nil {
-				return false
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 2})
+		f.splitAt("t:m")
+		var isShared atomic.Bool
+		recording := newRunCounter()
+		recording.Observe = func(_ context.Context, _ client.ReadWriter, rows []string) error {
+			isShared.CompareAndSwap(false, slices.Equal(rows, []string{"a", "z"}))
+			return nil
+		}
+		f.startWorker(f.client, recording)
+		f.subscribe()
+		members := f.findShard("t:a").Membership.Members
+		f.waitUntil("a batch has the rows of both stores", func() bool {
+			for index, row := range []string{"t:a", "t:z"} {
+				transfer := &pb.TransferLeaderRequest{ToNodeId: members[index].NodeId}
+				if _, err := f.router.CallRow(f.ctx, []byte(row), &pb.Request{Body: &pb.Request_TransferLeader{TransferLeader: transfer}}); err != nil {
+					return false
+				}
 			}
-		}
-		isShared.Store(false)
-		for range 3 {
-			f.setCells("x", "t:a", "t:z")
-		}
-		f.waitForObserver(recording)
-		return isShared.Load()
+			isShared.Store(false)
+			for range 3 {
+				f.setCells("x", "t:a", "t:z")
+			}
+			f.waitForObserver(recording)
+			return isShared.Load()
+		})
 	})
 }
 
 // Otherwise the stores' connections and polls would grow with the number of workers.
 func TestStandbyWorkerSendsNoRequestUntilItTakesOver(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.subscribe()
-	stopActive := f.startNamedWorker(f.client, "active", newRunCounter())
-	var requestCount atomic.Int64
-	f.startNamedWorker(f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
-		requestCount.Add(1)
-		return nil
-	})), "standby", newRunCounter())
-	f.setCells("1", "t:m")
-	f.waitForObserver(newRunCounter())
-	require.Zero(t, requestCount.Load())
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.subscribe()
+		stopActive := f.startNamedWorker(f.client, "active", newRunCounter())
+		var requestCount atomic.Int64
+		f.startNamedWorker(f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
+			requestCount.Add(1)
+			return nil
+		})), "standby", newRunCounter())
+		f.setCells("1", "t:m")
+		f.waitForObserver(newRunCounter())
+		require.Zero(t, requestCount.Load())
 
-	stopActive()
-	f.setCells("2", "t:m")
-	f.waitForObserver(newRunCounter())
-	require.EqualValues(t, 2, f.getSum("runs:m"))
+		stopActive()
+		f.setCells("2", "t:m")
+		f.waitForObserver(newRunCounter())
+		require.EqualValues(t, 2, f.getSum("runs:m"))
+	})
 }
 
 // The first worker renews its assignment while its only slot is stuck.
 func TestSaturatedWorkerIsRelieved(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.subscribe()
-	stuck := newRunCounter()
-	stuck.MaxBatchRows = 1
-	stuck.Observe = func(ctx context.Context, _ client.ReadWriter, _ []string) error {
-		<-ctx.Done()
-		return ctx.Err()
-	}
-	f.startNamedWorker(f.client, "stuck", stuck)
-	f.startNamedWorker(f.client, "standby", newRunCounter())
-	for index := range 5 {
-		f.setCells("x", fmt.Sprintf("t:%d", index))
-	}
-	f.waitUntil("only the stuck row is left", func() bool { return f.getObserverProgress().Backlog == 1 })
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.subscribe()
+		stuck := newRunCounter()
+		stuck.MaxBatchRows = 1
+		stuck.Observe = func(ctx context.Context, _ client.ReadWriter, _ []string) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		f.startNamedWorker(f.client, "stuck", stuck)
+		f.startNamedWorker(f.client, "standby", newRunCounter())
+		for index := range 5 {
+			f.setCells("x", fmt.Sprintf("t:%d", index))
+		}
+		f.waitUntil("only the stuck row is left", func() bool { return f.getObserverProgress().Backlog == 1 })
+	})
 }
 
 // Observer transactions overlap in every shard. If each inherited the bound of the one
 // before, default queries would also lag by the time that it spent before its prewrite.
 func TestLockDoesNotInheritBoundOfOlderLock(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.splitAt("u:")
-	older, newer := f.beginRaw("t:a"), f.beginRaw("t:b")
-	older.prewriteEach(newSet("t:a", "x"))
-	beforePrewrite := f.allocateTimestamp()
-	f.waitForStable("u:")
-	newer.prewriteEach(newSet("t:b", "x"))
-	older.commitPrimary()
-	f.waitUntil("the stable timestamp passes the start of the newer lock", func() bool { return f.getProgress("t:a").StableTimestamp >= beforePrewrite })
-	require.EqualValues(t, 1, f.getProgress("t:a").LockedRowCount)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("u:")
+		older, newer := f.beginRaw("t:a"), f.beginRaw("t:b")
+		older.prewriteEach(newSet("t:a", "x"))
+		beforePrewrite := f.allocateTimestamp()
+		f.waitForStable("u:")
+		newer.prewriteEach(newSet("t:b", "x"))
+		older.commitPrimary()
+		f.waitUntil("the stable timestamp passes the start of the newer lock", func() bool { return f.getProgress("t:a").StableTimestamp >= beforePrewrite })
+		require.EqualValues(t, 1, f.getProgress("t:a").LockedRowCount)
+	})
 }

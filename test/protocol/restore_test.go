@@ -30,93 +30,98 @@ func (f *fixture) requireClosed(row string) {
 }
 
 func TestCommitJustBeforeTheShardsCloseRefusesTheRestore(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.splitAt("t:m")
-	commitOnce := sync.OnceFunc(func() { f.setCells("live", "t:z") })
-	restorer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		if request.GetRestore() != nil {
-			commitOnce()
-		}
-		return nil
-	}))
-	require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
-	require.ErrorIs(t, f.importCounters("t:a"), client.ErrRestoreRefused)
-	f.setCells("later", "t:a")
-	require.Equal(t, "live", f.getValue("t:z"))
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("t:m")
+		commitOnce := sync.OnceFunc(func() { f.setCells("live", "t:z") })
+		restorer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if request.GetRestore() != nil {
+				commitOnce()
+			}
+			return nil
+		}))
+		require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
+		require.ErrorIs(t, f.importCounters("t:a"), client.ErrRestoreRefused)
+		f.setCells("later", "t:a")
+		require.Equal(t, "live", f.getValue("t:z"))
+	})
 }
 
 func TestRestoreWaitsForATransactionThatHoldsLocks(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	x := f.beginRaw("metadata:primary")
-	x.prewriteEach(newSet("metadata:primary", "x"), newSet("t:a", "live"))
-	x.commitPrimary()
-	restorer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		return func(response *pb.Response) {
-			if request.GetOccupancy() != nil && response.Failure.GetCode() == pb.Failure_PENDING {
-				f.enableResolvers()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		x := f.beginRaw("metadata:primary")
+		x.prewriteEach(newSet("metadata:primary", "x"), newSet("t:a", "live"))
+		x.commitPrimary()
+		restorer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			return func(response *pb.Response) {
+				if request.GetOccupancy() != nil && response.Failure.GetCode() == pb.Failure_PENDING {
+					f.enableResolvers()
+				}
 			}
-		}
-	}))
-	require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
-	require.Equal(t, "live", f.getValue("t:a"))
+		}))
+		require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
+		require.Equal(t, "live", f.getValue("t:a"))
+	})
 }
 
 func TestReadDuringWhichTheShardClosesFails(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	x := f.beginRaw("t:a")
-	x.prewriteEach(newSet("t:a", "x"), newSet("t:b", "x"))
-	x.commitPrimary()
-	snapshot, result := f.openSnapshot(f.allocateTimestamp()), make(chan error, 1)
-	go func() {
-		_, err := snapshot.Get(f.ctx, parseKey("t:b"))
-		result <- err
-	}()
-	f.waitUntil("the reader waits", func() bool { return f.getEventCount("read_lock_waits") > 0 })
-	f.callRow("t:b", &pb.Request{Body: &pb.Request_Restore{Restore: &pb.RestoreState{BackupId: "backup", MetadataPrefix: []byte("metadata:")}}})
-	x.resolveRows("t:b")
-	require.ErrorContains(t, <-result, "is incomplete")
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		x := f.beginRaw("t:a")
+		x.prewriteEach(newSet("t:a", "x"), newSet("t:b", "x"))
+		x.commitPrimary()
+		snapshot, result := f.openSnapshot(f.allocateTimestamp()), make(chan error, 1)
+		go func() {
+			_, err := snapshot.Get(f.ctx, parseKey("t:b"))
+			result <- err
+		}()
+		f.waitUntil("the reader waits", func() bool { return f.getEventCount("read_lock_waits") > 0 })
+		f.callRow("t:b", &pb.Request{Body: &pb.Request_Restore{Restore: &pb.RestoreState{BackupId: "backup", MetadataPrefix: []byte("metadata:")}}})
+		x.resolveRows("t:b")
+		require.ErrorContains(t, <-result, "is incomplete")
+	})
 }
 
 func TestRestoreThatFinishedOnSomeShardsCanRunAgain(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
-	f.splitAt("t:m")
-	require.NoError(t, f.importCounters("t:a", "t:z"))
-	f.requireClosed("t:a")
-	f.callRow("t:a", &pb.Request{Body: &pb.Request_Restore{Restore: &pb.RestoreState{Phase: pb.RestoreState_FINISHED, BackupId: restoreOptions.BackupID}}})
-	f.addToCounter("t:a", 1)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		f.splitAt("t:m")
+		require.NoError(t, f.importCounters("t:a", "t:z"))
+		f.requireClosed("t:a")
+		f.callRow("t:a", &pb.Request{Body: &pb.Request_Restore{Restore: &pb.RestoreState{Phase: pb.RestoreState_FINISHED, BackupId: restoreOptions.BackupID}}})
+		f.addToCounter("t:a", 1)
 
-	// A merge would open the rows of the right shard.
-	_, err := f.router.CallRow(f.ctx, []byte("t:a"), &pb.Request{Body: &pb.Request_Merge{Merge: &pb.MergeRequest{Right: f.findShard("t:z")}}})
-	requireFailure(t, pb.Failure_INVALID, err)
-	f.restartStores()
-	f.requireClosed("t:z")
+		// A merge would open the rows of the right shard.
+		_, err := f.router.CallRow(f.ctx, []byte("t:a"), &pb.Request{Body: &pb.Request_Merge{Merge: &pb.MergeRequest{Right: f.findShard("t:z")}}})
+		requireFailure(t, pb.Failure_INVALID, err)
+		f.restartStores()
+		f.requireClosed("t:z")
 
-	require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
-	require.NoError(t, f.importCounters("t:a", "t:z"))
-	require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
-	require.Equal(t, []int64{8, 7}, []int64{f.getSum("t:a"), f.getSum("t:z")})
+		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		require.NoError(t, f.importCounters("t:a", "t:z"))
+		require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+		require.Equal(t, []int64{8, 7}, []int64{f.getSum("t:a"), f.getSum("t:z")})
+	})
 }
 
 func TestBackupWaitsForATransactionThatCommittedBeforeItsSnapshot(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	x := f.beginRaw("t:a")
-	x.prewriteEach(newSet("t:a", "x"), newSet("t:secondary", "x"))
-	x.commitPrimary()
-	timestamp := client.Timestamp(f.allocateTimestamp())
-	reader := f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
-		return func(response *pb.Response) {
-			if response.Failure.GetCode() == pb.Failure_PENDING {
-				f.enableResolvers()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		x := f.beginRaw("t:a")
+		x.prewriteEach(newSet("t:a", "x"), newSet("t:secondary", "x"))
+		x.commitPrimary()
+		timestamp := client.Timestamp(f.allocateTimestamp())
+		reader := f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
+			return func(response *pb.Response) {
+				if response.Failure.GetCode() == pb.Failure_PENDING {
+					f.enableResolvers()
+				}
 			}
-		}
-	}))
-	chunk, _, err := reader.ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: mvcc.MaxRow}), timestamp, timestamp)
-	require.NoError(t, err)
-	require.Contains(t, string(chunk), "t:secondary")
+		}))
+		chunk, _, err := reader.ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: mvcc.MaxRow}), timestamp, timestamp)
+		require.NoError(t, err)
+		require.Contains(t, string(chunk), "t:secondary")
+	})
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -32,48 +33,52 @@ func (s observedStream) SendMsg(message any) error {
 // A repeated request puts a checksum command in the log twice. A replica that
 // restarts between the two hashes a later state than the others.
 func TestRepeatedChecksumCommandReportsNoMismatch(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	var once sync.Once
-	started, resumed := make(chan *pb.Request), make(chan struct{})
-	c := f.NewClient(grpc.WithStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
-		method string, open grpc.Streamer, options ...grpc.CallOption,
-	) (grpc.ClientStream, error) {
-		stream, err := open(ctx, description, connection, method, options...)
-		return observedStream{stream, func(request *pb.Request) {
-			if request.GetStartChecksum() != nil {
-				once.Do(func() {
-					started <- request
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		var hasStarted atomic.Bool
+		started, resumed := make(chan *pb.Request), make(chan struct{})
+		c := f.NewClient(grpc.WithStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+			method string, open grpc.Streamer, options ...grpc.CallOption,
+		) (grpc.ClientStream, error) {
+			stream, err := open(ctx, description, connection, method, options...)
+			return observedStream{stream, func(request *pb.Request) {
+				if request.GetStartChecksum() != nil {
+					if !hasStarted.Swap(true) {
+						started <- request
+					}
 					<-resumed
-				})
-			}
-		}}, err
-	}))
-	var comparison sync.WaitGroup
-	defer comparison.Wait()
-	comparison.Go(func() {
-		mismatches, err := c.CompareReplicas(f.ctx)
-		assert.NoError(t, err)
-		assert.Empty(t, mismatches)
-	})
-	defer close(resumed)
+				}
+			}}, err
+		}))
+		var comparison sync.WaitGroup
+		defer comparison.Wait()
+		comparison.Go(func() {
+			mismatches, err := c.CompareReplicas(f.ctx)
+			assert.NoError(t, err)
+			assert.Empty(t, mismatches)
+		})
+		defer close(resumed)
 
-	request := <-started
-	_, err := f.router.CallRow(f.ctx, request.Start, &pb.Request{Body: request.Body})
-	require.NoError(t, err)
-	store := f.StoreNodes[2]
-	f.setCell(leftRow, "first")
-	f.workload.verifyReplicas()
-	restartWithDisk(store, store.CopyDisk())
-	f.setCell(leftRow, "second")
-	f.workload.verifyReplicas()
+		request := <-started
+		_, err := f.router.CallRow(f.ctx, request.Start, &pb.Request{Body: request.Body})
+		require.NoError(t, err)
+		store := f.StoreNodes[2]
+		f.setCell(leftRow, "first")
+		f.workload.verifyReplicas()
+		restartWithDisk(store, store.CopyDisk())
+		f.setCell(leftRow, "second")
+		f.workload.verifyReplicas()
+	})
 }
 
 func TestComparisonWithStoppedStoreIsUnavailable(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	f.workload.verifyReplicas()
-	f.StoreNodes[2].Stop()
-	f.setCell(leftRow, "first")
-	_, err := f.client.CompareReplicas(f.ctx)
-	require.ErrorIs(t, err, client.ErrUnavailable)
-	require.ErrorContains(t, err, f.StoreNodes[2].Name)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.workload.verifyReplicas()
+		f.StoreNodes[2].Stop()
+		f.setCell(leftRow, "first")
+		_, err := f.client.CompareReplicas(f.ctx)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, f.StoreNodes[2].Name)
+	})
 }

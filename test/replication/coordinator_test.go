@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -73,17 +74,19 @@ func TestRolledBackCoordinatorElectsNoLeaderThatLacksCommits(t *testing.T) {
 	t.Parallel()
 	for _, answersRecovery := range []bool{false, true} {
 		t.Run(fmt.Sprintf("answersRecovery=%t", answersRecovery), func(t *testing.T) {
-			f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-			f.waitForCoordinatorRecovery()
-			leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
-			followers := excludeNode(f.CoordinatorNodes, leader)
-			var shardID uint64
-			f.requireNoElectionAfterRollback(rollback{
-				groupID: coordinatorGroupID, leader: leader, lagging: followers[0], rolledBack: followers[1],
-				disk: followers[1].CopyDisk(), answersRecovery: answersRecovery, commit: func() { shardID = f.allocateShardID() },
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+				f.waitForCoordinatorRecovery()
+				leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+				followers := excludeNode(f.CoordinatorNodes, leader)
+				var shardID uint64
+				f.requireNoElectionAfterRollback(rollback{
+					groupID: coordinatorGroupID, leader: leader, lagging: followers[0], rolledBack: followers[1],
+					disk: followers[1].CopyDisk(), answersRecovery: answersRecovery, commit: func() { shardID = f.allocateShardID() },
+				})
+				f.requireCoordinatorVotes(followers[1], shardID)
+				f.workload.verifyData()
 			})
-			f.requireCoordinatorVotes(followers[1], shardID)
-			f.workload.verifyData()
 		})
 	}
 }
@@ -98,67 +101,75 @@ func (f *fixture) waitForCoordinatorRecovery() {
 }
 
 func TestWipedCoordinatorDoesNotVoteUntilItHasRejoined(t *testing.T) {
-	f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-	f.waitForCoordinatorRecovery()
-	leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
-	lagging, wiped := excludeNode(f.CoordinatorNodes, leader)[0], excludeNode(f.CoordinatorNodes, leader)[1]
-	reconnectLagging := f.isolateReplica(coordinatorGroupID, lagging.Name)
-	shardID := f.allocateShardID()
-	reconnectLeader := f.isolateReplica(coordinatorGroupID, leader.Name)
-	wiped.Stop()
-	f.markCrashed(wiped.Name)
-	messageCount := f.countMessages(func(m message) bool { return m.from == wiped.Name && m.raft != nil })
-	restartWithDisk(wiped, vfs.NewCrashableMem())
-	reconnectLagging()
-	f.waitForMessages("the lagging coordinator has campaigned", 3, func(m message) bool {
-		return m.from == lagging.Name && m.to == leader.Name && m.hasType(raftpb.MsgPreVote)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		f.waitForCoordinatorRecovery()
+		leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+		lagging, wiped := excludeNode(f.CoordinatorNodes, leader)[0], excludeNode(f.CoordinatorNodes, leader)[1]
+		reconnectLagging := f.isolateReplica(coordinatorGroupID, lagging.Name)
+		shardID := f.allocateShardID()
+		reconnectLeader := f.isolateReplica(coordinatorGroupID, leader.Name)
+		wiped.Stop()
+		f.markCrashed(wiped.Name)
+		messageCount := f.countMessages(func(m message) bool { return m.from == wiped.Name && m.raft != nil })
+		restartWithDisk(wiped, vfs.NewCrashableMem())
+		reconnectLagging()
+		f.waitForMessages("the lagging coordinator has campaigned", 3, func(m message) bool {
+			return m.from == lagging.Name && m.to == leader.Name && m.hasType(raftpb.MsgPreVote)
+		})
+		require.Zero(t, messageCount.Load())
+		reconnectLeader()
+		f.requireCoordinatorVotes(wiped, shardID)
+		f.workload.verifyData()
 	})
-	require.Zero(t, messageCount.Load())
-	reconnectLeader()
-	f.requireCoordinatorVotes(wiped, shardID)
-	f.workload.verifyData()
 }
 
 func TestEveryCoordinatorCanBeWipedInTurn(t *testing.T) {
-	f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-	f.waitForCoordinatorRecovery()
-	f.splitShard(boundaryRow)
-	stopLoad := f.workload.startLoad()
-	for _, node := range f.CoordinatorNodes {
-		shardID, timestamp := f.allocateShardID(), f.allocateTimestamp()
-		restartWithDisk(node, vfs.NewCrashableMem())
-		f.requireCoordinatorVotes(node, shardID)
-		require.Greater(t, f.allocateTimestamp(), timestamp)
-	}
-	stopLoad()
-	f.workload.verifyData()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		f.waitForCoordinatorRecovery()
+		f.splitShard(boundaryRow)
+		stopLoad := f.workload.startLoad()
+		for _, node := range f.CoordinatorNodes {
+			shardID, timestamp := f.allocateShardID(), f.allocateTimestamp()
+			restartWithDisk(node, vfs.NewCrashableMem())
+			f.requireCoordinatorVotes(node, shardID)
+			require.Greater(t, f.allocateTimestamp(), timestamp)
+		}
+		stopLoad()
+		f.workload.verifyData()
+	})
 }
 
 // The old disk belongs to a member that has been removed since.
 func TestReplacedCoordinatorReturnsWithItsOldDisk(t *testing.T) {
-	f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-	f.waitForCoordinatorRecovery()
-	node := f.CoordinatorNodes[2]
-	oldDisk := node.CopyDisk()
-	for _, disk := range []*vfs.MemFS{vfs.NewCrashableMem(), oldDisk} {
-		shardID := f.allocateShardID()
-		restartWithDisk(node, disk)
-		f.requireCoordinatorVotes(node, shardID)
-	}
-	f.workload.verifyData()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		f.waitForCoordinatorRecovery()
+		node := f.CoordinatorNodes[2]
+		oldDisk := node.CopyDisk()
+		for _, disk := range []*vfs.MemFS{vfs.NewCrashableMem(), oldDisk} {
+			shardID := f.allocateShardID()
+			restartWithDisk(node, disk)
+			f.requireCoordinatorVotes(node, shardID)
+		}
+		f.workload.verifyData()
+	})
 }
 
 func TestCoordinatorIsReplacedAtNewAddress(t *testing.T) {
-	f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-	f.workload.commitTransactions(3)
-	shardID := f.allocateShardID()
-	replacement := f.ReplaceCoordinator(2)
-	for _, node := range slices.Concat(f.CoordinatorNodes[:2], f.StoreNodes) {
-		restartWithDisk(node, node.Disk)
-	}
-	f.connectClients()
-	f.requireCoordinatorVotes(replacement, shardID)
-	f.workload.verifyData()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		f.workload.commitTransactions(3)
+		shardID := f.allocateShardID()
+		replacement := f.ReplaceCoordinator(2)
+		for _, node := range slices.Concat(f.CoordinatorNodes[:2], f.StoreNodes) {
+			restartWithDisk(node, node.Disk)
+		}
+		f.connectClients()
+		f.requireCoordinatorVotes(replacement, shardID)
+		f.workload.verifyData()
+	})
 }
 
 // Failure: a coordinator starts on the disk of another cluster. If that cluster had
@@ -167,19 +178,21 @@ func TestCoordinatorRefusesDiskOfAnotherCluster(t *testing.T) {
 	t.Parallel()
 	for _, foreignCount := range []int{1, 3} {
 		t.Run(fmt.Sprintf("foreignCoordinatorCount=%d", foreignCount), func(t *testing.T) {
-			f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-			f.waitForCoordinatorRecovery()
-			foreignDisk := clustertest.Start(t, clustertest.Options{CoordinatorCount: foreignCount}).CoordinatorNodes[0].CopyDisk()
-			node := f.CoordinatorNodes[0]
-			restartWithDisk(node, foreignDisk)
-			connection := pb.NewCoordinatorClient(f.dialNode(node))
-			f.waitUntil("the coordinator exits", func() bool {
-				_, err := connection.LocateShards(f.ctx, &pb.LocateShardsRequest{Limit: 1})
-				require.Error(t, err, "the coordinator served another cluster's shard map")
-				return node.HasExited()
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+				f.waitForCoordinatorRecovery()
+				foreignDisk := clustertest.Start(t, clustertest.Options{CoordinatorCount: foreignCount, Network: &memnet.Network{}}).CoordinatorNodes[0].CopyDisk()
+				node := f.CoordinatorNodes[0]
+				restartWithDisk(node, foreignDisk)
+				connection := pb.NewCoordinatorClient(f.dialNode(node))
+				f.waitUntil("the coordinator exits", func() bool {
+					_, err := connection.LocateShards(f.ctx, &pb.LocateShardsRequest{Limit: 1})
+					require.Error(t, err, "the coordinator served another cluster's shard map")
+					return node.HasExited()
+				})
+				require.ErrorContains(t, node.WaitForExit(), "belongs to cluster")
+				f.workload.verifyData()
 			})
-			require.ErrorContains(t, node.WaitForExit(), "belongs to cluster")
-			f.workload.verifyData()
 		})
 	}
 }

@@ -74,85 +74,93 @@ func (f *fixture) hideFromClient(node *clustertest.Node) (removeFilter func()) {
 // Failure: late or duplicated heartbeat responses confirm a new read, and a deposed
 // leader returns a value that its successor has overwritten.
 func TestDeposedLeaderServesNoReadDespiteDuplicatedResponses(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	f.setCell(leftRow, "old")
-	deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
-	deposedID := f.getStoreID(deposed)
-	f.hideFromClient(deposed)
-	f.setCell(leftRow, "new")
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.setCell(leftRow, "old")
+		deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
+		deposedID := f.getStoreID(deposed)
+		f.hideFromClient(deposed)
+		f.setCell(leftRow, "new")
 
-	read := newRead(leftRow, f.allocateTimestamp())
-	result := startCall(func() error {
-		_, err := f.callStore(deposedID, read)
-		return err
+		read := newRead(leftRow, f.allocateTimestamp())
+		result := startCall(func() error {
+			_, err := f.callStore(deposedID, read)
+			return err
+		})
+		f.waitForHeartbeats(firstShardID, deposed)
+		reconnect()
+		requireFailure(t, pb.Failure_WRONG_STORE, <-result)
 	})
-	f.waitForHeartbeats(firstShardID, deposed)
-	reconnect()
-	requireFailure(t, pb.Failure_WRONG_STORE, <-result)
 }
 
 // Failure: a deposed leader advances its stable timestamp past a commit of its
 // successor, and then serves that timestamp without any quorum.
 func TestDeposedLeaderDoesNotAdvanceStableTimestamp(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	deposed, _ := f.deposeLeader(firstShardID, f.StoreNodes)
-	successorTimestamp := f.allocateTimestamp()
-	f.waitForHeartbeats(firstShardID, deposed)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		deposed, _ := f.deposeLeader(firstShardID, f.StoreNodes)
+		successorTimestamp := f.allocateTimestamp()
+		f.waitForHeartbeats(firstShardID, deposed)
 
-	response, err := f.callStore(f.getStoreID(deposed), newRead(leftRow, 0))
-	if err != nil {
-		requireFailure(t, pb.Failure_WRONG_STORE, err)
-	}
-	require.Less(t, response.GetRead().GetTimestamp(), successorTimestamp)
+		response, err := f.callStore(f.getStoreID(deposed), newRead(leftRow, 0))
+		if err != nil {
+			requireFailure(t, pb.Failure_WRONG_STORE, err)
+		}
+		require.Less(t, response.GetRead().GetTimestamp(), successorTimestamp)
+	})
 }
 
 // Failure: a command that was evaluated in one term is acknowledged, or proposed
 // again, after the next leader has committed a conflicting one at its log index.
 func TestProposalOfEndedTermIsNeitherAcknowledgedNorRepeated(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
-	deposedID := f.getStoreID(deposed)
-	showToClient := f.hideFromClient(deposed)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
+		deposedID := f.getStoreID(deposed)
+		showToClient := f.hideFromClient(deposed)
 
-	prewrite := newPrewrite(leftRow, leftRow, f.allocateTimestamp())
-	appendCount := f.countMessages(func(m message) bool {
-		return m.from == deposed.Name && m.hasCommand(func(command *pb.Command) bool { return len(command.GetLocking().GetLocks()) > 0 })
-	})
-	result := startCall(func() error {
-		_, err := f.callStore(deposedID, prewrite)
-		return err
-	})
-	f.waitUntil("the deposed leader has appended the lock", func() bool { return appendCount.Load() > 0 || len(result) > 0 })
-	f.setCell(leftRow, "successor")
-	reconnect()
-	showToClient()
-	requireFailure(t, pb.Failure_WRONG_STORE, <-result)
+		prewrite := newPrewrite(leftRow, leftRow, f.allocateTimestamp())
+		appendCount := f.countMessages(func(m message) bool {
+			return m.from == deposed.Name && m.hasCommand(func(command *pb.Command) bool { return len(command.GetLocking().GetLocks()) > 0 })
+		})
+		result := startCall(func() error {
+			_, err := f.callStore(deposedID, prewrite)
+			return err
+		})
+		f.waitUntil("the deposed leader has appended the lock", func() bool { return appendCount.Load() > 0 || len(result) > 0 })
+		f.setCell(leftRow, "successor")
+		reconnect()
+		showToClient()
+		requireFailure(t, pb.Failure_WRONG_STORE, <-result)
 
-	f.transferLeader(leftRow, deposed)
-	requireFailure(t, pb.Failure_CONFLICT, f.callRow(leftRow, prewrite))
-	require.Equal(t, "successor", f.getCell(leftRow))
-	f.workload.verifyReplicas()
+		f.transferLeader(leftRow, deposed)
+		requireFailure(t, pb.Failure_CONFLICT, f.callRow(leftRow, prewrite))
+		require.Equal(t, "successor", f.getCell(leftRow))
+		f.workload.verifyReplicas()
+	})
 }
 
 // Failure: a deposed leader that has missed an observer's removal confirms its
 // registration, and the successor notifies it of nothing.
 func TestDeposedLeaderConfirmsNoRegistration(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	newRegistration := func() *pb.Request {
-		column := &pb.ObservedColumn{Observer: "removed", TablePrefix: []byte("other:"), Column: []byte("c")}
-		return &pb.Request{Start: []byte("other:"), End: []byte("other;"), Body: &pb.Request_Observe{Observe: column}}
-	}
-	require.NoError(t, f.callRow(leftRow, newRegistration()))
-	deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
-	deposedID := f.getStoreID(deposed)
-	f.hideFromClient(deposed)
-	f.retryUntilSuccess("remove the observer", func() error { return f.client.Unsubscribe(f.ctx, "removed") })
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		newRegistration := func() *pb.Request {
+			column := &pb.ObservedColumn{Observer: "removed", TablePrefix: []byte("other:"), Column: []byte("c")}
+			return &pb.Request{Start: []byte("other:"), End: []byte("other;"), Body: &pb.Request_Observe{Observe: column}}
+		}
+		require.NoError(t, f.callRow(leftRow, newRegistration()))
+		deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
+		deposedID := f.getStoreID(deposed)
+		f.hideFromClient(deposed)
+		f.retryUntilSuccess("remove the observer", func() error { return f.client.Unsubscribe(f.ctx, "removed") })
 
-	result := startCall(func() error {
-		_, err := f.callStore(deposedID, newRegistration())
-		return err
+		result := startCall(func() error {
+			_, err := f.callStore(deposedID, newRegistration())
+			return err
+		})
+		f.waitForHeartbeats(firstShardID, deposed)
+		reconnect()
+		requireFailure(t, pb.Failure_WRONG_STORE, <-result)
 	})
-	f.waitForHeartbeats(firstShardID, deposed)
-	reconnect()
-	requireFailure(t, pb.Failure_WRONG_STORE, <-result)
 }

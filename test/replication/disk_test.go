@@ -44,23 +44,25 @@ func TestLogFailureStopsStoreAndAcknowledgesNothing(t *testing.T) {
 	for name, fault := range logFaults {
 		for role, leaderIndex := range map[string]int{"leader": 0, "follower": 1} {
 			t.Run(name+"/"+role, func(t *testing.T) {
-				f := startFixture(t, clustertest.Options{})
-				failing, leader := f.StoreNodes[0], f.StoreNodes[leaderIndex]
-				disk, leaderID := f.attachDiskFault(failing), f.getStoreID(leader)
-				f.workload.verifyReplicas()
-				f.transferLeader(leftRow, leader)
-				f.getCell(leftRow)
-				prewrite := newPrewrite(leftRow, leftRow, f.allocateTimestamp())
-				reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
-				disk.failOperations(fault.matches, fault.err)
+				clustertest.RunInVirtualTime(t, func(t *testing.T) {
+					f := startFixture(t, clustertest.Options{})
+					failing, leader := f.StoreNodes[0], f.StoreNodes[leaderIndex]
+					disk, leaderID := f.attachDiskFault(failing), f.getStoreID(leader)
+					f.workload.verifyReplicas()
+					f.transferLeader(leftRow, leader)
+					f.getCell(leftRow)
+					prewrite := newPrewrite(leftRow, leftRow, f.allocateTimestamp())
+					reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
+					disk.failOperations(fault.matches, fault.err)
 
-				_, err := f.router.CallStore(f.ctx, leaderID, prewrite)
-				require.Error(t, err)
-				require.ErrorIs(t, f.waitForExit(failing), fault.err)
-				disk.removeInjector()
-				restartWithDisk(failing, failing.CopyDisk())
-				reconnect()
-				f.workload.verifyReplicas()
+					_, err := f.router.CallStore(f.ctx, leaderID, prewrite)
+					require.Error(t, err)
+					require.ErrorIs(t, f.waitForExit(failing), fault.err)
+					disk.removeInjector()
+					restartWithDisk(failing, failing.CopyDisk())
+					reconnect()
+					f.workload.verifyReplicas()
+				})
 			})
 		}
 	}
@@ -70,18 +72,20 @@ func TestLogFailureStopsCoordinatorAndAcknowledgesNothing(t *testing.T) {
 	t.Parallel()
 	for name, fault := range logFaults {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, clustertest.Options{StoreCount: 1, Clock: new(manualClock).getTime})
-			node := f.CoordinatorNodes[0]
-			disk := f.attachDiskFault(node)
-			shardID, timestamp := f.allocateShardID(), f.allocateTimestamp()
-			disk.failOperations(fault.matches, fault.err)
-			_, err := pb.NewCoordinatorClient(f.dialNode(node)).AllocateShardID(f.ctx, &pb.Empty{})
-			require.Error(t, err)
-			require.ErrorIs(t, f.waitForExit(node), fault.err)
-			disk.removeInjector()
-			restartWithDisk(node, node.CopyDisk())
-			require.Greater(t, f.allocateShardID(), shardID)
-			require.Greater(t, f.allocateTimestamp(), timestamp)
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 1, Clock: new(manualClock).getTime})
+				node := f.CoordinatorNodes[0]
+				disk := f.attachDiskFault(node)
+				shardID, timestamp := f.allocateShardID(), f.allocateTimestamp()
+				disk.failOperations(fault.matches, fault.err)
+				_, err := pb.NewCoordinatorClient(f.dialNode(node)).AllocateShardID(f.ctx, &pb.Empty{})
+				require.Error(t, err)
+				require.ErrorIs(t, f.waitForExit(node), fault.err)
+				disk.removeInjector()
+				restartWithDisk(node, node.CopyDisk())
+				require.Greater(t, f.allocateShardID(), shardID)
+				require.Greater(t, f.allocateTimestamp(), timestamp)
+			})
 		})
 	}
 }
@@ -96,90 +100,98 @@ func TestFlushFailureStopsStoreAndLosesNothing(t *testing.T) {
 		"full disk at the catalog": func(operation errorfs.Op) bool { return isWrite(operation) && isCatalogFile(operation.Path) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, clustertest.Options{StoreCount: 1, LogRetentionBytes: smallLogRetentionBytes})
-			store := f.StoreNodes[0]
-			disk := f.attachDiskFault(store)
-			f.workload.commitTransactions(20)
-			injected := errors.New("injected engine error")
-			disk.failOperations(matches, injected)
-			stopLoad := f.workload.startLoad()
-			require.ErrorIs(t, f.waitForExit(store), injected)
-			stopLoad()
-			disk.removeInjector()
-			restartWithDisk(store, store.CopyDisk())
-			f.workload.verifyData()
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 1, LogRetentionBytes: smallLogRetentionBytes})
+				store := f.StoreNodes[0]
+				disk := f.attachDiskFault(store)
+				f.workload.commitTransactions(20)
+				injected := errors.New("injected engine error")
+				disk.failOperations(matches, injected)
+				stopLoad := f.workload.startLoad()
+				require.ErrorIs(t, f.waitForExit(store), injected)
+				stopLoad()
+				disk.removeInjector()
+				restartWithDisk(store, store.CopyDisk())
+				f.workload.verifyData()
+			})
 		})
 	}
 }
 
 func TestFullDiskDuringSnapshotStopsOnlyTheReceiver(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	f.workload.commitTransactions(20)
-	target := f.AddStore()
-	targetID := f.getStoreID(target)
-	disk := f.attachDiskFault(target)
-	disk.failOperations(func(operation errorfs.Op) bool {
-		return isWrite(operation) && isRunFile(operation.Path)
-	}, syscall.ENOSPC)
-	request := newMove(firstShardID, f.getStoreID(f.StoreNodes[0]), targetID)
-	move := startCall(func() error { return f.callRow(leftRow, request) })
-	require.ErrorIs(t, f.waitForExit(target), syscall.ENOSPC)
-	f.workload.verifyData()
-	require.True(t, f.getShard(leftRow).Membership.FindNode(targetID).IsLearner)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.workload.commitTransactions(20)
+		target := f.AddStore()
+		targetID := f.getStoreID(target)
+		disk := f.attachDiskFault(target)
+		disk.failOperations(func(operation errorfs.Op) bool {
+			return isWrite(operation) && isRunFile(operation.Path)
+		}, syscall.ENOSPC)
+		request := newMove(firstShardID, f.getStoreID(f.StoreNodes[0]), targetID)
+		move := startCall(func() error { return f.callRow(leftRow, request) })
+		require.ErrorIs(t, f.waitForExit(target), syscall.ENOSPC)
+		f.workload.verifyData()
+		require.True(t, f.getShard(leftRow).Membership.FindNode(targetID).IsLearner)
 
-	disk.removeInjector()
-	target.Start()
-	require.NoError(t, <-move)
-	f.workload.verifyReplicas()
+		disk.removeInjector()
+		target.Start()
+		require.NoError(t, <-move)
+		f.workload.verifyReplicas()
+	})
 }
 
 // The power fails during the fsync of a large record, of which the start is on disk.
 func TestTornLogTailIsDroppedAndAcknowledgedWritesRemain(t *testing.T) {
-	f := startFixture(t, clustertest.Options{StoreCount: 1})
-	store := f.StoreNodes[0]
-	disk := f.attachDiskFault(store)
-	f.workload.verifyData()
-	paths := listFiles(t, store.Disk, logDirectory, ".log")
-	path := paths[len(paths)-1]
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		disk := f.attachDiskFault(store)
+		f.workload.verifyData()
+		paths := listFiles(t, store.Disk, logDirectory, ".log")
+		path := paths[len(paths)-1]
 
-	disk.setInjector(func(operation errorfs.Op) error {
-		if isLogSync(operation) && bytes.Contains(readFile(t, store.Disk, path), []byte(markerValue)) {
-			return syscall.EIO
-		}
-		return nil
-	})
-	stopWriter := f.startTask(func(ctx context.Context) {
-		_, _ = f.client.Update(ctx, func(transaction client.ReadWriter) error {
-			transaction.Set(client.Key{Table: tableName, Row: leftRow, Column: plainColumn}, bytes.Repeat([]byte(markerValue), 1000))
+		disk.setInjector(func(operation errorfs.Op) error {
+			if isLogSync(operation) && bytes.Contains(readFile(t, store.Disk, path), []byte(markerValue)) {
+				return syscall.EIO
+			}
 			return nil
 		})
-	})
-	require.ErrorIs(t, f.waitForExit(store), syscall.EIO)
-	stopWriter()
-	disk.removeInjector()
-	written, torn := readFile(t, store.Disk, path), store.CopyDisk()
-	overwriteFile(t, torn, path, 0, written[:bytes.Index(written, []byte(markerValue))+8192])
+		stopWriter := f.startTask(func(ctx context.Context) {
+			_, _ = f.client.Update(ctx, func(transaction client.ReadWriter) error {
+				transaction.Set(client.Key{Table: tableName, Row: leftRow, Column: plainColumn}, bytes.Repeat([]byte(markerValue), 1000))
+				return nil
+			})
+		})
+		require.ErrorIs(t, f.waitForExit(store), syscall.EIO)
+		stopWriter()
+		disk.removeInjector()
+		written, torn := readFile(t, store.Disk, path), store.CopyDisk()
+		overwriteFile(t, torn, path, 0, written[:bytes.Index(written, []byte(markerValue))+8192])
 
-	restartWithDisk(store, torn)
-	require.Empty(t, f.getCell(leftRow))
-	f.workload.verifyData()
+		restartWithDisk(store, torn)
+		require.Empty(t, f.getCell(leftRow))
+		f.workload.verifyData()
+	})
 }
 
 func TestCorruptLogStopsStoreAtStart(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	store := f.StoreNodes[2]
-	f.setCell(leftRow, markerValue)
-	f.workload.verifyReplicas()
-	f.cutPower(rand.New(rand.NewPCG(1, 0)), store)
-	path := listFiles(t, store.Disk, logDirectory, ".log")[0]
-	offset := bytes.Index(readFile(t, store.Disk, path), []byte(markerValue))
-	require.Positive(t, offset)
-	overwriteFile(t, store.Disk, path, offset, []byte("M"))
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		store := f.StoreNodes[2]
+		f.setCell(leftRow, markerValue)
+		f.workload.verifyReplicas()
+		f.cutPower(rand.New(rand.NewPCG(1, 0)), store)
+		path := listFiles(t, store.Disk, logDirectory, ".log")[0]
+		offset := bytes.Index(readFile(t, store.Disk, path), []byte(markerValue))
+		require.Positive(t, offset)
+		overwriteFile(t, store.Disk, path, offset, []byte("M"))
 
-	store.Start()
-	require.ErrorIs(t, f.waitForExit(store), raftlog.ErrCorrupted)
-	require.Equal(t, markerValue, f.getCell(leftRow))
-	f.workload.verifyData()
+		store.Start()
+		require.ErrorIs(t, f.waitForExit(store), raftlog.ErrCorrupted)
+		require.Equal(t, markerValue, f.getCell(leftRow))
+		f.workload.verifyData()
+	})
 }
 
 // corruptRuns changes one byte of value, which must be incompressible, in every
@@ -201,41 +213,45 @@ func TestCorruptRunStopsStoreAndIsNeverServed(t *testing.T) {
 		// A small value shares its block, and a large one does not.
 		isSnapshot, valueLength := index%2 == 1, []int{400, 64 << 10}[index/2]
 		t.Run(fmt.Sprintf("valueLength=%d,isSnapshot=%t", valueLength, isSnapshot), func(t *testing.T) {
-			f := startFixture(t, clustertest.Options{StoreCount: 1})
-			store := f.StoreNodes[0]
-			storeID := f.getStoreID(store)
-			value := make([]byte, valueLength)
-			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-			f.setCell(rightRow, string(value))
-			// A merge flushes the engine.
-			f.splitShard(boundaryRow)
-			f.mergeShards(leftRow, rightRow)
-			read := newRead(rightRow, f.allocateTimestamp())
-			target := f.AddStore()
-			move := newRowRequest(leftRow, newMove(firstShardID, 0, f.getStoreID(target)))
-			store.Stop()
-			corruptRuns(t, store, value)
-			store.Start()
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 1})
+				store := f.StoreNodes[0]
+				storeID := f.getStoreID(store)
+				value := make([]byte, valueLength)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+				f.setCell(rightRow, string(value))
+				// A merge flushes the engine.
+				f.splitShard(boundaryRow)
+				f.mergeShards(leftRow, rightRow)
+				read := newRead(rightRow, f.allocateTimestamp())
+				target := f.AddStore()
+				move := newRowRequest(leftRow, newMove(firstShardID, 0, f.getStoreID(target)))
+				store.Stop()
+				corruptRuns(t, store, value)
+				store.Start()
 
-			f.waitUntil("the store exits", func() bool {
-				_, err := f.router.CallStore(f.ctx, storeID, map[bool]*pb.Request{false: read, true: move}[isSnapshot])
-				require.Error(t, err)
-				return store.HasExited()
+				f.waitUntil("the store exits", func() bool {
+					_, err := f.router.CallStore(f.ctx, storeID, map[bool]*pb.Request{false: read, true: move}[isSnapshot])
+					require.Error(t, err)
+					return store.HasExited()
+				})
+				require.ErrorContains(t, store.WaitForExit(), "checksum mismatch")
+				require.Nil(t, f.getLocalShard(target, rightRow))
 			})
-			require.ErrorContains(t, store.WaitForExit(), "checksum mismatch")
-			require.Nil(t, f.getLocalShard(target, rightRow))
 		})
 	}
 }
 
 func TestCorruptStateFileStopsCoordinator(t *testing.T) {
-	f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-	f.waitForCoordinatorRecovery()
-	node := f.CoordinatorNodes[0]
-	node.Stop()
-	const path = "/data/STATE"
-	overwriteFile(t, node.Disk, path, 1, []byte{^readFile(t, node.Disk, path)[1]})
-	node.Start()
-	require.ErrorContains(t, f.waitForExit(node), "is corrupt")
-	f.workload.verifyData()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		f.waitForCoordinatorRecovery()
+		node := f.CoordinatorNodes[0]
+		node.Stop()
+		const path = "/data/STATE"
+		overwriteFile(t, node.Disk, path, 1, []byte{^readFile(t, node.Disk, path)[1]})
+		node.Start()
+		require.ErrorContains(t, f.waitForExit(node), "is corrupt")
+		f.workload.verifyData()
+	})
 }

@@ -224,29 +224,31 @@ func TestPowerLossAtRandomEngineOperations(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			f := startFixture(t, clustertest.Options{StoreCount: 1 + int(seed%2*2), MemoryBytes: 384 << 10, SplitBytes: 1 << 20, LogRetentionBytes: 64 << 10})
-			h, random := &history{f: f, seed: seed}, rand.New(rand.NewPCG(seed, 0))
-			var faults []*diskFault
-			for _, node := range f.StoreNodes {
-				faults = append(faults, f.attachDiskFault(node))
-			}
-			for round := range uint64(6) {
-				index := random.IntN(len(faults))
-				crashDisk := faults[index].cutPowerAtOperation(f.StoreNodes[index], 1+random.Int64N(1500), random)
-				stopLoad := f.startTask(func(ctx context.Context) { h.runLoad(ctx, rand.New(rand.NewPCG(seed, 1+round))) })
-				f.waitUntil("the power fails", func() bool { return crashDisk.Load() != nil })
-				faults[index].removeInjector()
-				restartWithDisk(f.StoreNodes[index], crashDisk.Load())
-				stopLoad()
-				h.verifyData()
-			}
-			f.workload.verifyReplicas()
-			require.Greater(t, len(f.getStatus().Shards), 1)
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 1 + int(seed%2*2), MemoryBytes: 384 << 10, SplitBytes: 1 << 20, LogRetentionBytes: 64 << 10})
+				h, random := &history{f: f, seed: seed}, rand.New(rand.NewPCG(seed, 0))
+				var faults []*diskFault
+				for _, node := range f.StoreNodes {
+					faults = append(faults, f.attachDiskFault(node))
+				}
+				for round := range uint64(6) {
+					index := random.IntN(len(faults))
+					crashDisk := faults[index].cutPowerAtOperation(f.StoreNodes[index], 1+random.Int64N(1500), random)
+					stopLoad := f.startTask(func(ctx context.Context) { h.runLoad(ctx, rand.New(rand.NewPCG(seed, 1+round))) })
+					f.waitUntil("the power fails", func() bool { return crashDisk.Load() != nil })
+					faults[index].removeInjector()
+					restartWithDisk(f.StoreNodes[index], crashDisk.Load())
+					stopLoad()
+					h.verifyData()
+				}
+				f.workload.verifyReplicas()
+				require.Greater(t, len(f.getStatus().Shards), 1)
 
-			// Once every row is deleted, no crash may have left a file behind.
-			f.retryUntilSuccess("delete all rows", func() error { return h.deleteRows(f.ctx) })
-			f.waitUntil("the run files are nearly empty", func() bool {
-				return f.advanceSafePoint(f.ctx) == nil && !slices.ContainsFunc(f.StoreNodes, func(node *clustertest.Node) bool { return measureRunFiles(node.Disk) > 16<<10 })
+				// Once every row is deleted, no crash may have left a file behind.
+				f.retryUntilSuccess("delete all rows", func() error { return h.deleteRows(f.ctx) })
+				f.waitUntil("the run files are nearly empty", func() bool {
+					return f.advanceSafePoint(f.ctx) == nil && !slices.ContainsFunc(f.StoreNodes, func(node *clustertest.Node) bool { return measureRunFiles(node.Disk) > 16<<10 })
+				})
 			})
 		})
 	}

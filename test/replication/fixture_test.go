@@ -18,6 +18,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -35,9 +36,6 @@ const (
 	smallLogRetentionBytes = 4 << 10
 )
 
-// clusterSlots bounds the clusters that run at once, which compete for the CPU.
-var clusterSlots = make(chan struct{}, 16)
-
 // fixture is a cluster whose messages pass through a network. The balancer's
 // requests are dropped until enableBalancer is called, so that replicas and leaders
 // stay where a test puts them.
@@ -53,12 +51,9 @@ type fixture struct {
 	enableBalancer func()
 }
 
-// startFixture marks the test as parallel. The default is three stores.
+// startFixture starts three stores by default.
 func startFixture(t *testing.T, options clustertest.Options) *fixture {
 	t.Helper()
-	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
 	f := &fixture{t: t, network: &network{filters: map[int]func(message) bool{}}}
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
@@ -68,6 +63,7 @@ func startFixture(t *testing.T, options clustertest.Options) *fixture {
 		options.StoreCount = 3
 	}
 	options.GetDialOptions, options.GetServerOptions = f.getDialOptions, f.getServerOptions
+	options.Network = &memnet.Network{}
 	f.Cluster = clustertest.Start(t, options)
 	f.connectClients()
 	f.workload = newWorkload(f)
@@ -76,7 +72,7 @@ func startFixture(t *testing.T, options clustertest.Options) *fixture {
 
 // connectClients opens client and router with the present coordinator addresses.
 func (f *fixture) connectClients() {
-	router, err := routing.New(f.Coordinators(), f.getDialOptions("router"))
+	router, err := routing.New(f.Coordinators(), f.NewDialOptions(f.getDialOptions("router")...))
 	require.NoError(f.t, err)
 	f.t.Cleanup(router.Close)
 	f.client, f.router = f.NewClient(f.getDialOptions("client")...), router
@@ -123,7 +119,7 @@ func startCall(call func() error) <-chan error {
 }
 
 func (f *fixture) dialNode(node *clustertest.Node) *grpc.ClientConn {
-	connection, err := rpc.Dial(node.Address, f.getDialOptions("router"))
+	connection, err := rpc.Dial(node.Address, f.NewDialOptions(f.getDialOptions("router")...))
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
 	return connection

@@ -53,27 +53,29 @@ func TestRollbackAcrossRandomShardOperations(t *testing.T) {
 	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			f := startFixture(t, clustertest.Options{StoreCount: 4, LogRetentionBytes: smallLogRetentionBytes << (seed % 2 * 10)})
-			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			stopLoad := f.workload.startLoad()
-			oldDisks := map[*clustertest.Node][]*vfs.MemFS{}
-			for range 4 {
-				node := f.StoreNodes[random.IntN(len(f.StoreNodes))]
-				for range 5 {
-					oldDisks[node] = append(oldDisks[node], node.CopyDisk())
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 4, LogRetentionBytes: smallLogRetentionBytes << (seed % 2 * 10)})
+				random := rand.New(rand.NewPCG(uint64(seed), 0))
+				stopLoad := f.workload.startLoad()
+				oldDisks := map[*clustertest.Node][]*vfs.MemFS{}
+				for range 4 {
+					node := f.StoreNodes[random.IntN(len(f.StoreNodes))]
+					for range 5 {
+						oldDisks[node] = append(oldDisks[node], node.CopyDisk())
+						f.runRandomOperation(random)
+					}
+					if random.IntN(4) == 0 {
+						f.cyclePower(random, node)
+					} else {
+						f.markCrashed(node.Name)
+						restartWithDisk(node, oldDisks[node][random.IntN(len(oldDisks[node]))].CrashClone(vfs.CrashCloneCfg{}))
+					}
 					f.runRandomOperation(random)
+					// Every replica catches up, so the next rollback is again of a minority.
+					f.workload.verifyReplicas()
 				}
-				if random.IntN(4) == 0 {
-					f.cyclePower(random, node)
-				} else {
-					f.markCrashed(node.Name)
-					restartWithDisk(node, oldDisks[node][random.IntN(len(oldDisks[node]))].CrashClone(vfs.CrashCloneCfg{}))
-				}
-				f.runRandomOperation(random)
-				// Every replica catches up, so the next rollback is again of a minority.
-				f.workload.verifyReplicas()
-			}
-			stopLoad()
+				stopLoad()
+			})
 		})
 	}
 }

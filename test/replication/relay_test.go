@@ -94,76 +94,82 @@ func (f *fixture) startOrderCheck() (waitForProgress func()) {
 }
 
 func TestTimestampOrderHoldsThroughRelayAndLeaderFailures(t *testing.T) {
-	f := startRelayFixture(t)
-	waitForProgress := f.startOrderCheck()
-	waitForRelayedProgress := func() {
-		f.waitForMessages("the callers use relays", 20, func(m message) bool {
-			return m.timestamps != nil && m.from == "checker" && strings.HasPrefix(m.to, "store")
-		})
-		waitForProgress()
-	}
-	waitForRelayedProgress()
-
-	stopped := f.findRelay(nil)
-	stopped.Stop()
-	waitForRelayedProgress()
-	stopped.Start()
-
-	// The blocked relay's requests reach the oracle only after later ones are answered.
-	blocked, unblocked := f.findRelay(stopped), make(chan struct{})
-	unblock := sync.OnceFunc(func() { close(unblocked) })
-	t.Cleanup(unblock)
-	f.addFilter(func(m message) bool {
-		if m.timestamps != nil && m.from == blocked.Name {
-			<-unblocked
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRelayFixture(t)
+		waitForProgress := f.startOrderCheck()
+		waitForRelayedProgress := func() {
+			f.waitForMessages("the callers use relays", 20, func(m message) bool {
+				return m.timestamps != nil && m.from == "checker" && strings.HasPrefix(m.to, "store")
+			})
+			waitForProgress()
 		}
-		return false
+		waitForRelayedProgress()
+
+		stopped := f.findRelay(nil)
+		stopped.Stop()
+		waitForRelayedProgress()
+		stopped.Start()
+
+		// The blocked relay's requests reach the oracle only after later ones are answered.
+		blocked, unblocked := f.findRelay(stopped), make(chan struct{})
+		unblock := sync.OnceFunc(func() { close(unblocked) })
+		t.Cleanup(unblock)
+		f.addFilter(func(m message) bool {
+			if m.timestamps != nil && m.from == blocked.Name {
+				<-unblocked
+			}
+			return false
+		})
+		f.findRelay(blocked)
+		waitForRelayedProgress()
+		unblock()
+
+		_, reconnect := f.deposeLeader(coordinatorGroupID, f.CoordinatorNodes)
+		waitForRelayedProgress()
+		reconnect()
+
+		f.findLeader(coordinatorGroupID, f.CoordinatorNodes).Stop()
+		waitForRelayedProgress()
 	})
-	f.findRelay(blocked)
-	waitForRelayedProgress()
-	unblock()
-
-	_, reconnect := f.deposeLeader(coordinatorGroupID, f.CoordinatorNodes)
-	waitForRelayedProgress()
-	reconnect()
-
-	f.findLeader(coordinatorGroupID, f.CoordinatorNodes).Stop()
-	waitForRelayedProgress()
 }
 
 func TestClientWithoutAnyReachableRelayAsksOracle(t *testing.T) {
-	f := startRelayFixture(t)
-	f.findRelay(nil)
-	for _, node := range f.StoreNodes {
-		node.Stop()
-	}
-	for last, count := f.allocateTimestamp(), 0; count < 10; count++ {
-		next := f.allocateTimestamp()
-		require.Greater(t, next, last)
-		last = next
-	}
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRelayFixture(t)
+		f.findRelay(nil)
+		for _, node := range f.StoreNodes {
+			node.Stop()
+		}
+		for last, count := f.allocateTimestamp(), 0; count < 10; count++ {
+			next := f.allocateTimestamp()
+			require.Greater(t, next, last)
+			last = next
+		}
+	})
 }
 
 // Failure: a relay's address passes to a store of another cluster, whose timestamps
 // have no order with this one's.
 func TestRelayRefusesInvalidRequest(t *testing.T) {
-	f := startFixture(t, clustertest.Options{StoreCount: 1})
-	store := f.StoreNodes[0]
-	nodeID := f.getStoreID(store)
-	exchange := func(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
-		stream, err := pb.NewStoreClient(f.dialNode(store)).AllocateTimestamps(f.ctx)
-		require.NoError(t, err)
-		require.NoError(t, stream.Send(request))
-		return stream.Recv()
-	}
-	_, err := exchange(&pb.TimestampRequest{Count: 1, RelayNodeId: nodeID + 1})
-	require.ErrorContains(t, err, "reached node")
-	_, err = exchange(&pb.TimestampRequest{Count: 1 << 63, RelayNodeId: nodeID})
-	require.ErrorContains(t, err, "timestamp count")
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		nodeID := f.getStoreID(store)
+		exchange := func(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
+			stream, err := pb.NewStoreClient(f.dialNode(store)).AllocateTimestamps(f.ctx)
+			require.NoError(t, err)
+			require.NoError(t, stream.Send(request))
+			return stream.Recv()
+		}
+		_, err := exchange(&pb.TimestampRequest{Count: 1, RelayNodeId: nodeID + 1})
+		require.ErrorContains(t, err, "reached node")
+		_, err = exchange(&pb.TimestampRequest{Count: 1 << 63, RelayNodeId: nodeID})
+		require.ErrorContains(t, err, "timestamp count")
 
-	before := f.allocateTimestamp()
-	response, err := exchange(&pb.TimestampRequest{Count: 1000, RelayNodeId: nodeID})
-	require.NoError(t, err)
-	require.Greater(t, response.First, before)
-	require.GreaterOrEqual(t, f.allocateTimestamp(), response.First+1000)
+		before := f.allocateTimestamp()
+		response, err := exchange(&pb.TimestampRequest{Count: 1000, RelayNodeId: nodeID})
+		require.NoError(t, err)
+		require.Greater(t, response.First, before)
+		require.GreaterOrEqual(t, f.allocateTimestamp(), response.First+1000)
+	})
 }

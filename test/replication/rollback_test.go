@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -93,37 +94,41 @@ func TestRolledBackStoreElectsNoLeaderThatLacksCommits(t *testing.T) {
 	for name, prepare := range cases {
 		for suffix, answersRecovery := range map[string]bool{"leader is silent": false, "leader reports its log": true} {
 			t.Run(name+"/"+suffix, func(t *testing.T) {
-				f := startFixture(t, clustertest.Options{})
-				disk := prepare(f)
-				f.workload.verifyReplicas()
-				f.transferLeader(rightRow, f.StoreNodes[0])
-				f.requireNoElectionAfterRollback(rollback{
-					groupID: f.getShard(rightRow).Id, leader: f.StoreNodes[0], lagging: f.StoreNodes[1], rolledBack: f.StoreNodes[2],
-					disk: disk, answersRecovery: answersRecovery, commit: func() { f.setCell(rightRow, "committed") },
+				clustertest.RunInVirtualTime(t, func(t *testing.T) {
+					f := startFixture(t, clustertest.Options{})
+					disk := prepare(f)
+					f.workload.verifyReplicas()
+					f.transferLeader(rightRow, f.StoreNodes[0])
+					f.requireNoElectionAfterRollback(rollback{
+						groupID: f.getShard(rightRow).Id, leader: f.StoreNodes[0], lagging: f.StoreNodes[1], rolledBack: f.StoreNodes[2],
+						disk: disk, answersRecovery: answersRecovery, commit: func() { f.setCell(rightRow, "committed") },
+					})
+					f.transferLeader(rightRow, f.StoreNodes[2])
+					require.Equal(t, "committed", f.getCell(rightRow))
+					f.workload.verifyReplicas()
 				})
-				f.transferLeader(rightRow, f.StoreNodes[2])
-				require.Equal(t, "committed", f.getCell(rightRow))
-				f.workload.verifyReplicas()
 			})
 		}
 	}
 }
 
 func TestWipedStoreGetsNewIdentityAndDoesNotVote(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	wiped := f.StoreNodes[2]
-	oldID := f.getStoreID(wiped)
-	f.workload.verifyReplicas()
-	f.transferLeader(rightRow, f.StoreNodes[0])
-	f.requireNoElectionAfterRollback(rollback{
-		groupID: firstShardID, leader: f.StoreNodes[0], lagging: f.StoreNodes[1], rolledBack: wiped,
-		disk: vfs.NewCrashableMem(), commit: func() { f.setCell(rightRow, "committed") },
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		wiped := f.StoreNodes[2]
+		oldID := f.getStoreID(wiped)
+		f.workload.verifyReplicas()
+		f.transferLeader(rightRow, f.StoreNodes[0])
+		f.requireNoElectionAfterRollback(rollback{
+			groupID: firstShardID, leader: f.StoreNodes[0], lagging: f.StoreNodes[1], rolledBack: wiped,
+			disk: vfs.NewCrashableMem(), commit: func() { f.setCell(rightRow, "committed") },
+		})
+		require.NotEqual(t, oldID, f.getStoreID(wiped))
+		f.enableBalancer()
+		f.waitForVoters(f.StoreNodes...)
+		require.Equal(t, "committed", f.getCell(rightRow))
+		f.workload.verifyReplicas()
 	})
-	require.NotEqual(t, oldID, f.getStoreID(wiped))
-	f.enableBalancer()
-	f.waitForVoters(f.StoreNodes...)
-	require.Equal(t, "committed", f.getCell(rightRow))
-	f.workload.verifyReplicas()
 }
 
 // Failure: the leader still counts the acknowledgements that a follower has lost,
@@ -132,17 +137,19 @@ func TestFollowerRolledBackUnderSameLeaderCatchesUp(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]clustertest.Options{"whole log": {}, "truncated log": {LogRetentionBytes: smallLogRetentionBytes}} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, options)
-			follower := f.StoreNodes[2]
-			f.transferLeader(leftRow, f.StoreNodes[0])
-			disk := f.copyCurrentDisk(follower)
-			f.splitShard(boundaryRow)
-			f.workload.commitTransactions(30)
-			f.workload.verifyReplicas()
-			restartWithDisk(follower, disk)
-			f.transferLeader(leftRow, follower)
-			f.transferLeader(rightRow, follower)
-			f.workload.verifyReplicas()
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, options)
+				follower := f.StoreNodes[2]
+				f.transferLeader(leftRow, f.StoreNodes[0])
+				disk := f.copyCurrentDisk(follower)
+				f.splitShard(boundaryRow)
+				f.workload.commitTransactions(30)
+				f.workload.verifyReplicas()
+				restartWithDisk(follower, disk)
+				f.transferLeader(leftRow, follower)
+				f.transferLeader(rightRow, follower)
+				f.workload.verifyReplicas()
+			})
 		})
 	}
 }
@@ -150,93 +157,101 @@ func TestFollowerRolledBackUnderSameLeaderCatchesUp(t *testing.T) {
 // Failure: an acknowledgement from before the rollback reaches the leader after the
 // follower has recovered. The next heartbeat commits entries that the follower lacks.
 func TestAcknowledgementDelayedAcrossRollbackIsForgotten(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	leader, follower := f.StoreNodes[0], f.StoreNodes[2]
-	f.transferLeader(leftRow, leader)
-	disk := f.copyCurrentDisk(follower)
-	acknowledgements := make(chan *pb.RaftBatch, 1024)
-	stopDelaying := f.addFilter(func(m message) bool {
-		isDelayed := m.from == follower.Name && m.hasType(raftpb.MsgAppResp)
-		if isDelayed {
-			acknowledgements <- m.copyAsBatch()
-		}
-		return isDelayed
-	})
-	f.workload.commitTransactions(3)
-	f.waitUntil("the follower has acknowledged", func() bool { return len(acknowledgements) > 0 })
-	resumeAppends := f.addFilter(func(m message) bool { return m.to == follower.Name && m.hasType(raftpb.MsgApp) })
-	follower.Stop()
-	f.markCrashed(follower.Name)
-	stopDelaying()
-	restartWithDisk(follower, disk)
-	f.waitForMessages("the follower has recovered", 1, func(m message) bool { return m.from == follower.Name && m.hasType(raftpb.MsgHeartbeatResp) })
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		leader, follower := f.StoreNodes[0], f.StoreNodes[2]
+		f.transferLeader(leftRow, leader)
+		disk := f.copyCurrentDisk(follower)
+		acknowledgements := make(chan *pb.RaftBatch, 1024)
+		stopDelaying := f.addFilter(func(m message) bool {
+			isDelayed := m.from == follower.Name && m.hasType(raftpb.MsgAppResp)
+			if isDelayed {
+				acknowledgements <- m.copyAsBatch()
+			}
+			return isDelayed
+		})
+		f.workload.commitTransactions(3)
+		f.waitUntil("the follower has acknowledged", func() bool { return len(acknowledgements) > 0 })
+		resumeAppends := f.addFilter(func(m message) bool { return m.to == follower.Name && m.hasType(raftpb.MsgApp) })
+		follower.Stop()
+		f.markCrashed(follower.Name)
+		stopDelaying()
+		restartWithDisk(follower, disk)
+		f.waitForMessages("the follower has recovered", 1, func(m message) bool { return m.from == follower.Name && m.hasType(raftpb.MsgHeartbeatResp) })
 
-	stream, err := pb.NewRaftClient(f.dialNode(leader)).Deliver(f.ctx)
-	require.NoError(t, err)
-	for len(acknowledgements) > 0 {
-		require.NoError(t, stream.Send(<-acknowledgements))
-	}
-	f.waitForMessages("a new term has begun", 1, func(m message) bool { return m.isInGroup(firstShardID) && m.hasType(raftpb.MsgVote) })
-	resumeAppends()
-	f.workload.verifyReplicas()
+		stream, err := pb.NewRaftClient(f.dialNode(leader)).Deliver(f.ctx)
+		require.NoError(t, err)
+		for len(acknowledgements) > 0 {
+			require.NoError(t, stream.Send(<-acknowledgements))
+		}
+		f.waitForMessages("a new term has begun", 1, func(m message) bool { return m.isInGroup(firstShardID) && m.hasType(raftpb.MsgVote) })
+		resumeAppends()
+		f.workload.verifyReplicas()
+	})
 }
 
 // Failure: a replica forgets the term in which it helped to elect a successor, and
 // forms a quorum with the deposed leader, which then serves an overwritten value.
 func TestRolledBackReplicaDoesNotConfirmDeposedLeader(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	f.transferLeader(leftRow, f.StoreNodes[0])
-	f.setCell(leftRow, "old")
-	successor, rolledBack := f.StoreNodes[1], f.StoreNodes[2]
-	disk := f.copyCurrentDisk(rolledBack)
-	deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
-	require.Same(t, f.StoreNodes[0], deposed)
-	deposedID := f.getStoreID(deposed)
-	f.hideFromClient(deposed)
-	f.setCell(leftRow, "new")
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.transferLeader(leftRow, f.StoreNodes[0])
+		f.setCell(leftRow, "old")
+		successor, rolledBack := f.StoreNodes[1], f.StoreNodes[2]
+		disk := f.copyCurrentDisk(rolledBack)
+		deposed, reconnect := f.deposeLeader(firstShardID, f.StoreNodes)
+		require.Same(t, f.StoreNodes[0], deposed)
+		deposedID := f.getStoreID(deposed)
+		f.hideFromClient(deposed)
+		f.setCell(leftRow, "new")
 
-	// The rolled-back replica can learn of the new term only through recovery.
-	f.addFilter(func(m message) bool {
-		return m.isInGroup(firstShardID) && m.involvesNode(successor.Name) && !m.isRecovery()
+		// The rolled-back replica can learn of the new term only through recovery.
+		f.addFilter(func(m message) bool {
+			return m.isInGroup(firstShardID) && m.involvesNode(successor.Name) && !m.isRecovery()
+		})
+		restartWithDisk(rolledBack, disk)
+		read := newRead(leftRow, f.allocateTimestamp())
+		result := startCall(func() error {
+			_, err := f.callStore(deposedID, read)
+			return err
+		})
+		f.waitForMessages("the replica is recovering", 1, func(m message) bool { return m.to == rolledBack.Name && m.raft.GetRecoveryReply() != nil })
+		reconnect()
+		requireFailure(t, pb.Failure_WRONG_STORE, <-result)
 	})
-	restartWithDisk(rolledBack, disk)
-	read := newRead(leftRow, f.allocateTimestamp())
-	result := startCall(func() error {
-		_, err := f.callStore(deposedID, read)
-		return err
-	})
-	f.waitForMessages("the replica is recovering", 1, func(m message) bool { return m.to == rolledBack.Name && m.raft.GetRecoveryReply() != nil })
-	reconnect()
-	requireFailure(t, pb.Failure_WRONG_STORE, <-result)
 }
 
 // Failure: a store whose disk is from before a freeze replays the merge against a
 // right replica that lacks the last commits.
 func TestRolledBackStoreDoesNotMergeUnfrozenReplica(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	rolledBack := f.StoreNodes[2]
-	f.splitShard(boundaryRow)
-	disk := f.copyCurrentDisk(rolledBack)
-	f.setCell(rightRow, "committed")
-	f.mergeShards(leftRow, rightRow)
-	restartWithDisk(rolledBack, disk)
-	f.transferLeader(rightRow, rolledBack)
-	require.Equal(t, "committed", f.getCell(rightRow))
-	f.workload.verifyReplicas()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		rolledBack := f.StoreNodes[2]
+		f.splitShard(boundaryRow)
+		disk := f.copyCurrentDisk(rolledBack)
+		f.setCell(rightRow, "committed")
+		f.mergeShards(leftRow, rightRow)
+		restartWithDisk(rolledBack, disk)
+		f.transferLeader(rightRow, rolledBack)
+		require.Equal(t, "committed", f.getCell(rightRow))
+		f.workload.verifyReplicas()
+	})
 }
 
 func TestStoreRefusesDiskOfAnotherCluster(t *testing.T) {
-	f := startFixture(t, clustertest.Options{})
-	foreign := clustertest.Start(t, clustertest.Options{}).StoreNodes[0]
-	foreign.Stop()
-	store := f.StoreNodes[2]
-	ownDisk := store.Disk
-	store.Stop()
-	f.markCrashed(store.Name)
-	messageCount := f.countMessages(func(m message) bool { return m.involvesNode(store.Name) && (m.raft != nil || m.request != nil) })
-	restartWithDisk(store, foreign.Disk)
-	require.ErrorContains(t, f.waitForExit(store), "belongs to cluster")
-	require.Zero(t, messageCount.Load())
-	restartWithDisk(store, ownDisk)
-	f.workload.verifyReplicas()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		foreign := clustertest.Start(t, clustertest.Options{Network: &memnet.Network{}}).StoreNodes[0]
+		foreign.Stop()
+		store := f.StoreNodes[2]
+		ownDisk := store.Disk
+		store.Stop()
+		f.markCrashed(store.Name)
+		messageCount := f.countMessages(func(m message) bool { return m.involvesNode(store.Name) && (m.raft != nil || m.request != nil) })
+		restartWithDisk(store, foreign.Disk)
+		require.ErrorContains(t, f.waitForExit(store), "belongs to cluster")
+		require.Zero(t, messageCount.Load())
+		restartWithDisk(store, ownDisk)
+		f.workload.verifyReplicas()
+	})
 }
