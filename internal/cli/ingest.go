@@ -40,7 +40,7 @@ func newIngestCommand() *cobra.Command {
 		Use:   "ingest FILE...",
 		Short: "Submit page changes from JSON Lines, WARC or WAT files",
 		Long: `Submit the page changes in each FILE: JSON Lines, WARC or WAT, plain or compressed
-with gzip or zstd. "-" is stdin. A directory stands for the crawl files under it.
+with gzip or zstd, or WACZ. "-" is stdin. A directory stands for its crawl files.
 
 Exit code 0 means that every valid record is committed and none was rejected. An
 invalid record is reported with its file, position and cause, the others are

@@ -161,6 +161,9 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 		submitErr = s.submitRecord(ctx, record, submission, response)
 		return submitErr
 	})
+	if errors.Is(err, input.ErrTemporaryFile) {
+		return nil, err
+	}
 	if _, isClassified := errors.AsType[*api.Error](err); err != nil && !isClassified && submitErr == nil && ctx.Err() == nil {
 		err = newInvalidRequestError("read request body: %v", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -32,4 +33,12 @@ func TestUploadCommitsNothingOfMemberWithWrongChecksum(t *testing.T) {
 		require.EqualValues(t, 1, result.Committed)
 		require.Equal(t, map[string]int64{crawl.ReasonInvalidCompression: 1}, result.RejectedByReason)
 	}
+}
+
+func TestFailureOfTemporaryFileIsNoInvalidRequest(t *testing.T) {
+	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), defaultIngestLimits)
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	// The last bytes of this ZIP file are the first that do not fit in memory.
+	_, err := gateway.Ingest(t.Context(), bytes.NewReader(append([]byte("PK\x03\x04"), make([]byte, 4<<20)...)))
+	require.Contains(t, requireErrorCode(t, api.CodeInternal, err).Message, "TMPDIR")
 }
