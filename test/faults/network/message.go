@@ -17,14 +17,17 @@ import (
 var errMessageLost = status.Error(codes.Unavailable, "injected message loss")
 
 // GetServerOptions returns the interceptors for a server whose listener comes
-// from WrapListener.
+// from WrapListener, or has the names of its peers as their addresses.
 func (i *Injector) GetServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(i.interceptCall), grpc.ChainStreamInterceptor(i.interceptStream)}
 }
 
 func getPeerName(ctx context.Context) string {
 	remote, _ := peer.FromContext(ctx)
-	return remote.Addr.(*peerAddress).getPeerName()
+	if address, isWrapped := remote.Addr.(*peerAddress); isWrapped {
+		return address.getPeerName()
+	}
+	return remote.Addr.String()
 }
 
 func isBlocked(rule Rule) bool { return rule.BlocksMessages }

@@ -37,6 +37,8 @@ const (
 type Storage struct {
 	Client   *client.Client
 	Recorder *history.Recorder
+	// IntervalFactor, unless zero, multiplies the intervals between the operations of Run.
+	IntervalFactor int
 }
 
 type operation struct {
@@ -72,7 +74,7 @@ func (s *Storage) Run(ctx context.Context, seed uint64) {
 	for index, operation := range loops {
 		group.Go(func() {
 			random := rand.New(rand.NewPCG(seed, uint64(index)))
-			for rpc.Sleep(ctx, drawDuration(random, 0, 2*operation.meanInterval)) == nil {
+			for rpc.Sleep(ctx, drawDuration(random, 0, 2*operation.meanInterval*time.Duration(max(s.IntervalFactor, 1)))) == nil {
 				operationContext, cancel := context.WithTimeout(ctx, drawDuration(random, minOperationTimeout, maxOperationTimeout))
 				s.recordFailure(operation.name, operation.run(operationContext, random))
 				cancel()

@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/faults/history"
+	"github.com/cutwater/cutwater/test/faults/operator"
+	"github.com/cutwater/cutwater/test/faults/workload"
+)
+
+const passedSeedCountName = "passed seeds"
+
+// requiredChecks must each be evaluated in a run, or it has shown nothing.
+var requiredChecks = []string{
+	history.CheckSnapshotRead, history.CheckCounterSum, history.CheckWriteConflict, history.CheckBankTotal, history.CheckTimestampOrder,
+	history.CheckExactlyOnce, history.CheckWatermark, history.CheckReadLock, workload.CheckIngest, workload.CheckQueryAfterWait,
+	workload.CheckVerify, workload.CheckFinalViews, workload.CheckQueueTotals, operator.CheckReplicas,
+}
+
+// checkHistory checks the promises, and writes the result of a run that keeps them.
+// lastRandomValue depends on every wakeup of a goroutine in the run.
+func (s *simulation) checkHistory(t *testing.T, lastRandomValue uint64) {
+	events, err := history.Load(filepath.Join(s.directory, historyDirectoryName))
+	require.NoError(t, err)
+	report := history.Check(events, workload.GetSchema())
+	if err := report.GetError(requiredChecks); err != nil {
+		t.Fatal(err)
+	}
+	for name, count := range report.CheckCounts {
+		s.counts["check "+name] = count
+	}
+	for name, count := range report.OutcomeCounts {
+		s.counts["transaction "+name] = count
+	}
+	s.counts[passedSeedCountName] = 1
+
+	hash := fnv.New64a()
+	for _, event := range events {
+		if event.Outcome != nil {
+			fmt.Fprint(hash, event.Location, *event.Outcome)
+		}
+	}
+	content, err := json.Marshal(result{Fingerprint: fmt.Sprintf("%x-%x", hash.Sum64(), lastRandomValue), Counts: s.counts})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(s.directory, resultFileName), content, 0o644))
+}
