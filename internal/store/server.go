@@ -123,9 +123,6 @@ func (l *leader) serve(c call, response *pb.Response) error {
 	if err != nil {
 		return err
 	}
-	if restore.GetPhase() == pb.RestoreState_FINISHED {
-		response.RestoreTimestamp = restore.Timestamp
-	}
 	switch body := c.Body.(type) {
 	case *pb.Request_Read:
 		response.Read, err = l.readWithinBudget(c, body.Read, restore)

@@ -922,11 +922,9 @@ type Response struct {
 	Inspect       *InspectResponse   `protobuf:"bytes,60,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	Backup        *BackupResponse    `protobuf:"bytes,70,opt,name=backup,proto3" json:"backup,omitempty"`
 	Occupancy     *OccupancyResponse `protobuf:"bytes,71,opt,name=occupancy,proto3" json:"occupancy,omitempty"`
-	// If not zero, the timestamp of the restore that the shard has finished.
-	RestoreTimestamp uint64            `protobuf:"varint,72,opt,name=restore_timestamp,json=restoreTimestamp,proto3" json:"restore_timestamp,omitempty"`
-	Description      *StoreDescription `protobuf:"bytes,50,opt,name=description,proto3" json:"description,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Description   *StoreDescription  `protobuf:"bytes,50,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1041,13 +1039,6 @@ func (x *Response) GetOccupancy() *OccupancyResponse {
 		return x.Occupancy
 	}
 	return nil
-}
-
-func (x *Response) GetRestoreTimestamp() uint64 {
-	if x != nil {
-		return x.RestoreTimestamp
-	}
-	return 0
 }
 
 func (x *Response) GetDescription() *StoreDescription {
@@ -3460,7 +3451,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
 	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvageB\x06\n" +
-	"\x04body\"\x8d\x05\n" +
+	"\x04body\"\xe0\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -3473,8 +3464,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0echecksum_index\x18\t \x01(\x04R\rchecksumIndex\x123\n" +
 	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\x120\n" +
 	"\x06backup\x18F \x01(\v2\x18.cutwater.BackupResponseR\x06backup\x129\n" +
-	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x12+\n" +
-	"\x11restore_timestamp\x18H \x01(\x04R\x10restoreTimestamp\x12<\n" +
+	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x12<\n" +
 	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\"\xaf\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +

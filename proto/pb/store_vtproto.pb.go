@@ -377,7 +377,6 @@ func (m *Response) CloneVT() *Response {
 	r.Inspect = m.Inspect.CloneVT()
 	r.Backup = m.Backup.CloneVT()
 	r.Occupancy = m.Occupancy.CloneVT()
-	r.RestoreTimestamp = m.RestoreTimestamp
 	r.Description = m.Description.CloneVT()
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2152,9 +2151,6 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if !this.Occupancy.EqualVT(that.Occupancy) {
-		return false
-	}
-	if this.RestoreTimestamp != that.RestoreTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4075,13 +4071,6 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RestoreTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreTimestamp))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Occupancy != nil {
 		size, err := m.Occupancy.MarshalToSizedBufferVT(dAtA[:i])
@@ -6768,9 +6757,6 @@ func (m *Response) SizeVT() (n int) {
 	if m.Occupancy != nil {
 		l = m.Occupancy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.RestoreTimestamp != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9592,25 +9578,6 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoreTimestamp", wireType)
-			}
-			m.RestoreTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RestoreTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16593,25 +16560,6 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoreTimestamp", wireType)
-			}
-			m.RestoreTimestamp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RestoreTimestamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
