@@ -16,11 +16,17 @@ func (l *leader) checkOverload(lock *mvcc.Lock) error {
 			continue
 		}
 		if isFull {
-			return pb.NewFailure(pb.Failure_OVERLOADED, "observer %q has reached its backlog limit of %d rows in shard %d", column.Observer, l.store.config.MaxBacklog, l.shard.Id)
+			return l.newBacklogFailure(column.Observer)
 		}
 		return l.store.newCompactionLagFailure()
 	}
 	return nil
+}
+
+func (l *leader) newBacklogFailure(observer string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return pb.NewFailure(pb.Failure_OVERLOADED, "in shard %d, %s", l.shard.Id, l.notifications.DescribeBacklog(observer))
 }
 
 func notifiesObserver(lock *mvcc.Lock, column *pb.ObservedColumn) bool {

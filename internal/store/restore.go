@@ -28,8 +28,7 @@ func checkNotRestoring(state *pb.ShardState) error {
 	return nil
 }
 
-// admitDuringRestore refuses a request whose answer would depend on partly restored
-// rows. It returns the timestamp of a finished restore.
+// admitDuringRestore refuses a request whose answer would depend on partly restored rows.
 func admitDuringRestore(c call, state *pb.ShardState) error {
 	if !isRestoring(state) {
 		return nil

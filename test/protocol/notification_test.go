@@ -325,6 +325,7 @@ func TestBlockedRowsAreBounded(t *testing.T) {
 		_, err = f.trySetCells(f.client, "x", fmt.Sprintf("t:%d", index))
 	}
 	require.ErrorIs(t, err, client.ErrOverloaded)
+	require.Regexp(t, "blocked on 10 rows.*row is malformed", err.Error())
 	require.Len(t, f.getObserverProgress().BlockedRows, 10)
 }
 

@@ -14,6 +14,7 @@ package notification
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -61,6 +62,17 @@ func (s *Queues) RemoveObserver(observer string) { delete(s.byObserver, observer
 func (s *Queues) IsFull(observer string) bool {
 	q := s.byObserver[observer]
 	return q != nil && (len(q.rows)-len(q.blocked) >= s.maxBacklog || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog)
+}
+
+// DescribeBacklog says why IsFull holds for an observer. If the rows are blocked, the fault
+// lies elsewhere, such as with the observer of a column that this one writes.
+func (s *Queues) DescribeBacklog(observer string) string {
+	if q := s.byObserver[observer]; q != nil && len(q.rows)-len(q.blocked) < s.maxBacklog {
+		for row := range q.blocked {
+			return fmt.Sprintf("observer %q is blocked on %d rows, one of them by: %s", observer, len(q.blocked), row.blockage.cause)
+		}
+	}
+	return fmt.Sprintf("observer %q has reached its backlog limit of %d rows", observer, s.maxBacklog)
 }
 
 // Expire takes back the rows of expired claims, and offers the blocked rows that are due.
