@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/shardmap"
@@ -87,6 +88,11 @@ func (r *Router) Close() {
 
 // GetDirectory returns the cached list of stores.
 func (r *Router) GetDirectory() *Directory { return r.directory.Load() }
+
+// GetSchedule returns the schedule of the cluster's rounds.
+func (r *Router) GetSchedule() pacing.Schedule {
+	return pacing.NewSchedule(pacing.GetFreshnessTarget(len(r.GetDirectory().Stores)))
+}
 
 // UpdateDirectory caches a list of stores, unless it is nil or older.
 func (r *Router) UpdateDirectory(update *pb.Directory) {

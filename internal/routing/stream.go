@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -107,7 +108,7 @@ func (c *storeClient) send(request *pb.Request, e *exchange) {
 	id := stream.lastID
 	stream.pending[id] = e
 	c.mutex.Unlock()
-	stream.requests.Push(&pb.Request{Id: id, Start: request.Start, End: request.End, Body: request.Body})
+	stream.requests.Push(&pb.Request{Id: id, Start: request.Start, End: request.End, IsPaced: pacing.IsPaced(e.ctx), Body: request.Body})
 }
 
 func (c *storeClient) startStream() *storeStream {

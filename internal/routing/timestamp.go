@@ -31,14 +31,28 @@ const (
 
 type timestampWaiter struct {
 	ctx    context.Context
+	count  int
 	result chan uint64
+}
+
+func countTimestamps(waiters []timestampWaiter) (count int) {
+	for _, waiter := range waiters {
+		count += waiter.count
+	}
+	return count
 }
 
 // AllocateTimestamp returns a timestamp above every one whose allocation
 // finished before this call began. Concurrent calls share one request, which is
 // sent after all of them have begun: nothing is prefetched.
 func (r *Router) AllocateTimestamp(ctx context.Context) (uint64, error) {
-	waiter := timestampWaiter{ctx: ctx, result: r.timestampResults.Get().(chan uint64)}
+	return r.AllocateTimestamps(ctx, 1)
+}
+
+// AllocateTimestamps is AllocateTimestamp for count consecutive timestamps, of which it
+// returns the first.
+func (r *Router) AllocateTimestamps(ctx context.Context, count int) (uint64, error) {
+	waiter := timestampWaiter{ctx: ctx, count: count, result: r.timestampResults.Get().(chan uint64)}
 	r.timestampWaiters.Push(waiter)
 	// The batcher closes the result of every waiter that was pushed before the router
 	// closed. Selecting on r.ctx would make all callers contend for one channel.
@@ -82,7 +96,7 @@ type clientLane struct{ oracleStream, relayStream timestampStream }
 
 // allocateBatch answers waiters, unless their contexts end first.
 func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
-	request := r.relays.newRequest(len(waiters))
+	request := r.relays.newRequest(countTimestamps(waiters))
 	response := r.requestFromRelay(&lane.relayStream, request)
 	if response == nil {
 		if response, waiters = r.retryAtOracle(&lane.oracleStream, request, waiters); response == nil {
@@ -90,9 +104,11 @@ func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
 			return
 		}
 	}
-	raiseTimestamp(&r.lastTimestamp, response.First+uint64(len(waiters))-1)
-	for index, waiter := range waiters {
-		waiter.result <- response.First + uint64(index)
+	raiseTimestamp(&r.lastTimestamp, response.First+uint64(countTimestamps(waiters))-1)
+	next := response.First
+	for _, waiter := range waiters {
+		waiter.result <- next
+		next += uint64(waiter.count)
 	}
 }
 
@@ -109,7 +125,7 @@ func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRe
 			timeout = coordinatorTimeout
 		}
 		request := template.CloneVT()
-		request.Count, request.RelayNodeId = uint64(len(waiters)), 0
+		request.Count, request.RelayNodeId = uint64(countTimestamps(waiters)), 0
 		if response, err := r.requestFromOracle(stream, request, timeout); err == nil || errors.Is(err, ErrIncompatibleCluster) {
 			return response, waiters
 		}

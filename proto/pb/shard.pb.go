@@ -1296,11 +1296,13 @@ func (*Command_Spill) isCommand_Effect() {}
 // LockCommand has the locks and releases of concurrent requests, of any number of
 // transactions. Each takes effect on its own, the locks first.
 type LockCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Locks         []*LockRecord          `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
-	Releases      []*ReleaseCommand      `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Locks    []*LockRecord          `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	Releases []*ReleaseCommand      `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
+	// The notifications that committed runs have processed.
+	ClearedNotificationKeys [][]byte `protobuf:"bytes,8,rep,name=cleared_notification_keys,json=clearedNotificationKeys,proto3" json:"cleared_notification_keys,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *LockCommand) Reset() {
@@ -1343,6 +1345,13 @@ func (x *LockCommand) GetLocks() []*LockRecord {
 func (x *LockCommand) GetReleases() []*ReleaseCommand {
 	if x != nil {
 		return x.Releases
+	}
+	return nil
+}
+
+func (x *LockCommand) GetClearedNotificationKeys() [][]byte {
+	if x != nil {
+		return x.ClearedNotificationKeys
 	}
 	return nil
 }
@@ -2388,10 +2397,11 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
 	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12.\n" +
 	"\x05spill\x18\x1e \x01(\v2\x16.cutwater.SpillCommandH\x00R\x05spillB\b\n" +
-	"\x06effect\"o\n" +
+	"\x06effect\"\xab\x01\n" +
 	"\vLockCommand\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
-	"\breleases\x18\x02 \x03(\v2\x18.cutwater.ReleaseCommandR\breleases\"\xad\x01\n" +
+	"\breleases\x18\x02 \x03(\v2\x18.cutwater.ReleaseCommandR\breleases\x12:\n" +
+	"\x19cleared_notification_keys\x18\b \x03(\fR\x17clearedNotificationKeys\"\xad\x01\n" +
 	"\x0eReleaseCommand\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x14\n" +

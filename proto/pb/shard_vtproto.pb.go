@@ -494,6 +494,15 @@ func (m *LockCommand) CloneVT() *LockCommand {
 		}
 		r.Releases = tmpContainer
 	}
+	if rhs := m.ClearedNotificationKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ClearedNotificationKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1669,6 +1678,15 @@ func (this *LockCommand) EqualVT(that *LockCommand) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.ClearedNotificationKeys) != len(that.ClearedNotificationKeys) {
+		return false
+	}
+	for i, vx := range this.ClearedNotificationKeys {
+		vy := that.ClearedNotificationKeys[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3257,6 +3275,15 @@ func (m *LockCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ClearedNotificationKeys) > 0 {
+		for iNdEx := len(m.ClearedNotificationKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ClearedNotificationKeys[iNdEx])
+			copy(dAtA[i:], m.ClearedNotificationKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClearedNotificationKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if len(m.Releases) > 0 {
 		for iNdEx := len(m.Releases) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Releases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4634,6 +4661,12 @@ func (m *LockCommand) SizeVT() (n int) {
 	if len(m.Releases) > 0 {
 		for _, e := range m.Releases {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ClearedNotificationKeys) > 0 {
+		for _, b := range m.ClearedNotificationKeys {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -7835,6 +7868,38 @@ func (m *LockCommand) UnmarshalVT(dAtA []byte) error {
 			if err := m.Releases[len(m.Releases)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedNotificationKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClearedNotificationKeys = append(m.ClearedNotificationKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ClearedNotificationKeys[len(m.ClearedNotificationKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12766,6 +12831,37 @@ func (m *LockCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Releases[len(m.Releases)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedNotificationKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClearedNotificationKeys = append(m.ClearedNotificationKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

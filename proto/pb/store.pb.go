@@ -369,6 +369,8 @@ type Request struct {
 	// The row keys [start, end) that the request touches, all in one shard.
 	Start []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The store may hold the request's writes until its next tick: see package pacing.
+	IsPaced bool `protobuf:"varint,90,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Read
@@ -454,6 +456,13 @@ func (x *Request) GetEnd() []byte {
 		return x.End
 	}
 	return nil
+}
+
+func (x *Request) GetIsPaced() bool {
+	if x != nil {
+		return x.IsPaced
+	}
+	return false
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -1778,9 +1787,14 @@ func (x *ResolveRequest) GetCommitTimestamp() uint64 {
 }
 
 type ClaimRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Observer      string                 `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
-	MaxRowCount   uint32                 `protobuf:"varint,2,opt,name=max_row_count,json=maxRowCount,proto3" json:"max_row_count,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Observer    string                 `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
+	MaxRowCount uint32                 `protobuf:"varint,2,opt,name=max_row_count,json=maxRowCount,proto3" json:"max_row_count,omitempty"`
+	// If not zero, the request does not wait for rows, and takes none that was first
+	// notified above this timestamp.
+	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The columns to read in each claimed row at timestamp, in ascending order.
+	Columns       [][]byte `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1841,20 @@ func (x *ClaimRequest) GetMaxRowCount() uint32 {
 		return x.MaxRowCount
 	}
 	return 0
+}
+
+func (x *ClaimRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ClaimRequest) GetColumns() [][]byte {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
 }
 
 type ClaimResponse struct {
@@ -1908,7 +1936,9 @@ type NotifiedRow struct {
 	// In a result, why the row could not be processed.
 	Cause string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
 	// In a result, the cause is an unavailable shard and not the row itself.
-	IsWaiting     bool `protobuf:"varint,4,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	IsWaiting bool `protobuf:"varint,4,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	// In a claim, either nothing or a cell, without its address, for each requested column.
+	Cells         []*Cell `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +1999,13 @@ func (x *NotifiedRow) GetIsWaiting() bool {
 		return x.IsWaiting
 	}
 	return false
+}
+
+func (x *NotifiedRow) GetCells() []*Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
 }
 
 type RenewClaimRequest struct {
@@ -3412,11 +3449,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rResponseBatch\x12(\n" +
 	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
-	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xd6\r\n" +
+	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xf1\r\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\x12+\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x19\n" +
+	"\bis_paced\x18Z \x01(\bR\aisPaced\x12+\n" +
 	"\x04read\x18\x04 \x01(\v2\x15.cutwater.ReadRequestH\x00R\x04read\x127\n" +
 	"\bprewrite\x18\x05 \x01(\v2\x19.cutwater.PrewriteRequestH\x00R\bprewrite\x121\n" +
 	"\x06decide\x18\x06 \x01(\v2\x17.cutwater.DecideRequestH\x00R\x06decide\x124\n" +
@@ -3547,21 +3585,24 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\aUNKNOWN\x10\x03\"d\n" +
 	"\x0eResolveRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"N\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\x86\x01\n" +
 	"\fClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\"\n" +
-	"\rmax_row_count\x18\x02 \x01(\rR\vmaxRowCount\"\xa0\x01\n" +
+	"\rmax_row_count\x18\x02 \x01(\rR\vmaxRowCount\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x18\n" +
+	"\acolumns\x18\x04 \x03(\fR\acolumns\"\xa0\x01\n" +
 	"\rClaimResponse\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\x12.\n" +
 	"\x13remaining_row_count\x18\x03 \x01(\rR\x11remainingRowCount\x12\x19\n" +
-	"\bis_retry\x18\x04 \x01(\bR\aisRetry\"r\n" +
+	"\bis_retry\x18\x04 \x01(\bR\aisRetry\"\x98\x01\n" +
 	"\vNotifiedRow\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1d\n" +
 	"\n" +
-	"is_waiting\x18\x04 \x01(\bR\tisWaiting\".\n" +
+	"is_waiting\x18\x04 \x01(\bR\tisWaiting\x12$\n" +
+	"\x05cells\x18\x05 \x03(\v2\x0e.cutwater.CellR\x05cells\".\n" +
 	"\x11RenewClaimRequest\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\"v\n" +
 	"\x12FinishClaimRequest\x12\x1a\n" +
@@ -3804,32 +3845,33 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	1,  // 50: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
 	2,  // 51: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
 	20, // 52: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	20, // 53: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	25, // 54: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	53, // 55: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	52, // 56: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	52, // 57: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	44, // 58: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	22, // 59: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	34, // 60: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	3,  // 61: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	33, // 62: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	44, // 63: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	33, // 64: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	33, // 65: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	52, // 66: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	54, // 67: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	39, // 68: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	49, // 69: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	4,  // 70: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	55, // 71: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 72: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	56, // 73: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	72, // [72:74] is the sub-list for method output_type
-	70, // [70:72] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	10, // 53: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	20, // 54: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	25, // 55: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	53, // 56: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	52, // 57: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	52, // 58: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	44, // 59: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	22, // 60: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	34, // 61: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	3,  // 62: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	33, // 63: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	44, // 64: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	33, // 65: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	33, // 66: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	52, // 67: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	54, // 68: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	39, // 69: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	49, // 70: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	4,  // 71: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	55, // 72: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 73: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	56, // 74: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	73, // [73:75] is the sub-list for method output_type
+	71, // [71:73] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
