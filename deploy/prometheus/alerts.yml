@@ -36,6 +36,14 @@ groups:
           summary: "At least {{ $value }} shards have no leader, or a replica that does not hear from it."
           runbook: docs/runbook.md#cutwatershardsleaderless
 
+      - alert: CutwaterRestartWaitsForNode
+        expr: cutwater_recovery_waiting_replicas > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted and waits for {{ $labels.missing_node }}. Start that node or, only if no data directory was restored from a copy, {{ $labels.remedy }}"
+          runbook: docs/runbook.md#cutwaterrestartwaitsfornode
+
       - alert: CutwaterShardsUnderReplicated
         expr: max by (job) (cutwater_cluster_under_replicated_shards) > 0
         for: 10m

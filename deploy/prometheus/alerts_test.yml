@@ -35,6 +35,20 @@ tests:
               summary: a has restarted 3 times in 15 minutes.
               runbook: docs/runbook.md#cutwaternoderestarting
 
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_recovery_waiting_replicas{job="cutwater", instance="a", missing_node="store-3", remedy="run: cutwater declare-lost store-3"}', values: _ 4 4 stale}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CutwaterRestartWaitsForNode}
+      - eval_time: 2m
+        alertname: CutwaterRestartWaitsForNode
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater, instance: a, missing_node: store-3, remedy: "run: cutwater declare-lost store-3"}
+            exp_annotations:
+              summary: "a has restarted and waits for store-3. Start that node or, only if no data directory was restored from a copy, run: cutwater declare-lost store-3"
+              runbook: docs/runbook.md#cutwaterrestartwaitsfornode
+      - {eval_time: 3m, alertname: CutwaterRestartWaitsForNode}
+
   # The leader changes, then there is none, then no coordinator answers.
   - interval: 1m
     input_series:

@@ -60,6 +60,7 @@ type coordinator struct {
 	router *routing.Router
 	host   *multiraft.Host
 
+	witnesses       *witnessState
 	timestampServer *routing.TimestampServer
 
 	// identity is what Identify answers.
@@ -87,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("peers %q do not include this coordinator's address %s", config.Peers, n.AdvertiseAddress)
 		}
 		config.Peers = slices.Compact(slices.Sorted(slices.Values(config.Peers)))
-		return (&coordinator{Node: n, config: config, ctx: ctx}).run()
+		return (&coordinator{Node: n, config: config, ctx: ctx, witnesses: newWitnessState()}).run()
 	})
 }
 
@@ -117,16 +118,20 @@ func (c *coordinator) run() (err error) {
 	if state, err = c.findCluster(state); err != nil {
 		return err
 	}
+	if err := c.registerIncarnation(); err != nil {
+		return err
+	}
 	c.host = c.NewHost(c, nil)
 	defer c.host.Close()
 	if state != nil {
-		if err := c.startReplica(state, multiraft.Standing{}); err != nil {
+		if err := c.startReplica(state); err != nil {
 			return err
 		}
 	}
 	c.AttachHost(c.host)
 	c.SetHandover(c.handOverLeadership)
 	c.tasks.Go(func() { c.AwaitReadiness(c.ctx, c.checkCaughtUp) })
+	c.tasks.Go(func() { c.ReportRecoveryWaits(c.ctx, c.host, c.describeMissingPeer) })
 	c.publishMetrics()
 	c.Logger.Info("coordinator started", "address", c.AdvertiseAddress)
 

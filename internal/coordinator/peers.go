@@ -81,10 +81,11 @@ func (t *peerTracker) listPeers() []peer {
 	return slices.Clone(t.peers)
 }
 
-// ResolveAddress implements multiraft.Owner.
+// ResolveAddress implements multiraft.Owner. A peer has no address until it is a
+// witness of this run.
 func (c *coordinator) ResolveAddress(nodeID uint64) string {
 	for _, p := range c.peers.listPeers() {
-		if p.identity.GetNodeId() == nodeID {
+		if p.identity.GetNodeId() == nodeID && c.isRegisteredWith(nodeID) {
 			return p.address
 		}
 	}
@@ -103,6 +104,7 @@ func (c *coordinator) IsLost(nodeID uint64) bool {
 func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
 	identity := c.identity.Load().CloneVT()
 	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.CheckReadiness() == nil && !c.IsStopping()
+	identity.RecoveryWaits = slices.Concat(c.ListRecoveryWaits(), c.listStoreWaits())
 	return identity, nil
 }
 

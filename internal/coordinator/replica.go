@@ -36,33 +36,40 @@ func appendChecksum(data []byte) []byte {
 	return hash.Sum(data)
 }
 
-// loadState returns nil if the node has no state yet.
-func (c *coordinator) loadState() (*pb.CoordinatorState, error) {
-	data, err := c.ReadFile(stateFileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// readChecksummedFile passes the content of a file, without its checksum, to decode.
+func (c *coordinator) readChecksummedFile(name string, decode func([]byte) error) error {
+	data, err := c.ReadFile(name)
+	if err != nil {
+		return err
 	}
 	encoded := slices.Clip(data[:max(len(data)-crc32.Size, 0)])
 	if !slices.Equal(appendChecksum(encoded), data) {
-		return nil, fmt.Errorf("%s is corrupt: its checksum does not match", c.GetPath(stateFileName))
+		return fmt.Errorf("%s is corrupt: its checksum does not match", c.GetPath(name))
 	}
+	return decode(encoded)
+}
+
+// loadState returns nil if the node has no state yet.
+func (c *coordinator) loadState() (*pb.CoordinatorState, error) {
 	state := &pb.CoordinatorState{}
-	return state, state.UnmarshalVT(encoded)
+	err := c.readChecksummedFile(stateFileName, state.UnmarshalVT)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return state, err
 }
 
 func (c *coordinator) saveState(state *pb.CoordinatorState) error {
 	return c.WriteFile(stateFileName, appendChecksum(pb.MustMarshal(state)))
 }
 
-func (c *coordinator) startReplica(state *pb.CoordinatorState, standing multiraft.Standing) (err error) {
+func (c *coordinator) startReplica(state *pb.CoordinatorState) (err error) {
 	r := &replica{coordinator: c, state: state}
 	for _, shard := range state.Shards {
 		r.shards.Put(shard, struct{}{})
 	}
 	state.Shards = nil
-	r.group, err = c.host.NewGroup(multiraft.GroupConfig{GroupID: groupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), StateMachine: r, Standing: standing})
+	r.group, err = c.host.NewGroup(multiraft.GroupConfig{GroupID: groupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), StateMachine: r})
 	if err != nil {
 		return err
 	}
@@ -71,12 +78,11 @@ func (c *coordinator) startReplica(state *pb.CoordinatorState, standing multiraf
 	return nil
 }
 
-func (c *coordinator) stopReplica() (standing multiraft.Standing) {
+func (c *coordinator) stopReplica() {
 	if r := c.replica.Swap(nil); r != nil {
-		standing = r.group.Stop()
+		r.group.Stop()
 		r.StepDown()
 	}
-	return standing
 }
 
 // Apply implements multiraft.StateMachine. The attachment of a command that
@@ -109,6 +115,7 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)
 	r.applyShardTerms(command.ShardTerms)
+	raiseIncarnation(&state.StoreIncarnations, command.StoreIncarnation)
 	if command.Rebuild != nil {
 		r.applyRebuild(command.Rebuild)
 	}

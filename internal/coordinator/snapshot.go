@@ -53,11 +53,9 @@ func (s *snapshotSink) Install() error {
 
 func (s *snapshotSink) replaceReplica() error {
 	old := s.replica.Load()
-	standing := s.stopReplica()
-	if old == nil || old.group.GetID() != s.id {
-		standing = multiraft.Standing{}
-	} else if s.host.HasPosition(s.id, multiraft.GetAppliedPosition(s.state)) {
-		return s.startReplica(old.copyState(), standing)
+	s.stopReplica()
+	if old != nil && old.group.GetID() == s.id && s.host.HasPosition(s.id, multiraft.GetAppliedPosition(s.state)) {
+		return s.startReplica(old.copyState())
 	}
 	if err := s.saveState(s.state); err != nil {
 		return err
@@ -70,7 +68,7 @@ func (s *snapshotSink) replaceReplica() error {
 		}
 	}
 	s.publishIdentity(s.state)
-	return s.startReplica(s.state, standing)
+	return s.startReplica(s.state)
 }
 
 // Close implements multiraft.SnapshotSink.

@@ -23,6 +23,7 @@ type heartbeat struct {
 	events                   map[string]uint64
 	uptimeMilliseconds       int64
 	usage                    *pb.ProcessUsage
+	recoveryWaits            []*pb.RecoveryWait
 }
 
 // Heartbeat implements pb.CoordinatorServer.
@@ -114,7 +115,7 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 	command := &pb.CoordinatorCommand{}
 	l.mutex.Lock()
 	l.heartbeats[nodeID] = heartbeat{
-		time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage,
+		time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage, recoveryWaits: request.RecoveryWaits,
 		delay: time.Duration(request.DelayUs) * time.Microsecond, appendDelaysMicroseconds: request.AppendDelaysUs, isCatchingUp: request.IsCatchingUp,
 	}
 	l.lastStoreTimestamp = max(l.lastStoreTimestamp, request.LastTimestamp)

@@ -39,7 +39,6 @@ type GroupConfig struct {
 	Membership   *pb.Membership
 	Applied      raftlog.Position
 	StateMachine StateMachine
-	Standing     Standing
 	// CampaignsAtOnce skips the first election timeout.
 	CampaignsAtOnce bool
 }
@@ -103,11 +102,6 @@ func (h *Host) getReplicaID(groupID uint64, membership *pb.Membership) raftlog.I
 // Config.RestartRecord has its bounds.
 func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 	id := h.getReplicaID(config.GroupID, config.Membership)
-	if config.Standing.isNew {
-		if err := h.DeclareNewGroup(config.GroupID, config.Membership); err != nil {
-			return nil, err
-		}
-	}
 	isRestart := h.HasPosition(id, config.Applied)
 	hardState, err := h.reconcileLog(id, config.Applied)
 	if err != nil {
@@ -180,7 +174,7 @@ func (g *Group) Start() {
 
 // Stop ends the replica. Afterwards the state machine is not called and the log does
 // not change. It must be called once, and not by the group's own state machine.
-func (g *Group) Stop() Standing {
+func (g *Group) Stop() {
 	g.cancel()
 	g.host.call(func() {
 		g.isStopped = true
@@ -194,7 +188,6 @@ func (g *Group) Stop() Standing {
 	}
 	// A log error has already been passed to Owner.Fail.
 	_ = g.host.writeAndWait(nil)
-	return Standing{}
 }
 
 // GetID returns the group and replica IDs.

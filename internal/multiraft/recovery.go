@@ -15,12 +15,6 @@ import (
 // recoveryRefreshTicks allows for an election, and for the first append of its winner.
 const recoveryRefreshTicks = 3 * electionTicks
 
-// Standing tells NewGroup whether to call DeclareNewGroup.
-type Standing struct{ isNew bool }
-
-// NewGroupStanding is for a replica that has never run.
-func NewGroupStanding() Standing { return Standing{isNew: true} }
-
 // pendingQuery waits until the entries committed at its arrival are applied, so
 // that the reply has every membership change that this replica knows of.
 type pendingQuery struct {

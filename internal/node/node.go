@@ -21,6 +21,7 @@ import (
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -49,6 +50,9 @@ type Config struct {
 
 	// FS replaces the operating system's file system.
 	FS vfs.FS
+	// RuntimeFS replaces the tmpfs that holds the restart record. It must be emptied at
+	// each simulated boot. A node with an FS and no RuntimeFS keeps no record.
+	RuntimeFS vfs.FS
 	// Listener replaces ListenAddress. Run closes it.
 	Listener      net.Listener
 	ServerOptions []grpc.ServerOption
@@ -60,14 +64,17 @@ type Node struct {
 	Config
 	// Server is for the role to register its service, before Serve.
 	Server *grpc.Server
+	// RestartRecord is for the role to register with its witnesses, before NewHost.
+	RestartRecord *restart.Record
 
-	identity    *pb.NodeIdentity
-	log         *raftlog.Log
-	raftService multiraft.Service
-	cancel      context.CancelCauseFunc
-	handOver    atomic.Pointer[func(context.Context)]
-	generation  atomic.Uint64
-	isStopping  atomic.Bool
+	identity      *pb.NodeIdentity
+	log           *raftlog.Log
+	raftService   multiraft.Service
+	cancel        context.CancelCauseFunc
+	handOver      atomic.Pointer[func(context.Context)]
+	generation    atomic.Uint64
+	recoveryWaits atomic.Pointer[[]*pb.RecoveryWait]
+	isStopping    atomic.Bool
 	// readiness is the last result of AwaitReadiness's check.
 	readiness atomic.Pointer[error]
 }
@@ -106,7 +113,9 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	}
 	defer func() { _ = directoryLock.Close() }()
 	n.Monitor.AddSource(n.readDiskMetrics)
-	if n.log, err = raftlog.Open(n.FS, n.GetPath(logDirectoryName)); err != nil {
+	n.RestartRecord = n.openRestartRecord(config)
+	defer func() { _ = n.RestartRecord.Close() }()
+	if n.log, err = n.OpenLog(restart.RaftLog, n.GetPath(logDirectoryName)); err != nil {
 		return fmt.Errorf("open the Raft log in %s: %w", n.DataDirectory, err)
 	}
 	n.log.ScaleCache(n.MemoryBudget)
@@ -166,7 +175,7 @@ func (n *Node) Serve() {
 // NewHost starts the Raft host of a node that has joined its cluster.
 func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry) *multiraft.Host {
 	return multiraft.NewHost(multiraft.Config{
-		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, LogRetentionBytes: n.LogRetentionBytes,
+		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
 		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget,
 	})
 }

@@ -52,6 +52,9 @@ func (n *Node) AwaitReadiness(ctx context.Context, check func() error) {
 	// A client that has not reconnected could not reach a leader on this node.
 	for delay := rpc.ReconnectTimeout; rpc.Sleep(ctx, delay) == nil; delay = readinessPollInterval {
 		err := check()
+		if waits := n.ListRecoveryWaits(); err != nil && len(waits) > 0 {
+			err = errors.New(waits[0].Describe())
+		}
 		if n.readiness.Store(&err); err == nil {
 			n.Logger.Info("node has caught up")
 			return

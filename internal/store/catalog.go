@@ -8,11 +8,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/restart"
+	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -53,9 +54,9 @@ func getRecordID(shardID uint64, kind recordKind) raftlog.ID {
 	return raftlog.ID{Group: shardID, Replica: uint64(kind)}
 }
 
-func openCatalog(fs vfs.FS, path string, directory *lsm.Directory) (c *catalog, err error) {
+func openCatalog(n *node.Node, path string, directory *lsm.Directory) (c *catalog, err error) {
 	c = &catalog{runs: map[uint64]lsm.Runs{}}
-	if c.log, err = raftlog.Open(fs, path); err != nil {
+	if c.log, err = n.OpenLog(restart.Catalog, path); err != nil {
 		return nil, err
 	}
 	for _, shardID := range c.listShards(recordRuns) {

@@ -34,7 +34,7 @@ func (s *store) openEngine() (err error) {
 	if s.directory, err = lsm.OpenDirectory(options); err != nil {
 		return err
 	}
-	if s.catalog, err = openCatalog(s.FS, s.FS.PathJoin(path, catalogDirectoryName), s.directory); err != nil {
+	if s.catalog, err = openCatalog(s.Node, s.FS.PathJoin(path, catalogDirectoryName), s.directory); err != nil {
 		return errors.Join(err, s.directory.Close())
 	}
 	if err = errors.Join(s.directory.RemoveUnusedFiles(), s.SyncDirectory(path), s.SyncDirectory(s.DataDirectory)); err != nil {

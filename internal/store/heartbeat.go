@@ -90,6 +90,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		DelayUs:          h.peakDelay.Microseconds(),
 		Generation:       h.GetGeneration(),
 		LastTimestamp:    h.router.GetLastTimestamp(),
+		RecoveryWaits:    h.ListRecoveryWaits(),
 		Usage:            rpc.ReadUsage(),
 	}
 	if request.IsCatchingUp = h.CheckReadiness() != nil; !request.IsCatchingUp {

@@ -37,7 +37,7 @@ func (s *store) openReplicas() error {
 			}
 		}
 		for _, shardID := range s.catalog.listShards(recordCheckpoint) {
-			if err := s.startReplica(shardID, multiraft.Standing{}, false); err != nil {
+			if err := s.startReplica(shardID, false); err != nil {
 				return err
 			}
 		}
@@ -83,7 +83,7 @@ func (s *store) finishReplay() {
 
 // startReplica runs the replica whose checkpoint is in the catalog. The caller holds
 // the lifecycle lock.
-func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campaignsAtOnce bool) error {
+func (s *store) startReplica(shardID uint64, campaignsAtOnce bool) error {
 	var stored pb.Checkpoint
 	err := s.catalog.readRecord(shardID, recordCheckpoint, &stored)
 	if err != nil {
@@ -98,7 +98,7 @@ func (s *store) startReplica(shardID uint64, standing multiraft.Standing, campai
 	r.storedState.Store(state)
 	r.group, err = s.host.NewGroup(multiraft.GroupConfig{
 		GroupID: shardID, Membership: state.Shard.Membership, Applied: multiraft.GetAppliedPosition(state),
-		StateMachine: r, Standing: standing, CampaignsAtOnce: campaignsAtOnce,
+		StateMachine: r, CampaignsAtOnce: campaignsAtOnce,
 	})
 	if err != nil {
 		return err
@@ -117,14 +117,13 @@ func (s *store) indexReplica(r *replica) {
 }
 
 // stopReplica ends a replica and leaves its data. The caller holds the lifecycle lock.
-func (s *store) stopReplica(r *replica) multiraft.Standing {
-	standing := r.group.Stop()
+func (s *store) stopReplica(r *replica) {
+	r.group.Stop()
 	r.StepDown()
 	r.closeTree()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replicas.Delete(r.getShard())
-	return standing
 }
 
 // recordTombstone bars the replicas up to replicaID from returning. removal, which
@@ -215,6 +214,6 @@ func (s *store) createFirstReplica(shard *pb.ShardDescriptor) {
 		if err := s.catalog.commit(new(catalogEdit).putReplica(&pb.Checkpoint{State: state}, nil)); err != nil {
 			return err
 		}
-		return s.startReplica(shard.Id, multiraft.Standing{}, false)
+		return s.startReplica(shard.Id, false)
 	}))
 }

@@ -109,6 +109,9 @@ func (s *store) replaceBySalvagedShards(source *replica, request *pb.SalvageRequ
 		if err != nil {
 			return err
 		}
+		if err := s.host.DeclareNewGroup(shard.Id, shard.Membership); err != nil {
+			return err
+		}
 		edit.putReplica(writer.GetCheckpoint(newSalvagedState(stored.State, shard, request)), shardRuns)
 	}
 	if err := s.catalog.commit(edit); err != nil {
@@ -116,7 +119,7 @@ func (s *store) replaceBySalvagedShards(source *replica, request *pb.SalvageRequ
 	}
 	for _, shard := range request.Shards {
 		s.Logger.Warn("creating a shard in place of one that lost its quorum", "shard", shard.Id, "source_shard", request.Source.GetId())
-		if err := s.startReplica(shard.Id, multiraft.NewGroupStanding(), true); err != nil {
+		if err := s.startReplica(shard.Id, true); err != nil {
 			return err
 		}
 	}

@@ -151,13 +151,12 @@ func (sink *snapshotSink) Install() error {
 
 func (sink *snapshotSink) replaceReplicas(replaced []*replica, runs lsm.Runs) error {
 	s := sink.store
-	var standing multiraft.Standing
 	if index := slices.IndexFunc(replaced, func(r *replica) bool { return r.id == sink.id }); index >= 0 {
-		standing = s.stopReplica(replaced[index])
+		s.stopReplica(replaced[index])
 		// The log may have caught up during the transfer. Resetting it would then
 		// drop entries that the replica has acknowledged.
 		if s.host.HasPosition(sink.id, multiraft.GetAppliedPosition(sink.checkpoint.State)) {
-			return s.startReplica(sink.id.Group, standing, false)
+			return s.startReplica(sink.id.Group, false)
 		}
 	}
 	edit := &catalogEdit{}
@@ -181,7 +180,7 @@ func (sink *snapshotSink) replaceReplicas(replaced []*replica, runs lsm.Runs) er
 		return err
 	}
 	s.events.record(eventSnapshot, 1)
-	return s.startReplica(sink.id.Group, standing, false)
+	return s.startReplica(sink.id.Group, false)
 }
 
 // Close implements multiraft.SnapshotSink.

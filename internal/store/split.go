@@ -87,6 +87,11 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		right.AppliedTerm, right.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
 		right.Shard.Id, right.Shard.Start, right.Shard.IsStartPinned = command.RightShardId, command.Row, command.IsPinned
 		left.End = command.Row
+		if entry.IsFirstApplication {
+			if err := a.store.host.DeclareNewGroup(command.RightShardId, right.Shard.Membership); err != nil {
+				return err
+			}
+		}
 		return a.changeEpoch(func(wasLeader bool) error {
 			err := a.storeNewRange(func(runs lsm.Runs, edit *catalogEdit) (lsm.Runs, error) {
 				leftRuns, rightRuns, err := runs.Split(mvcc.KeyspaceData.GetBound(command.Row))
@@ -99,12 +104,8 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 			if wasLeader {
 				a.store.events.record(eventSplit, 1)
 			}
-			var standing multiraft.Standing
-			if entry.IsFirstApplication {
-				standing = multiraft.NewGroupStanding()
-			}
 			a.store.indexReplica(a.replica)
-			if err = a.store.startReplica(command.RightShardId, standing, wasLeader); err == nil {
+			if err = a.store.startReplica(command.RightShardId, wasLeader); err == nil {
 				a.store.findReplica(command.Row).gaps.CopyFrom(&a.gaps)
 			}
 			return err

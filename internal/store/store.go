@@ -141,6 +141,9 @@ func (s *store) run() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.closeEngine()) }()
+	if err := s.registerIncarnation(); err != nil {
+		return err
+	}
 	s.host = s.NewHost(s, s.registerTerms)
 	defer s.host.Close()
 
@@ -157,6 +160,7 @@ func (s *store) run() (err error) {
 		s.tasks.Go(s.runMaintenance)
 		s.tasks.Go(s.runStorageJobs)
 		s.tasks.Go(func() { s.AwaitReadiness(s.ctx, s.checkCaughtUp) })
+		s.tasks.Go(func() { s.ReportRecoveryWaits(s.ctx, s.host, s.describeMissingStore) })
 		s.SetHandover(s.handOverShards)
 		s.Logger.Info("store started", "name", s.Name, "address", s.AdvertiseAddress)
 	}

@@ -67,7 +67,9 @@ type IdentifyResponse struct {
 	// The node has caught up since it started, and is not stopping.
 	IsReady bool `protobuf:"varint,40,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	// The node is to found a rebuilt group, or belongs to one.
-	IsRebuilt     bool `protobuf:"varint,41,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
+	IsRebuilt bool `protobuf:"varint,41,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
+	// Those of the node and, if it leads, of the live stores.
+	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *IdentifyResponse) GetIsRebuilt() bool {
 		return x.IsRebuilt
 	}
 	return false
+}
+
+func (x *IdentifyResponse) GetRecoveryWaits() []*RecoveryWait {
+	if x != nil {
+		return x.RecoveryWaits
+	}
+	return nil
 }
 
 // ProcessUsage has the totals of a process since it started.
@@ -656,7 +665,8 @@ type HeartbeatRequest struct {
 	// As in NodeIdentity.
 	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The greatest timestamp that the store has allocated, or that a shard it leads holds.
-	LastTimestamp uint64 `protobuf:"varint,41,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	LastTimestamp uint64          `protobuf:"varint,41,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +790,13 @@ func (x *HeartbeatRequest) GetLastTimestamp() uint64 {
 		return x.LastTimestamp
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetRecoveryWaits() []*RecoveryWait {
+	if x != nil {
+		return x.RecoveryWaits
+	}
+	return nil
 }
 
 type HeartbeatResponse struct {
@@ -1464,6 +1481,231 @@ func (x *ShardTerms) GetTerms() map[uint64]uint64 {
 	return nil
 }
 
+type IncarnationRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Zero only reads.
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The coordinator that must answer RegisterPeerIncarnation.
+	WitnessNodeId uint64 `protobuf:"fixed64,3,opt,name=witness_node_id,json=witnessNodeId,proto3" json:"witness_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncarnationRequest) Reset() {
+	*x = IncarnationRequest{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncarnationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncarnationRequest) ProtoMessage() {}
+
+func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
+func (*IncarnationRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *IncarnationRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *IncarnationRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *IncarnationRequest) GetWitnessNodeId() uint64 {
+	if x != nil {
+		return x.WitnessNodeId
+	}
+	return 0
+}
+
+type IncarnationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero if none is known.
+	Incarnation   uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncarnationResponse) Reset() {
+	*x = IncarnationResponse{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncarnationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncarnationResponse) ProtoMessage() {}
+
+func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncarnationResponse.ProtoReflect.Descriptor instead.
+func (*IncarnationResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *IncarnationResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// PeerIncarnations is what one coordinator holds of the others. It is stored on disk.
+type PeerIncarnations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By node ID.
+	Incarnations  map[uint64]uint64 `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerIncarnations) Reset() {
+	*x = PeerIncarnations{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerIncarnations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerIncarnations) ProtoMessage() {}
+
+func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerIncarnations.ProtoReflect.Descriptor instead.
+func (*PeerIncarnations) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PeerIncarnations) GetIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+// RecoveryWait reports replicas that cannot prove their disk to be current, and take no
+// part in their groups until a silent node answers.
+type RecoveryWait struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WaitingNode string                 `protobuf:"bytes,1,opt,name=waiting_node,json=waitingNode,proto3" json:"waiting_node,omitempty"`
+	// A store's name, or the addresses at which a coordinator may be.
+	MissingNode  string `protobuf:"bytes,2,opt,name=missing_node,json=missingNode,proto3" json:"missing_node,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The instruction, with its command, that ends the wait without that node.
+	Remedy        string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryWait) Reset() {
+	*x = RecoveryWait{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryWait) ProtoMessage() {}
+
+func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
+func (*RecoveryWait) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RecoveryWait) GetWaitingNode() string {
+	if x != nil {
+		return x.WaitingNode
+	}
+	return ""
+}
+
+func (x *RecoveryWait) GetMissingNode() string {
+	if x != nil {
+		return x.MissingNode
+	}
+	return ""
+}
+
+func (x *RecoveryWait) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *RecoveryWait) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 type ClusterStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Coordinators []*CoordinatorStatus   `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
@@ -1481,7 +1723,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1735,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1748,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -1579,7 +1821,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1833,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1846,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -1661,7 +1903,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1915,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1928,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -1732,7 +1974,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1986,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1999,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -1812,7 +2054,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2066,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2079,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -1871,6 +2113,8 @@ type CoordinatorState struct {
 	ShardTerms map[uint64]uint64 `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Unset in a cluster's first group.
 	Rebuild *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	// By node ID, the greatest incarnation that a store has registered.
+	StoreIncarnations map[uint64]uint64 `protobuf:"bytes,90,rep,name=store_incarnations,json=storeIncarnations,proto3" json:"store_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in History.
 	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1879,7 +2123,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2135,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2148,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -1984,6 +2228,13 @@ func (x *CoordinatorState) GetRebuild() *Rebuild {
 	return nil
 }
 
+func (x *CoordinatorState) GetStoreIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.StoreIncarnations
+	}
+	return nil
+}
+
 func (x *CoordinatorState) GetHistoryStartTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryStartTimestamp
@@ -2006,7 +2257,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2269,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2282,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -2065,6 +2316,7 @@ type CoordinatorCommand struct {
 	Shards                []*ShardDescriptor     `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	ShardTerms            map[uint64]uint64      `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Rebuild               *Rebuild               `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	StoreIncarnation      *IncarnationRequest    `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
 	HistoryStartTimestamp uint64                 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -2072,7 +2324,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2336,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2349,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -2149,6 +2401,13 @@ func (x *CoordinatorCommand) GetRebuild() *Rebuild {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetStoreIncarnation() *IncarnationRequest {
+	if x != nil {
+		return x.StoreIncarnation
+	}
+	return nil
+}
+
 func (x *CoordinatorCommand) GetHistoryStartTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryStartTimestamp
@@ -2161,7 +2420,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xdc\x01\n" +
+	"\x05Empty\"\x9b\x02\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -2171,7 +2430,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12\x19\n" +
 	"\bis_ready\x18( \x01(\bR\aisReady\x12\x1d\n" +
 	"\n" +
-	"is_rebuilt\x18) \x01(\bR\tisRebuilt\"\x83\x02\n" +
+	"is_rebuilt\x18) \x01(\bR\tisRebuilt\x12=\n" +
+	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\"\x83\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -2210,7 +2470,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
 	"\fis_underused\x18\x05 \x01(\bR\visUnderused\x12&\n" +
-	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\"\xd0\x05\n" +
+	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\"\x8f\x06\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -2227,7 +2487,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12%\n" +
-	"\x0elast_timestamp\x18) \x01(\x04R\rlastTimestamp\x1a9\n" +
+	"\x0elast_timestamp\x18) \x01(\x04R\rlastTimestamp\x12=\n" +
+	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
@@ -2292,7 +2553,23 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"w\n" +
+	"\x12IncarnationRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12&\n" +
+	"\x0fwitness_node_id\x18\x03 \x01(\x06R\rwitnessNodeId\"7\n" +
+	"\x13IncarnationResponse\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xa5\x01\n" +
+	"\x10PeerIncarnations\x12P\n" +
+	"\fincarnations\x18\x01 \x03(\v2,.cutwater.PeerIncarnations.IncarnationsEntryR\fincarnations\x1a?\n" +
+	"\x11IncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
+	"\fRecoveryWait\x12!\n" +
+	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
+	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\x86\x03\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -2333,7 +2610,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x9e\x05\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xc6\x06\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -2349,10 +2626,14 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06shards\x18\t \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12K\n" +
 	"\vshard_terms\x18( \x03(\v2*.cutwater.CoordinatorState.ShardTermsEntryR\n" +
 	"shardTerms\x12+\n" +
-	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x126\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12`\n" +
+	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
+	"\x16StoreIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"i\n" +
 	"\aRebuild\x12\x1d\n" +
 	"\n" +
@@ -2361,7 +2642,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\x80\x04\n" +
+	"isComplete\"\xcb\x04\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -2371,11 +2652,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12M\n" +
 	"\vshard_terms\x18( \x03(\v2,.cutwater.CoordinatorCommand.ShardTermsEntryR\n" +
 	"shardTerms\x12+\n" +
-	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x126\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12I\n" +
+	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xac\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xdd\b\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -2389,7 +2671,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
 	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x12;\n" +
 	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x124\n" +
-	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x125\n" +
+	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x12W\n" +
+	"\x18RegisterStoreIncarnation\x12\x1c.cutwater.IncarnationRequest\x1a\x1d.cutwater.IncarnationResponse\x12V\n" +
+	"\x17RegisterPeerIncarnation\x12\x1c.cutwater.IncarnationRequest\x1a\x1d.cutwater.IncarnationResponse\x125\n" +
 	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
@@ -2404,7 +2688,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Empty)(nil),                   // 0: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
@@ -2427,105 +2711,120 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*FenceStoresRequest)(nil),      // 18: cutwater.FenceStoresRequest
 	(*FenceStoresResponse)(nil),     // 19: cutwater.FenceStoresResponse
 	(*ShardTerms)(nil),              // 20: cutwater.ShardTerms
-	(*ClusterStatus)(nil),           // 21: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 22: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 23: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 24: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 25: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 26: cutwater.CoordinatorState
-	(*Rebuild)(nil),                 // 27: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 28: cutwater.CoordinatorCommand
-	nil,                             // 29: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 30: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                             // 31: cutwater.ShardTerms.TermsEntry
-	nil,                             // 32: cutwater.StoreStatus.EventsEntry
-	nil,                             // 33: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 34: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 35: cutwater.ShardLocation
-	(*History)(nil),                 // 36: cutwater.History
-	(*ShardDescriptor)(nil),         // 37: cutwater.ShardDescriptor
-	(*LinkFault)(nil),               // 38: cutwater.LinkFault
-	(*Membership)(nil),              // 39: cutwater.Membership
-	(*TimestampRequest)(nil),        // 40: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 41: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 42: cutwater.TimestampResponse
+	(*IncarnationRequest)(nil),      // 21: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),     // 22: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),        // 23: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),            // 24: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),           // 25: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 26: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 27: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 28: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 29: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 30: cutwater.CoordinatorState
+	(*Rebuild)(nil),                 // 31: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 32: cutwater.CoordinatorCommand
+	nil,                             // 33: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 34: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                             // 35: cutwater.ShardTerms.TermsEntry
+	nil,                             // 36: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                             // 37: cutwater.StoreStatus.EventsEntry
+	nil,                             // 38: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 39: cutwater.CoordinatorState.StoreIncarnationsEntry
+	nil,                             // 40: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 41: cutwater.ShardLocation
+	(*History)(nil),                 // 42: cutwater.History
+	(*ShardDescriptor)(nil),         // 43: cutwater.ShardDescriptor
+	(*LinkFault)(nil),               // 44: cutwater.LinkFault
+	(*Membership)(nil),              // 45: cutwater.Membership
+	(*TimestampRequest)(nil),        // 46: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 47: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 48: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	3,  // 1: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	35, // 2: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	4,  // 3: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	36, // 4: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	37, // 5: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	3,  // 6: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	8,  // 7: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	29, // 8: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	30, // 9: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	2,  // 10: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	4,  // 11: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	37, // 12: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	37, // 13: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	12, // 14: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	2,  // 15: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	4,  // 16: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	36, // 17: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	31, // 18: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	23, // 19: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	24, // 20: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	25, // 21: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	22, // 22: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	38, // 23: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	36, // 24: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	2,  // 25: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	2,  // 26: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 27: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	32, // 28: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	2,  // 29: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	8,  // 30: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	39, // 31: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	4,  // 32: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	37, // 33: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	37, // 34: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	33, // 35: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	27, // 36: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	3,  // 37: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	37, // 38: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	37, // 39: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	34, // 40: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	27, // 41: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	0,  // 42: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	40, // 43: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 44: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	0,  // 45: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	9,  // 46: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	11, // 47: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	14, // 48: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	15, // 49: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	16, // 50: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	17, // 51: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	18, // 52: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	20, // 53: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	41, // 54: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	0,  // 55: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,  // 56: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	42, // 57: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	6,  // 58: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	7,  // 59: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	10, // 60: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	13, // 61: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	0,  // 62: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	0,  // 63: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	0,  // 64: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	0,  // 65: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	19, // 66: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	20, // 67: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	0,  // 68: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	21, // 69: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	56, // [56:70] is the sub-list for method output_type
-	42, // [42:56] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	24, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	3,  // 2: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	41, // 3: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	4,  // 4: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	42, // 5: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	43, // 6: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	3,  // 7: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	8,  // 8: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	33, // 9: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	34, // 10: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	2,  // 11: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	24, // 12: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	4,  // 13: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	43, // 14: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	43, // 15: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	12, // 16: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	2,  // 17: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	4,  // 18: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	42, // 19: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	35, // 20: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	36, // 21: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	27, // 22: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	28, // 23: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	29, // 24: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	26, // 25: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	44, // 26: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	42, // 27: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	2,  // 28: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	2,  // 29: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 30: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	37, // 31: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	2,  // 32: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	8,  // 33: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	45, // 34: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	4,  // 35: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	43, // 36: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	43, // 37: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	38, // 38: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	31, // 39: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	39, // 40: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	3,  // 41: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	43, // 42: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	43, // 43: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	40, // 44: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	31, // 45: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	21, // 46: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	0,  // 47: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	46, // 48: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	5,  // 49: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	0,  // 50: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	9,  // 51: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	11, // 52: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	14, // 53: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	15, // 54: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	16, // 55: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	17, // 56: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	18, // 57: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	20, // 58: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	47, // 59: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	21, // 60: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	21, // 61: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	0,  // 62: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,  // 63: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	48, // 64: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	6,  // 65: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	7,  // 66: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	10, // 67: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	13, // 68: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	0,  // 69: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	0,  // 70: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	0,  // 71: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	0,  // 72: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	19, // 73: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	20, // 74: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	0,  // 75: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	22, // 76: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	22, // 77: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	25, // 78: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	63, // [63:79] is the sub-list for method output_type
+	47, // [47:63] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -2544,7 +2843,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

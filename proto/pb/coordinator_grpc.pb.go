@@ -19,20 +19,22 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Coordinator_Identify_FullMethodName           = "/cutwater.Coordinator/Identify"
-	Coordinator_AllocateTimestamps_FullMethodName = "/cutwater.Coordinator/AllocateTimestamps"
-	Coordinator_LocateShards_FullMethodName       = "/cutwater.Coordinator/LocateShards"
-	Coordinator_AllocateShardID_FullMethodName    = "/cutwater.Coordinator/AllocateShardID"
-	Coordinator_Heartbeat_FullMethodName          = "/cutwater.Coordinator/Heartbeat"
-	Coordinator_AssignStores_FullMethodName       = "/cutwater.Coordinator/AssignStores"
-	Coordinator_PinSnapshot_FullMethodName        = "/cutwater.Coordinator/PinSnapshot"
-	Coordinator_AdvanceOracle_FullMethodName      = "/cutwater.Coordinator/AdvanceOracle"
-	Coordinator_StartHistory_FullMethodName       = "/cutwater.Coordinator/StartHistory"
-	Coordinator_RetireStore_FullMethodName        = "/cutwater.Coordinator/RetireStore"
-	Coordinator_FenceStores_FullMethodName        = "/cutwater.Coordinator/FenceStores"
-	Coordinator_RegisterTerms_FullMethodName      = "/cutwater.Coordinator/RegisterTerms"
-	Coordinator_ReportLinks_FullMethodName        = "/cutwater.Coordinator/ReportLinks"
-	Coordinator_GetStatus_FullMethodName          = "/cutwater.Coordinator/GetStatus"
+	Coordinator_Identify_FullMethodName                 = "/cutwater.Coordinator/Identify"
+	Coordinator_AllocateTimestamps_FullMethodName       = "/cutwater.Coordinator/AllocateTimestamps"
+	Coordinator_LocateShards_FullMethodName             = "/cutwater.Coordinator/LocateShards"
+	Coordinator_AllocateShardID_FullMethodName          = "/cutwater.Coordinator/AllocateShardID"
+	Coordinator_Heartbeat_FullMethodName                = "/cutwater.Coordinator/Heartbeat"
+	Coordinator_AssignStores_FullMethodName             = "/cutwater.Coordinator/AssignStores"
+	Coordinator_PinSnapshot_FullMethodName              = "/cutwater.Coordinator/PinSnapshot"
+	Coordinator_AdvanceOracle_FullMethodName            = "/cutwater.Coordinator/AdvanceOracle"
+	Coordinator_StartHistory_FullMethodName             = "/cutwater.Coordinator/StartHistory"
+	Coordinator_RetireStore_FullMethodName              = "/cutwater.Coordinator/RetireStore"
+	Coordinator_FenceStores_FullMethodName              = "/cutwater.Coordinator/FenceStores"
+	Coordinator_RegisterTerms_FullMethodName            = "/cutwater.Coordinator/RegisterTerms"
+	Coordinator_ReportLinks_FullMethodName              = "/cutwater.Coordinator/ReportLinks"
+	Coordinator_RegisterStoreIncarnation_FullMethodName = "/cutwater.Coordinator/RegisterStoreIncarnation"
+	Coordinator_RegisterPeerIncarnation_FullMethodName  = "/cutwater.Coordinator/RegisterPeerIncarnation"
+	Coordinator_GetStatus_FullMethodName                = "/cutwater.Coordinator/GetStatus"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -40,7 +42,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Coordinator serves timestamps and cluster metadata. Only the leader answers,
-// except for Identify.
+// except for Identify and RegisterPeerIncarnation.
 type CoordinatorClient interface {
 	Identify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*IdentifyResponse, error)
 	// Each request is answered in order.
@@ -60,6 +62,11 @@ type CoordinatorClient interface {
 	RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error)
 	// A process repeats it while it has faults, which ClusterStatus then lists.
 	ReportLinks(ctx context.Context, in *LinkReport, opts ...grpc.CallOption) (*Empty, error)
+	// Each raises the incarnation that is held for a node, and returns it: see
+	// internal/multiraft/restart. The group holds those of stores, and each
+	// coordinator those of its peers.
+	RegisterStoreIncarnation(ctx context.Context, in *IncarnationRequest, opts ...grpc.CallOption) (*IncarnationResponse, error)
+	RegisterPeerIncarnation(ctx context.Context, in *IncarnationRequest, opts ...grpc.CallOption) (*IncarnationResponse, error)
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
 
@@ -204,6 +211,26 @@ func (c *coordinatorClient) ReportLinks(ctx context.Context, in *LinkReport, opt
 	return out, nil
 }
 
+func (c *coordinatorClient) RegisterStoreIncarnation(ctx context.Context, in *IncarnationRequest, opts ...grpc.CallOption) (*IncarnationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IncarnationResponse)
+	err := c.cc.Invoke(ctx, Coordinator_RegisterStoreIncarnation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) RegisterPeerIncarnation(ctx context.Context, in *IncarnationRequest, opts ...grpc.CallOption) (*IncarnationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IncarnationResponse)
+	err := c.cc.Invoke(ctx, Coordinator_RegisterPeerIncarnation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
@@ -219,7 +246,7 @@ func (c *coordinatorClient) GetStatus(ctx context.Context, in *Empty, opts ...gr
 // for forward compatibility.
 //
 // Coordinator serves timestamps and cluster metadata. Only the leader answers,
-// except for Identify.
+// except for Identify and RegisterPeerIncarnation.
 type CoordinatorServer interface {
 	Identify(context.Context, *Empty) (*IdentifyResponse, error)
 	// Each request is answered in order.
@@ -239,6 +266,11 @@ type CoordinatorServer interface {
 	RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error)
 	// A process repeats it while it has faults, which ClusterStatus then lists.
 	ReportLinks(context.Context, *LinkReport) (*Empty, error)
+	// Each raises the incarnation that is held for a node, and returns it: see
+	// internal/multiraft/restart. The group holds those of stores, and each
+	// coordinator those of its peers.
+	RegisterStoreIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error)
+	RegisterPeerIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error)
 	GetStatus(context.Context, *Empty) (*ClusterStatus, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
@@ -288,6 +320,12 @@ func (UnimplementedCoordinatorServer) RegisterTerms(context.Context, *ShardTerms
 }
 func (UnimplementedCoordinatorServer) ReportLinks(context.Context, *LinkReport) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportLinks not implemented")
+}
+func (UnimplementedCoordinatorServer) RegisterStoreIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RegisterStoreIncarnation not implemented")
+}
+func (UnimplementedCoordinatorServer) RegisterPeerIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RegisterPeerIncarnation not implemented")
 }
 func (UnimplementedCoordinatorServer) GetStatus(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -536,6 +574,42 @@ func _Coordinator_ReportLinks_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_RegisterStoreIncarnation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IncarnationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).RegisterStoreIncarnation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_RegisterStoreIncarnation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).RegisterStoreIncarnation(ctx, req.(*IncarnationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_RegisterPeerIncarnation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IncarnationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).RegisterPeerIncarnation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_RegisterPeerIncarnation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).RegisterPeerIncarnation(ctx, req.(*IncarnationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -608,6 +682,14 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportLinks",
 			Handler:    _Coordinator_ReportLinks_Handler,
+		},
+		{
+			MethodName: "RegisterStoreIncarnation",
+			Handler:    _Coordinator_RegisterStoreIncarnation_Handler,
+		},
+		{
+			MethodName: "RegisterPeerIncarnation",
+			Handler:    _Coordinator_RegisterPeerIncarnation_Handler,
 		},
 		{
 			MethodName: "GetStatus",

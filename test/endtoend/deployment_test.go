@@ -33,6 +33,8 @@ type process struct {
 	deployment                          *deployment
 	role, name, address, monitorAddress string
 	flags                               []string
+	// runtimeDirectory is empty until cutPower has been called.
+	runtimeDirectory string
 	// command is nil while the node is stopped. exited is closed once it has exited.
 	command *exec.Cmd
 	exited  chan struct{}
@@ -110,7 +112,7 @@ func (p *process) start(extraFlags ...string) {
 	require.NoError(t, err)
 	defer log.Close()
 	command, exited := newCommand(context.Background(), append(append(arguments, p.flags...), extraFlags...)...), make(chan struct{})
-	command.Stderr = log
+	command.Stderr, command.Env = log, append(command.Environ(), "RUNTIME_DIRECTORY="+p.runtimeDirectory)
 	_, err = command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -137,6 +139,12 @@ func (p *process) stop(signal syscall.Signal) int {
 	exitCode := p.command.ProcessState.ExitCode()
 	p.command = nil
 	return exitCode
+}
+
+// cutPower kills the node, and takes its restart record from it as a reboot would.
+func (p *process) cutPower() {
+	p.stop(syscall.SIGKILL)
+	p.runtimeDirectory = p.deployment.t.TempDir()
 }
 
 // requireFailure waits until the node exits by itself with message.

@@ -107,8 +107,9 @@ func TestPrometheusAnswersDashboardAndAlerts(t *testing.T) {
 	require.Positive(t, queryCount)
 	t.Logf("all %d queries of the dashboard have data", queryCount)
 	for _, name := range regexp.MustCompile(`\b(cutwater|process)_[a-z_]+`).FindAllString(readDeployFile(t, "prometheus/alerts.yml"), -1) {
-		// TestClusterWithTLS covers the metric that only a node with TLS has.
-		if name != expiryMetricName {
+		// TestClusterWithTLS covers the metric that only a node with TLS has, and
+		// TestWaitAfterPowerFailureNamesMissingNodeAndCommand that of a node that waits.
+		if name != expiryMetricName && name != "cutwater_recovery_waiting_replicas" {
 			prometheus.waitForData(t, name)
 		}
 	}

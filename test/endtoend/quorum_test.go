@@ -206,7 +206,7 @@ func TestDeclarationsEndTheWaitOfRestartedReplicas(t *testing.T) {
 	d := startDeployment(t, 3)
 	d.ingestCrawl(quorumChangeCount)
 	for _, p := range d.listProcesses() {
-		p.stop(syscall.SIGKILL)
+		p.cutPower()
 	}
 	for _, coordinator := range d.coordinators[:2] {
 		coordinator.start("--declare-lost", d.coordinators[2].address)

@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// describeMissingPeer is the argument of node.Node.ReportRecoveryWaits. A node that has
+// not answered since this one started can be at any address that is down.
+func (c *coordinator) describeMissingPeer(nodeID uint64) (addressList, remedy string) {
+	var addresses []string
+	for _, p := range c.peers.listPeers() {
+		if !p.isUp || p.identity.NodeId == nodeID {
+			addresses = append(addresses, p.address)
+		}
+	}
+	addressList = strings.Join(addresses, ",")
+	return addressList, fmt.Sprintf("restart the coordinator at %s with: --declare-lost %s", c.AdvertiseAddress, addressList)
+}
+
+// listStoreWaits returns those in the stores' recent heartbeats, which only the leader has.
+func (c *coordinator) listStoreWaits() (waits []*pb.RecoveryWait) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, last := range l.heartbeats {
+		if len(last.recoveryWaits) > 0 && time.Since(last.time) < suspectTimeout {
+			waits = append(waits, last.recoveryWaits...)
+		}
+	}
+	return waits
+}

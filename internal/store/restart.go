@@ -1,0 +1,43 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// registerIncarnation resolves the claim of the restart record, with the coordinators'
+// group as the witness. It runs between the opening of the catalog and that of the replicas.
+func (s *store) registerIncarnation() error {
+	witness := func(incarnation uint64) (uint64, error) {
+		request := &pb.IncarnationRequest{NodeId: s.GetID(), Incarnation: incarnation}
+		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterStoreIncarnation, request)
+		return response.GetIncarnation(), err
+	}
+	witnessed, err := witness(0)
+	if err == nil {
+		err = s.ResolveRestartClaim(witnessed)
+	}
+	if err != nil || s.RestartRecord.CheckProof() == nil {
+		return err
+	}
+	return s.RestartRecord.Register(witness)
+}
+
+// shellWordPattern matches the names that a shell takes literally.
+var shellWordPattern = regexp.MustCompile(`^[\w.:/@+=-]+$`)
+
+// describeMissingStore is the argument of node.Node.ReportRecoveryWaits.
+func (s *store) describeMissingStore(nodeID uint64) (name, remedy string) {
+	// A rebuilt coordinator group knows no name for a store that has not reported to it.
+	name = cmp.Or(s.router.GetDirectory().Stores[nodeID].GetName(), fmt.Sprintf("%016x", nodeID))
+	argument := name
+	if !shellWordPattern.MatchString(name) {
+		argument = "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
+	}
+	return name, "run: cutwater declare-lost " + argument
+}

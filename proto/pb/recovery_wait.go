@@ -1,0 +1,13 @@
+package pb
+
+import "fmt"
+
+// DescribeRemedy tells an operator how to end a RecoveryWait, and when that is safe.
+func DescribeRemedy(missingNode, remedy string) string {
+	return fmt.Sprintf("start %s or, only if no data directory was restored from a copy, %s", missingNode, remedy)
+}
+
+// Describe returns the wait and how to end it, as one line.
+func (w *RecoveryWait) Describe() string {
+	return fmt.Sprintf("%s has restarted and waits for %s; %s", w.WaitingNode, w.MissingNode, DescribeRemedy(w.MissingNode, w.Remedy))
+}
