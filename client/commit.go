@@ -55,7 +55,23 @@ func (c *commit) run(ctx context.Context) (Timestamp, error) {
 		}
 		return 0, convertError(err)
 	}
-	return c.decide(ctx)
+	timestamp, err := c.decide(ctx)
+	if errors.Is(err, ErrUndetermined) && ctx.Err() != nil {
+		// Settle needs the rows at any later time, so the buffer is never released.
+		c.ownsBuffer.Store(false)
+		c.startCleanup(c.finishUndetermined)
+	}
+	return timestamp, err
+}
+
+// finishUndetermined repeats a commit whose caller has stopped waiting, usually during a
+// failover. Its locks would otherwise stay until they expire, and each new leader of
+// their shards starts that time again.
+func (c *commit) finishUndetermined(ctx context.Context) {
+	response, _ := c.sendAction(ctx, pb.DecideRequest_COMMIT)
+	if outcome := response.GetOutcome(); outcome == pb.DecideResponse_COMMITTED || outcome == pb.DecideResponse_ROLLED_BACK {
+		c.resolveSecondaries(ctx, response.CommitTimestamp)
+	}
 }
 
 // prewrite locks all rows in parallel. The primary row has a request of its own.

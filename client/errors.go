@@ -69,7 +69,8 @@ func (e *ConflictError) Is(target error) bool { return target == ErrConflict }
 
 // UndeterminedError is an ErrUndetermined: the commit was sent, and no answer
 // came before the context ended. Running the transaction again could apply it
-// twice; call Settle first.
+// twice; call Settle first. The client repeats the commit in the background for a
+// few seconds, so that its locks do not delay other transactions.
 type UndeterminedError struct {
 	// Cause is why the commit was not answered. It is not wrapped, so that the
 	// error is never mistaken for one after which nothing was written.

@@ -17,13 +17,19 @@ func isCommit(request *pb.Request) bool {
 }
 
 // runUndeterminedUpdate sets "t:a" and adds to "t:m" through a client whose context
-// ends as loseMessage loses the request or the response of the commit.
+// ends as loseMessage loses the request or the response of the commit. The client's
+// own repetition of the commit fails too.
 func (f *fixture) runUndeterminedUpdate(loseMessage requestInterceptor) *client.UndeterminedError {
 	f.t.Helper()
 	f.splitAt("t:l")
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
+	var isRepetitionRefused atomic.Bool
+	defer f.waitUntil("the client repeats the commit", isRepetitionRefused.Load)
 	c := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+		if isCommit(request) && ctx.Err() != nil && !isRepetitionRefused.Swap(true) {
+			return refuseRequest(request)
+		}
 		if !isCommit(request) || ctx.Err() != nil {
 			return nil
 		}
