@@ -76,7 +76,7 @@ linters:
     #   internal/salvage
     #   internal/coordinator, internal/store
     #   internal/routing, internal/node, internal/security
-    #   internal/mvcc, internal/multiraft
+    #   internal/mvcc, internal/multiraft, internal/link
     #   internal/rpc
     #   internal/queue, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
     #   proto
@@ -135,6 +135,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -156,6 +157,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -176,6 +178,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -196,6 +199,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -213,6 +217,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
+            - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/shardmap
@@ -230,7 +235,7 @@ linters:
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
         mvcc-multiraft:
-          files: ["${config-path}/internal/mvcc/**", "${config-path}/internal/multiraft/**", "!$test"]
+          files: ["${config-path}/internal/mvcc/**", "${config-path}/internal/multiraft/**", "${config-path}/internal/link/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/internal/mvcc
@@ -276,7 +281,7 @@ linters:
             - $all
             - "!$test"
             - "!${config-path}/{cmd,test,bench,examples,clustertest,linkindex,combine,observer,client,proto,crawl}/**"
-            - "!${config-path}/internal/{cli,bench,launcher,backup,loader,gateway,salvage,coordinator,store,routing,node,security,mvcc,multiraft,rpc}/**"
+            - "!${config-path}/internal/{cli,bench,launcher,backup,loader,gateway,salvage,coordinator,store,routing,node,security,mvcc,multiraft,link,rpc}/**"
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/proto

@@ -27,6 +27,7 @@ type Status struct {
 	Stores       []StoreStatus       `json:"stores"`
 	Shards       []ShardStatus       `json:"shards"`
 	Workers      []WorkerStatus      `json:"workers"`
+	LinkFaults   []LinkFault         `json:"link_faults"`
 	// IsLeaderNew reports that the coordinators' leader may not have heard from every
 	// running store and worker yet.
 	IsLeaderNew bool `json:"leader_is_new"`
@@ -55,6 +56,8 @@ type StoreStatus struct {
 	State        string `json:"state"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
+	// SlowCause, unless empty, is why the store gives up its leaders.
+	SlowCause string `json:"slow_cause,omitempty"`
 	// Events counts conflicts, resolved locks, splits and so on since the store started.
 	Events map[string]uint64 `json:"events,omitempty"`
 	// UptimeMilliseconds is the store's age at its last heartbeat, which had Events.
@@ -136,7 +139,7 @@ func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
 func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
 		IsLeaderNew: cluster.IsLeaderNew, SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
-		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)),
+		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster),
 	}
 	for _, coordinator := range cluster.Coordinators {
 		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, newProcessUsage(coordinator.Usage)})
@@ -149,7 +152,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 		record := store.Store
 		status.Stores[index] = StoreStatus{
 			ID: formatNodeID(record.NodeId), Name: record.Name, Address: record.Address, FailureDomain: record.FailureDomain,
-			State: store.State, Events: store.Events, UptimeMilliseconds: store.UptimeMs, Usage: newProcessUsage(store.Usage),
+			State: store.State, SlowCause: store.SlowCause, Events: store.Events, UptimeMilliseconds: store.UptimeMs, Usage: newProcessUsage(store.Usage),
 		}
 		stores[record.NodeId] = &status.Stores[index]
 		for name, count := range store.Events {

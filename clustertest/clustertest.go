@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/coordinator"
+	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/store"
 )
@@ -168,7 +169,7 @@ func (c *Cluster) NewDialOptions(dialOptions ...grpc.DialOption) []grpc.DialOpti
 	if c.options.Network == nil {
 		return dialOptions
 	}
-	return append([]grpc.DialOption{grpc.WithContextDialer(c.options.Network.NewHost("client").Dial)}, dialOptions...)
+	return append([]grpc.DialOption{link.WithDialer(c.options.Network.NewHost("client").Dial)}, dialOptions...)
 }
 
 // NewClient returns a client that is closed when the test ends.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/node"
 )
 
@@ -75,7 +76,7 @@ func (n *Node) Start() {
 		config.DialOptions = options.GetDialOptions(n.Name)
 	}
 	if n.host != nil {
-		config.DialOptions = append([]grpc.DialOption{grpc.WithContextDialer(n.host.Dial)}, config.DialOptions...)
+		config.DialOptions = append([]grpc.DialOption{link.WithDialer(n.host.Dial)}, config.DialOptions...)
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	result := make(chan error, 1)

@@ -36,6 +36,7 @@ whenever the status could be read, healthy or not.`,
 		return connection.printResult(status, func(rows table) {
 			addSummaryRows(rows, status)
 			addNodeRows(rows, status.Cluster)
+			addLinkRows(rows, status.Cluster)
 			addShardRows(rows, status.Cluster.Shards, listsAllShards)
 			addBlockedRows(rows, status.Index)
 		})
@@ -90,6 +91,25 @@ func addNodeRows(rows table, cluster *client.Status) {
 		for _, name := range eventNames {
 			rows.addRow(name, cluster.Events[name])
 		}
+	}
+}
+
+// addLinkRows lists the links that are cut and the stores that are slow, if any.
+func addLinkRows(rows table, cluster *client.Status) {
+	if len(cluster.LinkFaults) > 0 {
+		rows.addRow()
+		rows.addRow("CUT LINK FROM", "TO", "STATE", "THROUGH")
+	}
+	for _, fault := range cluster.LinkFaults {
+		rows.addRow(fault.From, fault.To, fault.State, cmp.Or(fault.Through, "-"))
+	}
+	slowStores := slices.DeleteFunc(slices.Clone(cluster.Stores), func(store client.StoreStatus) bool { return store.SlowCause == "" })
+	if len(slowStores) > 0 {
+		rows.addRow()
+		rows.addRow("SLOW STORE", "CAUSE")
+	}
+	for _, store := range slowStores {
+		rows.addRow(store.Name, store.SlowCause)
 	}
 }
 

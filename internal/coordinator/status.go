@@ -39,6 +39,7 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 	}
 	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Workers: l.workers.ListWorkers(time.Now())}
 	cluster.IsLeaderNew = time.Since(l.startTime) < suspectTimeout
+	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
 	hasReplicas := map[uint64]bool{}
 	for _, shard := range cluster.Shards {
 		for _, member := range shard.Report.Shard.Membership.Members {
@@ -51,6 +52,7 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 		}
 		status := &pb.StoreStatus{Store: store, State: describeStoreState(store, l.getStoreState(store), hasReplicas[store.NodeId], cluster.IsLeaderNew)}
 		l.mutex.Lock()
+		status.SlowCause = l.slowCauses[store.NodeId]
 		status.Events = l.heartbeats[store.NodeId].events
 		status.UptimeMs = l.heartbeats[store.NodeId].uptimeMilliseconds
 		status.Usage = l.heartbeats[store.NodeId].usage

@@ -1140,9 +1140,19 @@ components:
         state: {type: string, enum: [live, suspect, dead, draining, drained, lost, unknown]}
         replica_count: {$ref: "#/components/schemas/Count"}
         leader_count: {$ref: "#/components/schemas/Count"}
+        slow_cause: {type: string, description: Why the store gives up its leaders. Absent unless it is much slower than the others.}
         events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
         uptime_ms: {$ref: "#/components/schemas/Count", description: "The store's age at its last heartbeat, which had `events`."}
         usage: {$ref: "#/components/schemas/ProcessUsage"}
+    LinkFault:
+      type: object
+      description: A running node that a process does not reach directly.
+      required: [from, to, state]
+      properties:
+        from: {type: string, description: The name of the process.}
+        to: {type: string, description: The name of a store or the address of a coordinator.}
+        state: {type: string, enum: [rerouted, unreachable]}
+        through: {type: string, description: The node that forwards the connections of a rerouted link.}
     WorkerStatus:
       type: object
       description: A worker's part in one observer.
@@ -1304,13 +1314,14 @@ components:
       properties:
         cluster:
           type: object
-          required: [coordinators, stores, shards, workers, safe_point, events]
+          required: [coordinators, stores, shards, workers, link_faults, safe_point, events]
           properties:
             coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
             stores: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}}
             shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
             workers: {type: array, items: {$ref: "#/components/schemas/WorkerStatus"}}
             leader_is_new: {type: boolean, description: The coordinators' leader may not have heard from every store and worker yet.}
+            link_faults: {type: array, items: {$ref: "#/components/schemas/LinkFault"}}
             safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}
             events: {$ref: "#/components/schemas/CountByName", description: The sum of the stores' events.}
         index:

@@ -1,0 +1,103 @@
+package link_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/observer"
+)
+
+const (
+	recoveryDuration = 5 * time.Second
+	maxFreshness     = 2 * time.Second
+)
+
+var (
+	sourceKey = client.Key{Table: "source", Row: "row", Column: "value"}
+	runsKey   = client.Key{Table: "view", Row: "row", Column: "runs"}
+
+	runCounter = observer.Observer{
+		Name: "runs", Table: sourceKey.Table, Column: sourceKey.Column,
+		Observe: func(_ context.Context, transaction client.ReadWriter, _ []string) error {
+			transaction.Add(runsKey, 1)
+			return nil
+		},
+	}
+)
+
+// observeChange writes a cell, and waits up to maxFreshness for its observer.
+func observeChange(ctx context.Context, c *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, maxFreshness)
+	defer cancel()
+	timestamp, err := c.Update(ctx, func(transaction client.ReadWriter) error {
+		transaction.Set(sourceKey, nil)
+		return nil
+	})
+	if err == nil {
+		_, err = observer.Wait(ctx, c, runCounter, timestamp)
+	}
+	return err
+}
+
+func TestClusterStaysFreshWhileAnyLinkIsCut(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := &memnet.Network{}
+		cluster := clustertest.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3, Network: network})
+		cluster.StartWorker(runCounter)
+		c := cluster.NewClient()
+		names := []string{clientName, "store-1", "store-2", "store-3", "coordinator-1", "coordinator-2", "coordinator-3"}
+		for index, first := range names {
+			for _, second := range names[index+1:] {
+				unblock := network.Block([]string{first, second}, []string{first, second})
+				for startTime := time.Now(); time.Since(startTime) < recoveryDuration-maxFreshness; time.Sleep(500 * time.Millisecond) {
+					_ = observeChange(t.Context(), c)
+				}
+				require.NoError(t, observeChange(t.Context(), c), "%s is cut off from %s", first, second)
+				status, err := c.GetStatus(t.Context())
+				require.NoError(t, err)
+				for _, store := range status.Stores {
+					require.Equal(t, "live", store.State, "%s is cut off from %s", first, second)
+				}
+				unblock()
+				time.Sleep(2 * recoveryDuration)
+				status, err = c.GetStatus(t.Context())
+				require.NoError(t, err)
+				require.Empty(t, status.LinkFaults)
+			}
+		}
+	})
+}
+
+// Raft messages are answered on another connection than the one that carried them.
+func TestHealthyClusterProbesNoLink(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := &memnet.Network{}
+		var dialCount atomic.Int64
+		cluster := clustertest.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3, Network: network, GetDialOptions: func(nodeName string) []grpc.DialOption {
+			host := network.NewHost(nodeName)
+			return []grpc.DialOption{link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+				dialCount.Add(1)
+				return host.Dial(ctx, address)
+			})}
+		}})
+		cluster.StartWorker(runCounter)
+		c := cluster.NewClient()
+		// The first pass opens the connections.
+		for range 2 {
+			dialCount.Store(0)
+			require.NoError(t, observeChange(t.Context(), c))
+			time.Sleep(20 * time.Second)
+		}
+		require.Zero(t, dialCount.Load())
+	})
+}
