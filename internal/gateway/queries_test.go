@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 var sampleLines = []string{
@@ -224,7 +225,7 @@ func TestWaitingQueriesLeaveSlotsForOthers(t *testing.T) {
 		require.True(t, route.concurrency.waiting.slots.TryAcquire(route.concurrency.waiting.limit))
 		route.handle = func(*service, context.Context, *request) (any, error) { return nil, nil }
 		serve := func(query string) *api.Error {
-			_, failure := route.serveRequest(&service{}, accessPolicy{}, nil, &request{Request: httptest.NewRequest(route.method, route.path+query, nil)})
+			_, failure := route.serveRequest(&service{index: new(linkindex.Index)}, accessPolicy{}, nil, &request{Request: httptest.NewRequest(route.method, route.path+query, nil)})
 			return failure
 		}
 		require.Contains(t, serve("?indexed_through=1").Message, "with indexed_through")
