@@ -1276,7 +1276,7 @@ components:
         backlog: {$ref: "#/components/schemas/Count"}
     OverviewResponse:
       type: object
-      required: [interval_ms, refresh_after_ms, samples, coordinators, workers, stores, shards, safe_point, index]
+      required: [interval_ms, refresh_after_ms, samples, coordinators, workers, stores, shards, leader_is_new, safe_point, index]
       properties:
         interval_ms: {$ref: "#/components/schemas/Count", description: "The least time between samples: 1 s, or 1 s per 4,000 shards."}
         refresh_after_ms: {$ref: "#/components/schemas/Count", description: The time until a request takes the next sample.}
@@ -1314,7 +1314,7 @@ components:
       properties:
         cluster:
           type: object
-          required: [coordinators, stores, shards, workers, link_faults, safe_point, events]
+          required: [coordinators, stores, shards, workers, link_faults, leader_is_new, safe_point, events]
           properties:
             coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
             stores: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}}
