@@ -66,6 +66,9 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 	}
 	rows.addRow("shards", fmt.Sprintf("%d of %d available, %s, %s",
 		len(status.Cluster.Shards)-unavailableCount, len(status.Cluster.Shards), humanize.IBytes(uint64(max(sizeBytes, 0))), formatCount(lockCount, "lock")))
+	for _, wait := range status.RecoveryWaits {
+		rows.addRow("waiting", wait.Description)
+	}
 	if safePoint := status.Cluster.SafePoint; safePoint != 0 {
 		rows.addRow("safe point", formatTimestamp(safePoint))
 	}

@@ -40,6 +40,9 @@ func newHandler(current *currentService, policy accessPolicy, metrics requestMet
 			recordRequest(startTime, failure)
 			switch {
 			case failure != nil:
+				if route.path == statusPath {
+					current.Load().explainStatusFailure(incoming.Context(), failure)
+				}
 				if failure.Code == api.CodeInternal {
 					logger.Error("request failed", "path", incoming.URL.Path, "error", failure.Message)
 				}

@@ -47,6 +47,7 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 			response.ObserversError = err.Error()
 		}
 	})
+	group.Go(func() { response.RecoveryWaits = s.cluster.ListRecoveryWaits(ctx) })
 	cluster, err := s.cluster.GetStatus(ctx)
 	group.Wait()
 	if err != nil {

@@ -11,7 +11,10 @@ import (
 // queryTimeout bounds a query or status request that names no timeout.
 const queryTimeout = 30 * time.Second
 
-const declareLostPath = "/v1/declare-lost"
+const (
+	declareLostPath = "/v1/declare-lost"
+	statusPath      = "/v1/status"
+)
 
 type route struct {
 	method, path string
@@ -59,7 +62,7 @@ func listRoutes() []route {
 		{post, "/v1/restore/begin", admin, (*service).handleBeginRestore, []string{"backup", "snapshot", "schema_version"}, 0, backups},
 		{post, "/v1/restore/chunk", admin, (*service).handleRestoreChunk, []string{"backup", "split"}, backupTimeout, backups},
 		{post, "/v1/restore/finish", admin, (*service).handleFinishRestore, []string{"backup"}, 0, backups},
-		{get, "/v1/status", read, (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
+		{get, statusPath, read, (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
 		{get, "/v1/overview", read, (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
 		{get, "/v1/shards", read, (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},
 		{get, "/v1/scan", admin, (*service).handleScan, reading("table", "kind", "start", "end", "prefix", "column", "limit", "cursor"), queryTimeout, newBufferingLimit("scans", 16, 3*maxScanPageBytes)},

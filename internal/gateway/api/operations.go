@@ -98,6 +98,8 @@ type StatusResponse struct {
 	Observers      []ObserverStatus `json:"observers,omitempty"`
 	ObserversError string           `json:"observers_error,omitempty"`
 	Ingest         IngestStatus     `json:"ingest"`
+	// RecoveryWaits lists the restarted nodes that wait for one that does not answer.
+	RecoveryWaits []client.RecoveryWait `json:"recovery_waits,omitempty"`
 	// Usage is that of the gateway that answered.
 	Usage client.ProcessUsage `json:"usage"`
 }
