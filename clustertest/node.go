@@ -24,6 +24,9 @@ type Node struct {
 	Name, Address string
 	// Disk is the node's file system. Replace it only while the node is stopped.
 	Disk *vfs.MemFS
+	// Memory is what the node's machine keeps until it loses power: the record by which a
+	// restarted node proves that Disk is current. An empty one simulates a reboot.
+	Memory *vfs.MemFS
 	// WrapDisk, if set, is applied to Disk at each start, to inject I/O errors.
 	WrapDisk func(vfs.FS) vfs.FS
 
@@ -40,7 +43,7 @@ type Node struct {
 }
 
 func (c *Cluster) newNode(name string, run func(context.Context, node.Config) error) *Node {
-	n := &Node{Name: name, Disk: vfs.NewCrashableMem(), cluster: c, run: run}
+	n := &Node{Name: name, Disk: vfs.NewCrashableMem(), Memory: vfs.NewMem(), cluster: c, run: run}
 	if c.options.GetDisk != nil {
 		n.Disk = c.options.GetDisk(name)
 	}
@@ -64,7 +67,7 @@ func (n *Node) Start() {
 	options := n.cluster.options
 	config := node.Config{
 		Name: n.Name, DataDirectory: "/data", Listener: n.newListener(), LogRetentionBytes: options.LogRetentionBytes,
-		FS: errorfs.Wrap(n.Disk, errorfs.InjectorFunc(n.refuseWriteIfKilled)), Logger: n.cluster.newLogger(n.Name),
+		FS: errorfs.Wrap(n.Disk, errorfs.InjectorFunc(n.refuseWriteIfKilled)), RuntimeFS: n.Memory, Logger: n.cluster.newLogger(n.Name),
 	}
 	if n.WrapDisk != nil {
 		config.FS = n.WrapDisk(config.FS)
@@ -151,6 +154,7 @@ func (n *Node) WaitForExit() error {
 // chosen by random, of what was not.
 func (n *Node) CutPower(random *rand.Rand) {
 	n.Kill()
+	n.Memory = vfs.NewMem()
 	n.Disk = n.Disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: random})
 }
 

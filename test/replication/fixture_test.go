@@ -369,13 +369,14 @@ func (f *fixture) cutPower(random *rand.Rand, nodes ...*clustertest.Node) {
 	}
 	for index, node := range nodes {
 		node.Stop()
-		node.Disk = disks[index]
+		node.Disk, node.Memory = disks[index], vfs.NewMem()
 	}
 }
 
+// restartWithDisk reboots the machine, so that every replica has to recover.
 func restartWithDisk(node *clustertest.Node, disk *vfs.MemFS) {
 	node.Stop()
-	node.Disk = disk
+	node.Disk, node.Memory = disk, vfs.NewMem()
 	node.Start()
 }
 

@@ -267,7 +267,7 @@ func TestReplicasOfDeadStoreAreRebuilt(t *testing.T) {
 	})
 }
 
-// A replica that restarts while the last leader is down cannot know that its disk is
+// A replica whose machine reboots while the last leader is down cannot know that its disk is
 // current. It waits for that peer until the operator declares it lost.
 func TestDeclareLostReleasesRestartedReplicaAndRebuilds(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -280,7 +280,7 @@ func TestDeclareLostReleasesRestartedReplicaAndRebuilds(t *testing.T) {
 		restarted.Stop()
 		f.markCrashed(restarted.Name)
 		participationCount := f.countMessages(func(m message) bool { return m.from == restarted.Name && m.raft != nil && !m.isRecovery() })
-		restarted.Start()
+		restartWithDisk(restarted, restarted.Disk)
 		f.waitForMessages("the remaining replica has campaigned", 2, func(m message) bool { return m.to == restarted.Name && m.hasType(raftpb.MsgPreVote) })
 		require.Zero(t, participationCount.Load())
 

@@ -27,7 +27,7 @@ func TestReplicaRecoversFromLastWinnerWhileThirdIsDown(t *testing.T) {
 				if restarted.Stop(); isRolledBack {
 					restarted.Disk = disk
 				}
-				restarted.Start()
+				restartWithDisk(restarted, restarted.Disk)
 				require.Equal(t, "committed", f.getCell(leftRow))
 				f.workload.commitTransactions(3)
 				down.Start()

@@ -45,7 +45,7 @@ func TestRecoveringReplicaLearnsThatSilentPeerWasRemoved(t *testing.T) {
 		addedReplies := f.countMessages(func(m message) bool {
 			return m.from == f.StoreNodes[3].Name && m.raft.GetRecoveryReply().GetIsRecovered()
 		})
-		restarted.Start()
+		restartWithDisk(restarted, restarted.Disk)
 		f.waitUntil("two peers have replied", func() bool { return leaderReplies.Load() > 0 && addedReplies.Load() > 0 })
 
 		f.removeReplica(removed)
@@ -130,7 +130,7 @@ func TestReplicaRemovedBeforeCatchingUpIsDestroyed(t *testing.T) {
 		lagging.Stop()
 		f.withholdEntries(firstShardID, lagging)
 		f.setCell(leftRow, "value")
-		lagging.Start()
+		restartWithDisk(lagging, lagging.Disk)
 		f.waitForMessages("the replica follows the leader", 1, func(m message) bool { return m.from == lagging.Name && m.hasType(raftpb.MsgHeartbeatResp) })
 		// Its recovery queries resume after three election timeouts.
 		f.waitForMessages("the replica queries its peers again", 1, func(m message) bool { return m.from == lagging.Name && m.raft.GetRecoveryQuery() != nil })

@@ -40,7 +40,9 @@ func (f *fixture) requireNoElectionAfterRollback(r rollback) {
 		isVote := m.hasType(raftpb.MsgPreVoteResp, raftpb.MsgVoteResp) && !m.raft.Reject
 		return m.from == r.rolledBack.Name && m.isInGroup(r.groupID) && (isVote || m.hasType(raftpb.MsgPreVote, raftpb.MsgVote))
 	})
-	restartWithDisk(r.rolledBack, r.disk)
+	// The machine keeps its restart record, which must not pass for that of this disk.
+	r.rolledBack.Disk = r.disk
+	r.rolledBack.Start()
 	reconnectLagging()
 
 	campaignCount := f.countMessages(func(m message) bool {
