@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/multiraft/probe"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -82,6 +83,8 @@ type Config struct {
 	LogRetentionBytes int64
 	MemoryBudget      memory.Budget
 	Owner             Owner
+	// Disk, if not nil, decides whether followers append.
+	Disk *diskspace.Budget
 	// TermRegistry may be nil. A restarted replica then needs more peers to recover.
 	TermRegistry TermRegistry
 	DialOptions  []grpc.DialOption
@@ -110,7 +113,8 @@ type Host struct {
 	changedGroups []*Group
 	pendingWrites []logWrite
 	prober        *probe.Prober
-	isTruncating  bool
+	// isTruncationDue is set while a log may be longer than the retention.
+	isTruncationDue, isTruncating bool
 }
 
 // NewHost starts a host with no groups.
@@ -152,6 +156,7 @@ func (h *Host) runEventLoop() {
 			return
 		case tickTime := <-ticker.C:
 			h.recordDelay(time.Since(tickTime))
+			h.truncateLogs()
 			isRoundDue := h.prober.Tick()
 			for _, group := range h.groups {
 				group.updateKeptUp()
@@ -202,6 +207,9 @@ func (h *Host) call(action func()) {
 }
 
 func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
+	if !h.hasSpaceFor(message) {
+		return
+	}
 	if message.Probe.GetIsReply() {
 		h.receiveProbeReply(fromNodeID, message.Probe)
 	} else if message.Probe != nil {

@@ -19,11 +19,29 @@ const (
 )
 
 func (h *Host) takeCheckpoint() {
-	targets := map[*Group]uint64{}
 	for _, group := range h.groups {
 		group.checkpoints = append(group.checkpoints, group.appliedIndex)
 		group.checkpoints = group.checkpoints[max(0, len(group.checkpoints)-maxCheckpointCount):]
-		if index := group.getTruncationIndex(); index > group.getLogState().Base.Index && !h.isTruncating {
+	}
+	h.isTruncationDue = true
+	h.truncateLogs()
+}
+
+// truncateLogs is called at each tick too. A flush or a follower that delays a truncation then
+// costs only the log that is written meanwhile, and the log shrinks without further writes.
+func (h *Host) truncateLogs() {
+	if !h.isTruncationDue || h.isTruncating {
+		return
+	}
+	h.isTruncationDue = false
+	targets := map[*Group]uint64{}
+	for _, group := range h.groups {
+		baseIndex := group.getLogState().Base.Index
+		if group.getRetainedIndex() <= baseIndex {
+			continue
+		}
+		h.isTruncationDue = true
+		if index := group.getTruncationIndex(); index > baseIndex {
 			targets[group] = index
 			group.tasks.Add(1)
 		}
@@ -45,11 +63,16 @@ func (h *Host) takeCheckpoint() {
 	})
 }
 
-func (g *Group) getTruncationIndex() uint64 {
+// getRetainedIndex returns the last index that is older than the retention.
+func (g *Group) getRetainedIndex() uint64 {
 	if len(g.checkpoints) < retainedCheckpointCount {
 		return 0
 	}
-	index := g.checkpoints[len(g.checkpoints)-retainedCheckpointCount]
+	return g.checkpoints[len(g.checkpoints)-retainedCheckpointCount]
+}
+
+func (g *Group) getTruncationIndex() uint64 {
+	index := g.getRetainedIndex()
 	if g.leadership == nil {
 		return index
 	}

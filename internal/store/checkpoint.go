@@ -111,7 +111,8 @@ func (r *replica) requestCheckpoint() {
 // lock may be waiting for this call.
 func (r *replica) MakeDurable(index uint64) (uint64, error) {
 	storedIndex := r.storedState.Load().AppliedIndex
-	if storedIndex < index {
+	// The call is repeated until it succeeds, and a running flush may suffice.
+	if storedIndex < index && !r.isFlushing.Load() {
 		r.requestCheckpoint()
 	}
 	return min(index, storedIndex), nil
@@ -121,8 +122,9 @@ func (r *replica) MakeDurable(index uint64) (uint64, error) {
 // group must have stopped.
 func (r *replica) closeTree() {
 	_ = r.betweenBatches(func() { r.isAbandoned = true })
+	// A flush that waits for disk space holds the mutex until the range ends.
+	r.endRange()
 	r.catalogMutex.Lock()
 	defer r.catalogMutex.Unlock()
-	r.endRange()
 	r.tree.Close()
 }

@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Limits on the operations, running and new, in which one store takes part. A
 // move involves its To, its From unless that is dead, and the shard's leader,
@@ -10,7 +13,7 @@ const (
 	// moves take round trips and not bandwidth, so more of them can run at once.
 	moveCostBytes = 8 << 20
 	fullMoveCost  = 8
-	// maxUrgentMoveCost applies to repair and drain.
+	// maxUrgentMoveCost applies to repair, drain and a lack of disk space.
 	maxUrgentMoveCost = 4 * fullMoveCost
 	// maxOptionalMoveCost applies to all other moves, and leaves room for repair.
 	maxOptionalMoveCost  = 2 * fullMoveCost
@@ -25,7 +28,8 @@ func ChooseInitialStores(stores []Store, replicaCount int) []uint64 {
 	if len(p.liveStores) < replicaCount {
 		return nil
 	}
-	var chosen shardView
+	// The first shard is empty, and needs no spare space.
+	chosen := shardView{Shard: &Shard{DiskBytes: math.MinInt64}}
 	var ids []uint64
 	for range replicaCount {
 		store := p.chooseTarget(&chosen, noStore, maxUrgentMoveCost)
@@ -40,7 +44,7 @@ func ChooseInitialStores(stores []Store, replicaCount int) []uint64 {
 // shard ends with replicaCount voters. shards is in key order, and running
 // lists the operations that have been started and have not ended.
 //
-// The priorities are repair, drain, failure-domain diversity, merges, replica
+// The priorities are repair, drain, disk space, failure-domain diversity, merges, replica
 // balance by load and by count, and leader balance. Plan returns at most one operation per shard, and
 // none for a shard that is Busy, is named by running or lacks a quorum. It
 // never gives a replica or a leader to a store that is not live. While its input
@@ -52,6 +56,7 @@ func Plan(stores []Store, shards []Shard, running []Operation, replicaCount int)
 		return nil
 	}
 	p.planRepairs()
+	p.planDiskRelief()
 	p.planDiversity()
 	p.planMerges()
 	p.planLoadBalance()

@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // storeIndex is an index into planner.stores.
 type storeIndex int32
@@ -9,10 +12,11 @@ const noStore storeIndex = -1
 
 // storeView is a store as it will be once all running and planned operations end.
 type storeView struct {
-	id     uint64
-	state  StoreState
-	domain int
-	isSlow bool
+	id         uint64
+	state      StoreState
+	domain     int
+	isSlow     bool
+	spareBytes int64
 	// The totals omit shards that are about to be merged into their
 	// predecessors, so that colocating those provokes no balancing.
 	replicaCount, sizeBytes int64
@@ -80,6 +84,9 @@ func newPlanner(stores []Store, shards []Shard, running []Operation, replicaCoun
 		}
 		index := p.addStore(store.ID, store.State, domain)
 		p.stores[index].isSlow = store.IsSlow
+		if store.SpareBytes != nil {
+			p.stores[index].spareBytes = *store.SpareBytes
+		}
 	}
 	p.heavyLoadThreshold = computeHeavyLoadThreshold(shards, replicaCount, len(p.liveStores))
 	p.addShards(shards)
@@ -105,7 +112,7 @@ func (p *planner) addDomain() int {
 
 func (p *planner) addStore(id uint64, state StoreState, domain int) storeIndex {
 	index := storeIndex(len(p.stores))
-	p.stores = append(p.stores, storeView{id: id, state: state, domain: domain})
+	p.stores = append(p.stores, storeView{id: id, state: state, domain: domain, spareBytes: math.MaxInt64 / 2})
 	p.storeIndexes[id] = index
 	if state == StoreLive {
 		p.liveStores = append(p.liveStores, index)
@@ -239,6 +246,11 @@ func (p *planner) applyMove(s *shardView, from, to storeIndex) {
 	}
 	if s.hasReplica(from) {
 		p.addReplicaTotals(s, from, -1)
+		p.stores[from].spareBytes += s.DiskBytes
+	}
+	// A learner may have received any part of its copy.
+	if to != noStore && !slices.Contains(s.voters, to) {
+		p.stores[to].spareBytes -= s.DiskBytes
 	}
 	if to != noStore && !s.hasReplica(to) {
 		p.addReplicaTotals(s, to, 1)
@@ -264,9 +276,9 @@ func (p *planner) applyMerge(left int) {
 	}
 }
 
-// planMove plans a move unless the moveCost of a participant has reached limit.
+// planMove plans a move unless the moveCost of a participant has reached limit, or to lacks space.
 func (p *planner) planMove(s *shardView, from, to storeIndex, limit int) {
-	if !p.hasMoveCapacity(s, from, to, limit) {
+	if !p.hasMoveCapacity(s, from, to, limit) || !p.hasSpace(s, to, limit) {
 		return
 	}
 	p.applyMove(s, from, to)

@@ -112,7 +112,7 @@ func (p *planner) chooseBalanceMove(stores []storeIndex, movable [][]int32, to s
 		isSlight := count <= p.meanReplicaCount+slack && p.stores[to].replicaCount >= p.meanReplicaCount-slack
 		for _, index := range movable[from] {
 			s := &p.shards[index]
-			if s.occupied || p.computeConflictChange(s, from, to) > 0 || s.hasReplica(to) {
+			if s.occupied || p.computeConflictChange(s, from, to) > 0 || s.hasReplica(to) || !p.hasSpace(s, to, maxOptionalMoveCost) {
 				continue
 			}
 			newPeerCount := p.countNewPeers(s, from, to)

@@ -65,7 +65,7 @@ func (p *planner) addPeers(s *shardView, from, to storeIndex) {
 func (p *planner) chooseTarget(s *shardView, from storeIndex, limit int) storeIndex {
 	minConflicts, minCount := math.MaxInt, int64(math.MaxInt64)
 	for _, store := range p.liveStores {
-		if s.hasReplica(store) {
+		if s.hasReplica(store) || !p.hasSpace(s, store, limit) {
 			continue
 		}
 		conflicts, count := p.countConflicts(s, from, store), p.stores[store].replicaCount
@@ -76,7 +76,7 @@ func (p *planner) chooseTarget(s *shardView, from storeIndex, limit int) storeIn
 	best, bestRank := noStore, [3]int64{}
 	for _, store := range p.liveStores {
 		view := &p.stores[store]
-		if view.moveCost >= limit || s.hasReplica(store) || p.countConflicts(s, from, store) > minConflicts {
+		if view.moveCost >= limit || s.hasReplica(store) || !p.hasSpace(s, store, limit) || p.countConflicts(s, from, store) > minConflicts {
 			continue
 		}
 		excess := max(0, view.replicaCount+1-minCount-p.replicaTolerance)

@@ -24,6 +24,9 @@ type Store struct {
 	State         StoreState
 	// IsSlow takes the leaders off a live store, which keeps its replicas.
 	IsSlow bool
+	// SpareBytes is the disk space for further replicas, or nil for no limit. Replicas
+	// move off a store where it is negative.
+	SpareBytes *int64
 }
 
 // Replica is a member of a shard's Raft group. A replica on a store that the
@@ -38,8 +41,9 @@ type Shard struct {
 	ID       uint64
 	Replicas []Replica
 	// Leader is the ID of the leader's store, or 0 if it is unknown.
-	Leader    uint64
-	SizeBytes int64
+	Leader uint64
+	// SizeBytes is before compression, and DiskBytes is what one replica takes on disk.
+	SizeBytes, DiskBytes int64
 	// Load is in rows per second. It should be smoothed, and carried over a
 	// change of leader: a shard that seems idle after a transfer may move again.
 	Load float64

@@ -108,7 +108,7 @@ func (l *Log) releaseSegments(count int) (err error) {
 
 // trimSpareSegments deletes the spare files beyond a share of the log's size.
 func (l *Log) trimSpareSegments() error {
-	for len(l.spareSegments) > 2+len(l.segments)/2 {
+	for len(l.spareSegments) > 1+len(l.segments)/3 {
 		if err := l.directory.fs.Remove(l.directory.getSegmentPath(l.spareSegments[0])); err != nil {
 			return err
 		}

@@ -1,0 +1,34 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMovesFollowSpareBytes(t *testing.T) {
+	for name, test := range map[string]struct {
+		states     string
+		spareBytes []int64
+		expected   []Operation
+	}{
+		"a low store sheds only its deficit":        {"llll", []int64{50, -5, 50, 25}, []Operation{{MoveReplica, 1, 2, 4}}},
+		"a target takes only what fits":             {"llll", []int64{-90, -99, -90, 15}, []Operation{{MoveReplica, 1, 2, 4}}},
+		"balancing leaves a margin":                 {"llll", []int64{50, 50, 50, 15}, nil},
+		"a repair skips the store that has no room": {"llxll", []int64{50, 50, 50, 5, 15}, []Operation{{MoveReplica, 1, 3, 5}}},
+	} {
+		stores := newStores(test.states)
+		for index := range stores {
+			stores[index].SpareBytes = &test.spareBytes[index]
+		}
+		var shards []Shard
+		for id := range uint64(4) {
+			shard := newShard(id+1, 1, 2, 3)
+			shard.DiskBytes = 10
+			shards = append(shards, shard)
+		}
+		moves := slices.DeleteFunc(Plan(stores, shards, nil, 3), func(operation Operation) bool { return operation.Kind != MoveReplica })
+		require.ElementsMatch(t, test.expected, moves, name)
+	}
+}

@@ -1,0 +1,32 @@
+package diskspace
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// The ballast is an empty file with allocated blocks. Other programs can take the reserve,
+// but not those. Without it, as on a file system that cannot preallocate, a node on a full
+// disk waits for space.
+const (
+	ballastFileName = "BALLAST"
+	// ballastBytes holds the new segments of the log and the catalog at a start, and
+	// hours of elections and safe points.
+	ballastBytes = 32 << 20
+)
+
+// adjustBallast releases the ballast on a full disk, and allocates it once there is room
+// again. It reports whether it may have changed the free space. The caller holds the mutex.
+func (b *Budget) adjustBallast(availableBytes int64) (isChanged bool) {
+	path := b.fs.PathJoin(b.directory, ballastFileName)
+	switch {
+	case availableBytes < 2*minFloorBytes:
+		b.hasBallast = false
+		return b.fs.Remove(path) == nil
+	case !b.hasBallast && availableBytes >= minReserveBytes:
+		file, err := b.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if b.hasBallast = err == nil; b.hasBallast {
+			_, _ = file.Preallocate(0, ballastBytes), file.Close()
+		}
+		return b.hasBallast
+	default:
+		return false
+	}
+}

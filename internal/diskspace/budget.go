@@ -1,0 +1,206 @@
+// Package diskspace is the disk budget of a node. It keeps a reserve of free space, and
+// gives it only to the writers that finish accepted work or free space.
+//
+// Each writer asks under a Purpose. As the disk fills, the purposes are refused in order,
+// so that new work stops first and the node's control writes last.
+package diskspace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+)
+
+// Purpose is what a write is for.
+type Purpose int
+
+// The purposes, in the order in which they are refused.
+const (
+	// Growth is taking over data from other nodes, and keeping garbage for pinned snapshots.
+	Growth Purpose = iota
+	// NewWork is a client's write.
+	NewWork
+	// Snapshot is an incoming copy of a shard.
+	Snapshot
+	// AcceptedWork is an observer's write, or a deletion.
+	AcceptedWork
+	// Replication is a follower's append of entries with data.
+	Replication
+	// Compaction is a merge of runs, or a collection.
+	Compaction
+	// Flush writes a memtable, after which the log can be truncated.
+	Flush
+	// Control is a follower's append of a small entry, as after an election.
+	Control
+)
+
+// floorShares has the share of the reserve that each purpose leaves free.
+var floorShares = [...]float64{
+	Growth: 1.5, NewWork: 1, Snapshot: 1.0 / 2, AcceptedWork: 1.0 / 3, Replication: 1.0 / 4, Compaction: 1.0 / 6, Flush: 1.0 / 8, Control: 0,
+}
+
+const (
+	// The reserve is standardReserveBytes, which holds a default log, the memtables and two
+	// collections. It is at least a twentieth of the capacity, so that a large disk gives
+	// time to react, and at most a third, so that a small one is usable.
+	standardReserveBytes                 = 8 << 30
+	minReserveDivisor, maxReserveDivisor = 20, 3
+	// minReserveBytes keeps a released ballast from admitting accepted work.
+	minReserveBytes = 4 * ballastBytes
+	// minFloorBytes is left to the writes that do not ask: votes and the catalog. Deleting
+	// a replica needs those.
+	minFloorBytes = 4 << 20
+	// refreshIntervalBytes is how much the node writes between two readings of the free space.
+	refreshIntervalBytes = minFloorBytes / 4
+	// pollInterval is how soon the node notices what other programs write or delete.
+	pollInterval = time.Second
+	// pollsPerMeasurement spaces the walks of the directory. The node's own writes do not
+	// change its capacity.
+	pollsPerMeasurement = 10
+	// unknownBytes is the free space of a file system that reports none.
+	unknownBytes = math.MaxInt64 / 4
+)
+
+// ErrNoSpace is wrapped by every refusal of a Budget.
+var ErrNoSpace = errors.New("not enough disk space")
+
+// Budget tracks the free space under one data directory. It is safe for concurrent use.
+// A nil Budget refuses nothing.
+type Budget struct {
+	fs        vfs.FS
+	directory string
+	logger    *slog.Logger
+	// closed ends every wait.
+	closed chan struct{}
+
+	availableBytes, capacityBytes atomic.Int64
+	// unmeasuredBytes have been written since availableBytes was read.
+	unmeasuredBytes atomic.Int64
+
+	mutex      sync.Mutex
+	hasBallast bool
+}
+
+// NewBudget measures directory, which the caller must have locked. On a full disk it
+// releases the ballast, so that the node can start.
+func NewBudget(fs vfs.FS, directory string, logger *slog.Logger) *Budget {
+	b := &Budget{fs: fs, directory: directory, logger: logger, closed: make(chan struct{})}
+	b.measureCapacity()
+	return b
+}
+
+// Run follows the free space until ctx ends. From then on no write waits for space.
+func (b *Budget) Run(ctx context.Context) {
+	defer close(b.closed)
+	for pollCount := 1; b.awaitPoll(ctx.Done()); pollCount++ {
+		// Near the limits, space that another program takes or frees must change the reserve at once.
+		if pollCount%pollsPerMeasurement == 0 || b.GetSpareBytes(Growth) < 0 {
+			b.measureCapacity()
+		}
+	}
+}
+
+// awaitPoll reads the free space after pollInterval. It returns false if cancelled or b closes first.
+func (b *Budget) awaitPoll(cancelled <-chan struct{}) bool {
+	select {
+	case <-time.After(pollInterval):
+		b.refreshAvailable()
+		return true
+	case <-cancelled:
+	case <-b.closed:
+	}
+	return false
+}
+
+// GetAvailableBytes returns the free space of the file system.
+func (b *Budget) GetAvailableBytes() int64 { return b.availableBytes.Load() }
+
+// GetCapacityBytes returns the size of the node's files plus the free space. Unlike the
+// size of the file system, it omits what other programs use.
+func (b *Budget) GetCapacityBytes() int64 { return b.capacityBytes.Load() }
+
+// GetReserveBytes returns the free space below which new work is refused.
+func (b *Budget) GetReserveBytes() int64 {
+	capacity := b.GetCapacityBytes()
+	return max(min(standardReserveBytes, capacity/maxReserveDivisor), capacity/minReserveDivisor, minReserveBytes)
+}
+
+// GetSpareBytes returns how much may be written for purpose. It is negative once that is refused.
+func (b *Budget) GetSpareBytes(purpose Purpose) int64 {
+	if b == nil {
+		return unknownBytes
+	}
+	return b.GetAvailableBytes() - max(int64(floorShares[purpose]*float64(b.GetReserveBytes())), minFloorBytes)
+}
+
+// CheckSpace returns an error that wraps ErrNoSpace unless byteCount may be written for
+// purpose. It does no I/O and reserves nothing: a long write asks again for each part.
+func (b *Budget) CheckSpace(purpose Purpose, byteCount int64) error {
+	if b.GetSpareBytes(purpose) >= byteCount {
+		return nil
+	}
+	return fmt.Errorf("%w: %s are available, and the reserve is %s", ErrNoSpace, humanize.IBytes(uint64(b.GetAvailableBytes())), humanize.IBytes(uint64(b.GetReserveBytes())))
+}
+
+// AwaitSpace returns nil once CheckSpace does, and context.Canceled if ctx or Run ends first.
+func (b *Budget) AwaitSpace(ctx context.Context, purpose Purpose, byteCount int64) error {
+	for b.GetSpareBytes(purpose) < byteCount {
+		if !b.awaitPoll(ctx.Done()) {
+			return context.Canceled
+		}
+	}
+	return nil
+}
+
+func (b *Budget) recordWrite(byteCount int) {
+	if b.unmeasuredBytes.Add(int64(byteCount)) >= refreshIntervalBytes {
+		b.refreshAvailable()
+	}
+}
+
+func (b *Budget) refreshAvailable() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.unmeasuredBytes.Store(0)
+	available := b.readAvailable()
+	if b.adjustBallast(available) {
+		available = b.readAvailable()
+	}
+	b.availableBytes.Store(available)
+}
+
+func (b *Budget) readAvailable() int64 {
+	usage, err := b.fs.GetDiskUsage(b.directory)
+	if err != nil || usage.TotalBytes == 0 {
+		return unknownBytes
+	}
+	return int64(min(usage.AvailBytes, unknownBytes))
+}
+
+func (b *Budget) measureCapacity() {
+	b.refreshAvailable()
+	b.capacityBytes.Store(b.GetAvailableBytes() + MeasureDirectory(b.fs, b.directory))
+}
+
+// MeasureDirectory returns the size of the files under directory. It skips those that
+// it cannot read, since they may be deleted meanwhile.
+func MeasureDirectory(fs vfs.FS, directory string) (byteCount int64) {
+	names, _ := fs.List(directory)
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		if info, err := fs.Stat(path); err == nil && info.IsDir() {
+			byteCount += MeasureDirectory(fs, path)
+		} else if err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
