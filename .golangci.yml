@@ -79,6 +79,7 @@ linters:
     #   internal/mvcc, internal/multiraft, internal/link
     #   internal/rpc
     #   internal/queue, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
+    #   internal/diskspace
     #   proto
     depguard:
       rules:
@@ -142,6 +143,7 @@ linters:
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
+            - github.com/cutwater/cutwater/internal/diskspace
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -164,6 +166,7 @@ linters:
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
+            - github.com/cutwater/cutwater/internal/diskspace
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -185,6 +188,7 @@ linters:
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
+            - github.com/cutwater/cutwater/internal/diskspace
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -206,6 +210,7 @@ linters:
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
+            - github.com/cutwater/cutwater/internal/diskspace
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -224,6 +229,7 @@ linters:
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
+            - github.com/cutwater/cutwater/internal/diskspace
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -246,6 +252,7 @@ linters:
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
+            - github.com/cutwater/cutwater/internal/diskspace
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -259,6 +266,7 @@ linters:
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
+            - github.com/cutwater/cutwater/internal/diskspace
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}

@@ -18,6 +18,8 @@ var (
 	ErrUndetermined = errors.New("transaction outcome is undetermined")
 	// ErrOverloaded reports that observers or compactions lag too far behind.
 	ErrOverloaded = errors.New("cluster is overloaded")
+	// ErrDiskFull is the ErrOverloaded of stores that have only their disk reserve left.
+	ErrDiskFull = fmt.Errorf("%w: disks are full", ErrOverloaded)
 	// ErrUnavailable reports that a shard has had no leader for several seconds, or
 	// is being restored.
 	ErrUnavailable = routing.ErrUnavailable
@@ -101,6 +103,8 @@ func convertError(err error) error {
 			conflict.Keys = append(conflict.Keys, decodeKey(cell.Row, cell.Column))
 		}
 		return conflict
+	case failure.IsDiskFull:
+		return fmt.Errorf("%w: %s", ErrDiskFull, failure.Message)
 	case failure.Code == pb.Failure_OVERLOADED:
 		return fmt.Errorf("%w: %s", ErrOverloaded, failure.Message)
 	case failure.Code == pb.Failure_RESTORING:

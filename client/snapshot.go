@@ -84,11 +84,12 @@ func (c *Client) checkAllocated(ctx context.Context, timestamp Timestamp) error 
 func (s *Snapshot) Timestamp() Timestamp { return Timestamp(s.clock.timestamp.Load()) }
 
 // Pin keeps the snapshot readable until release is called. Should the pin lapse
-// because the coordinator is out of reach, reads fail with ErrSnapshotTooOld.
+// because the coordinator is out of reach, or yield to a disk that is filling, reads
+// fail with ErrSnapshotTooOld.
 func (s *Snapshot) Pin(ctx context.Context) (release func(), err error) {
-	pinID := rand.Uint64()
+	pinID, holder := rand.Uint64(), describePinHolder(ctx)
 	sendPin := func(ctx context.Context, timestamp Timestamp) error {
-		_, err := routing.CallCoordinator(ctx, s.router, pb.CoordinatorClient.PinSnapshot, &pb.PinRequest{PinId: pinID, Timestamp: uint64(timestamp)})
+		_, err := routing.CallCoordinator(ctx, s.router, pb.CoordinatorClient.PinSnapshot, &pb.PinRequest{PinId: pinID, Holder: holder, Timestamp: uint64(timestamp)})
 		return err
 	}
 	if err := sendPin(ctx, s.Timestamp()); status.Code(err) == codes.FailedPrecondition {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,9 +20,11 @@ var ErrInvalidChange = errors.New("page change is not in canonical form")
 
 // Version is an immutable page change in its stored form. Use NewVersion.
 type Version struct {
-	url   string
-	row   string
-	value []byte
+	url           string
+	row           string
+	value         []byte
+	kind          crawl.Kind
+	expandedBytes int
 }
 
 // NewVersion encodes change, whose URLs must be normalized. It fails with
@@ -33,7 +36,7 @@ func NewVersion(change *crawl.Change) (Version, error) {
 	row := encodeURLKey(change.URL)
 	// change.URL may share memory with a large input record; this copy does not.
 	url, _ := decodeURLKey(row)
-	return Version{url: url, row: row, value: encodePage(change)}, nil
+	return Version{url: url, row: row, value: encodePage(change), kind: change.Kind, expandedBytes: countLinkBytes(change)}, nil
 }
 
 // GetURL returns the URL of the page.
@@ -42,8 +45,22 @@ func (v Version) GetURL() string { return v.url }
 // GetRow returns the page's row, which lies in one range of ListPageRanges.
 func (v Version) GetRow() string { return v.row }
 
+// IsDeletion reports whether v deletes its page.
+func (v Version) IsDeletion() bool { return v.kind == crawl.KindDeleted }
+
 // CountBytes returns the bytes of memory that v refers to.
 func (v Version) CountBytes() int { return len(v.url) + len(v.row) + cap(v.value) }
+
+// CountExpandedBytes estimates the rows that index v, if the page has no earlier version.
+func (v Version) CountExpandedBytes() int { return v.expandedBytes }
+
+// countLinkBytes counts the source, the target and the anchor of each link.
+func countLinkBytes(change *crawl.Change) (byteCount int) {
+	for _, link := range change.Links {
+		byteCount += len(change.URL) + len(link.URL) + len(link.Anchor)
+	}
+	return byteCount
+}
 
 // validateChange checks what the encodings and the diff rely on. The limits also
 // guarantee that the diff between any two versions fits one transaction.
@@ -66,7 +83,7 @@ func validateChange(change *crawl.Change) error {
 	case len(change.Links) > crawl.MaxLinksPerPage:
 		return fmt.Errorf("page has %d links, limit is %d", len(change.Links), crawl.MaxLinksPerPage)
 	}
-	previous, byteCount := "", 0
+	previous := ""
 	for _, link := range change.Links {
 		switch {
 		case !isValidURL(link.URL):
@@ -77,9 +94,8 @@ func validateChange(change *crawl.Change) error {
 			return fmt.Errorf("link %.120q has an anchor over %d bytes or an unknown flag", link.URL, crawl.MaxAnchorBytes)
 		}
 		previous = link.URL
-		byteCount += len(change.URL) + len(link.URL) + len(link.Anchor)
 	}
-	if byteCount > crawl.MaxLinkBytesPerPage {
+	if byteCount := countLinkBytes(change); byteCount > crawl.MaxLinkBytesPerPage {
 		return fmt.Errorf("links have %d bytes, limit is %d", byteCount, crawl.MaxLinkBytesPerPage)
 	}
 	return nil
@@ -122,7 +138,8 @@ type WriteResult struct {
 
 // WritePages stores, in one transaction, each of versions that wins over the
 // stored version of its page and over the other given ones. A replay writes
-// nothing, so the call is safe to repeat after any error.
+// nothing, so the call is safe to repeat after any error. A call with only deletions
+// may use the disk reserve.
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
 	return writePages(ctx, versions, x.cluster.Update)
 }
@@ -146,6 +163,9 @@ func writePages(ctx context.Context, versions []Version, runTransaction func(con
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		return WriteResult{}, err
+	}
+	if !slices.ContainsFunc(versions, func(version Version) bool { return !version.IsDeletion() }) {
+		ctx = client.WithDiskReserve(ctx)
 	}
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
 	commitTimestamp, err := runTransaction(ctx, func(transaction client.ReadWriter) error {

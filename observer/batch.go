@@ -164,7 +164,7 @@ func (r *batchRunner) runTransaction(ctx context.Context, rows []claimedRow) (_ 
 			transaction.Set(r.observer.getAckKey(row), ack)
 		}
 	}
-	_, err = transaction.Commit(ctx)
+	_, err = transaction.Commit(client.WithDiskReserve(ctx))
 	r.isObserverBound.Store(err == nil && 3*observeTime > 2*time.Since(startTime))
 	return results, classifyClusterError(err)
 }

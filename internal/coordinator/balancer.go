@@ -115,6 +115,7 @@ func (b *balancer) plan() {
 	b.loads, b.totalLoad = loads, max(totalLoad, loadDecay*b.totalLoad)
 	b.splitLoad.Store(int64(placement.ComputeSplitLoad(stores, shards, b.totalLoad, b.config.ReplicaCount)))
 	b.forgetMergedReports(indexes)
+	b.weighDisks(stores, shards)
 	for _, operation := range placement.Plan(stores, shards, slices.Collect(maps.Keys(b.running)), b.config.ReplicaCount) {
 		b.start(operation, statuses[indexes[operation.Shard]:])
 	}
@@ -134,7 +135,7 @@ func (l *leader) forgetMergedReports(indexes map[uint64]int) {
 func newPlacementShard(status *pb.ShardStatus, previous *pb.ShardReport) placement.Shard {
 	report := status.Report
 	shard := placement.Shard{
-		ID: report.Shard.Id, Leader: status.LeaderNodeId, SizeBytes: report.ByteCount,
+		ID: report.Shard.Id, Leader: status.LeaderNodeId, SizeBytes: report.ByteCount, DiskBytes: report.DiskBytes,
 		MergeableWithPrevious: report.IsUnderused && previous.IsUnderused && !report.Shard.IsStartPinned && bytes.Equal(previous.Shard.End, report.Shard.Start),
 	}
 	for _, member := range report.Shard.Membership.Members {

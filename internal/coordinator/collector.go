@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,20 +35,12 @@ type collector struct {
 	samples []timestampSample
 	// cleared is the last fence that every shard confirmed.
 	cleared uint64
-
-	pinMutex sync.Mutex
-	pins     map[uint64]pin
-	fence    uint64
+	pins    *pinTable
 }
 
 type timestampSample struct {
 	time      time.Time
 	timestamp uint64
-}
-
-type pin struct {
-	timestamp uint64
-	expiry    time.Time
 }
 
 func (c *collector) run() {
@@ -74,21 +65,14 @@ func (c *collector) raiseFence() uint64 {
 	for len(c.samples) > 1 && now.Sub(c.samples[1].time) >= c.config.Retention {
 		c.samples = c.samples[1:]
 	}
-	c.pinMutex.Lock()
-	defer c.pinMutex.Unlock()
 	if now.Sub(c.samples[0].time) < c.config.Retention {
-		return c.fence
+		return 0
 	}
-	candidate := c.samples[0].timestamp
-	for pinID, p := range c.pins {
-		if now.After(p.expiry) {
-			delete(c.pins, pinID)
-		} else {
-			candidate = min(candidate, p.timestamp)
-		}
+	fence, revoked := c.pins.raiseFence(c.samples[0].timestamp, now)
+	for _, request := range revoked {
+		c.Logger.Warn("a pinned snapshot is given up, because a disk is filling", "holder", request.Holder, "snapshot", request.Timestamp)
 	}
-	c.fence = max(c.fence, candidate)
-	return c.fence
+	return fence
 }
 
 func (c *collector) runRound(fence uint64) {
@@ -111,16 +95,8 @@ func (c *coordinator) PinSnapshot(_ context.Context, request *pb.PinRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	collector := l.collector
-	collector.pinMutex.Lock()
-	defer collector.pinMutex.Unlock()
-	switch {
-	case request.Timestamp == 0:
-		delete(collector.pins, request.PinId)
-	case request.Timestamp < collector.fence:
-		return nil, status.Errorf(codes.FailedPrecondition, "timestamp %d is below the garbage collection fence %d", request.Timestamp, collector.fence)
-	default:
-		collector.pins[request.PinId] = pin{timestamp: request.Timestamp, expiry: time.Now().Add(pb.PinTTL)}
+	if err := l.collector.pins.update(request, time.Now()); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &pb.Empty{}, nil
 }

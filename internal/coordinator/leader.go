@@ -32,8 +32,9 @@ type leader struct {
 	isCurrent   chan struct{}
 	markCurrent func()
 
-	// splitLoad is the balancer's value for pb.HeartbeatResponse.
-	splitLoad atomic.Int64
+	// These are the balancer's values for pb.HeartbeatResponse.
+	splitLoad    atomic.Int64
+	limitingDisk atomic.Pointer[pb.DiskStatus]
 
 	// directoryMutex is held from reading the directory until its change is applied.
 	directoryMutex queue.LongMutex
@@ -52,7 +53,7 @@ func startLeader(r *replica, term uint64) *leader {
 	l := &leader{coordinator: c, replica: r, term: term, startTime: time.Now(), heartbeats: map[uint64]heartbeat{}, reports: map[uint64]*pb.ShardStatus{}}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	l.oracle = newOracle(l, r.state.TimestampCeiling)
-	l.collector = &collector{leader: l, pins: map[uint64]pin{}}
+	l.collector = &collector{leader: l, pins: newPinTable()}
 	l.isCurrent = make(chan struct{})
 	l.markCurrent = sync.OnceFunc(func() { close(l.isCurrent) })
 	l.hasState.Store(!r.isRebuilding())

@@ -37,7 +37,7 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 	if err := l.confirm(); err != nil {
 		return nil, err
 	}
-	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Workers: l.workers.ListWorkers(time.Now())}
+	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Pins: l.collector.pins.listHolding(), Workers: l.workers.ListWorkers(time.Now())}
 	cluster.IsLeaderNew = time.Since(l.startTime) < suspectTimeout
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
 	hasReplicas := map[uint64]bool{}
@@ -55,6 +55,7 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 		status.SlowCause = l.slowCauses[store.NodeId]
 		status.Events = l.heartbeats[store.NodeId].events
 		status.UptimeMs = l.heartbeats[store.NodeId].uptimeMilliseconds
+		status.Disk = l.heartbeats[store.NodeId].disk
 		status.Usage = l.heartbeats[store.NodeId].usage
 		l.mutex.Unlock()
 		cluster.Stores = append(cluster.Stores, status)

@@ -24,6 +24,7 @@ type heartbeat struct {
 	uptimeMilliseconds       int64
 	usage                    *pb.ProcessUsage
 	recoveryWaits            []*pb.RecoveryWait
+	disk                     *pb.DiskStatus
 }
 
 // Heartbeat implements pb.CoordinatorServer.
@@ -52,11 +53,13 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	if err := l.recordReports(nodeID, request); err != nil {
 		return nil, err
 	}
+	l.collector.pins.recordDisk(nodeID, request.Disk, request.LastTimestamp)
 	if err := l.createFirstShard(); err != nil {
 		return nil, err
 	}
 	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
 	response.SplitLoad, response.SlowCause = float64(l.splitLoad.Load()), l.getSlowCause(nodeID)
+	response.LimitingDisk = l.limitingDisk.Load()
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)
 	}
@@ -116,7 +119,7 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 	l.mutex.Lock()
 	l.heartbeats[nodeID] = heartbeat{
 		time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage, recoveryWaits: request.RecoveryWaits,
-		delay: time.Duration(request.DelayUs) * time.Microsecond, appendDelaysMicroseconds: request.AppendDelaysUs, isCatchingUp: request.IsCatchingUp,
+		delay: time.Duration(request.DelayUs) * time.Microsecond, appendDelaysMicroseconds: request.AppendDelaysUs, isCatchingUp: request.IsCatchingUp, disk: request.Disk,
 	}
 	l.lastStoreTimestamp = max(l.lastStoreTimestamp, request.LastTimestamp)
 	for _, report := range request.Reports {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -311,6 +312,8 @@ func (b *batcher) writePages(current *batch, pages []*pendingPage, isContended b
 		return pages, fmt.Errorf("%w: transaction did not finish within %s: %w", client.ErrUnavailable, current.timeout, err)
 	case isConflict:
 		return b.writeAfterConflict(current, pages, conflict)
+	case errors.Is(err, client.ErrDiskFull):
+		return b.writeDeletions(current, pages, err)
 	case isTransientError(err):
 		return pages, err
 	case len(pages) == 1:
@@ -320,6 +323,26 @@ func (b *batcher) writePages(current *batch, pages []*pendingPage, isContended b
 		return nil, nil
 	}
 	return b.writeHalves(current, pages)
+}
+
+// writeDeletions follows a refusal for full disks, which lasts too long to wait for. It fails
+// the pages, except for deletions that have not been tried on their own.
+func (b *batcher) writeDeletions(current *batch, pages []*pendingPage, refusal error) (unwritten []*pendingPage, err error) {
+	hasOtherPages := slices.ContainsFunc(pages, func(page *pendingPage) bool { return !page.version.IsDeletion() })
+	var deletions []*pendingPage
+	b.mutex.Lock()
+	for _, page := range pages {
+		if hasOtherPages && page.version.IsDeletion() {
+			deletions = append(deletions, page)
+		} else {
+			b.failPage(page, refusal)
+		}
+	}
+	b.mutex.Unlock()
+	if len(deletions) == 0 {
+		return nil, nil
+	}
+	return b.writePages(current, deletions, false)
 }
 
 func (b *batcher) writeHalves(current *batch, pages []*pendingPage) (unwritten []*pendingPage, err error) {
@@ -365,11 +388,13 @@ func (b *batcher) commitPage(page *pendingPage, timestamp client.Timestamp) {
 		b.counters.Unchanged++
 	}
 	b.releasePage(page)
+	page.finish(timestamp)
 	page.submission.recordCommit(timestamp, page.isWritten)
 }
 
 func (b *batcher) failPage(page *pendingPage, err error) {
 	b.releasePage(page)
+	page.finish(0)
 	page.submission.recordFailure(page, err)
 }
 

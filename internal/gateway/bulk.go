@@ -37,7 +37,8 @@ const (
 type bulkWindow struct {
 	ctx context.Context
 	// getProcessed returns a timestamp up to which changes are indexed.
-	getProcessed func(context.Context) (client.Timestamp, error)
+	getProcessed   func(context.Context) (client.Timestamp, error)
+	minWindowBytes int64
 
 	mutex                  sync.Mutex
 	windowBytes, usedBytes int64
@@ -56,8 +57,8 @@ type bulkRequest struct {
 	commitTimestamp client.Timestamp
 }
 
-func newBulkWindow(ctx context.Context, getProcessed func(context.Context) (client.Timestamp, error)) *bulkWindow {
-	return &bulkWindow{ctx: ctx, getProcessed: getProcessed, windowBytes: initialBulkWindowBytes}
+func newBulkWindow(ctx context.Context, getProcessed func(context.Context) (client.Timestamp, error), minWindowBytes int64) *bulkWindow {
+	return &bulkWindow{ctx: ctx, getProcessed: getProcessed, minWindowBytes: minWindowBytes, windowBytes: max(minWindowBytes, initialBulkWindowBytes)}
 }
 
 // ingestBulkBody is ingestBody within the bulk window. The body stays unread, and
@@ -160,7 +161,7 @@ func (w *bulkWindow) releaseIndexed(processed client.Timestamp) bool {
 		// only while it is the limit, or a later burst would find it too wide.
 		gain := max(1-float64(time.Since(committed.admissionTime))/float64(bulkTargetDelay), -0.5)
 		if gain < 0 || len(w.waiting) > 0 {
-			w.windowBytes = max(w.windowBytes+int64(gain*float64(committed.byteCount)), minBulkWindowBytes)
+			w.windowBytes = max(w.windowBytes+int64(gain*float64(committed.byteCount)), w.minWindowBytes)
 		}
 		return true
 	})

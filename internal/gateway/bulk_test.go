@@ -69,7 +69,7 @@ func TestBulkWindowsFillTheCapacityWithoutABacklog(t *testing.T) {
 			defer cancel()
 			index := &simulatedIndex{serviceTime: 5 * time.Millisecond}
 			for range gatewayCount {
-				window := newBulkWindow(ctx, index.getProcessed)
+				window := newBulkWindow(ctx, index.getProcessed, minBulkWindowBytes)
 				for range 16 {
 					go func() {
 						for rpc.Sleep(ctx, time.Millisecond) == nil {
@@ -94,7 +94,7 @@ func TestBulkWindowsFillTheCapacityWithoutABacklog(t *testing.T) {
 
 func TestBulkWindowRefusesAfterItsTimeoutAndReusesTheRoomOfAFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window := newBulkWindow(t.Context(), nil)
+		window := newBulkWindow(t.Context(), nil, minBulkWindowBytes)
 		oversized, err := window.admitRequest(t.Context(), 2*initialBulkWindowBytes)
 		require.NoError(t, err)
 		_, err = window.admitRequest(t.Context(), 1)

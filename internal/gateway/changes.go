@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 	"strings"
@@ -120,9 +121,13 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Timestamp()); err != nil {
 		return err
 	}
-	eventCount, err := writeEvents(ctx, c, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
-		return c.index.SplitChanges(ctx, until, c.checkpoint, c.query)
-	}, c.options.HasTotals)
+	var eventCount int64
+	err := c.feedMemory.sendBatch(ctx, c, func(output io.Writer) (err error) {
+		eventCount, err = writeEvents(ctx, output, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
+			return c.index.SplitChanges(ctx, until, c.checkpoint, c.query)
+		}, c.options.HasTotals)
+		return err
+	})
 	if err == nil {
 		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Timestamp(), eventCount)
 	}

@@ -32,7 +32,7 @@ type cursorPins struct {
 func newCursorPins(ctx context.Context, cluster *client.Client) *cursorPins {
 	return &cursorPins{ctx: ctx, expiryBySnapshot: map[client.Timestamp]time.Time{},
 		pin: func(ctx context.Context, timestamp client.Timestamp) (func(), error) {
-			return pinTimestamp(ctx, cluster, timestamp)
+			return pinTimestamp(client.WithPinPurpose(ctx, "the cursor of a list or a feed"), cluster, timestamp)
 		},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/transfer"
 	"github.com/cutwater/cutwater/internal/security"
@@ -108,6 +109,10 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, timeout, timeoutError(timeout))
 		defer cancel()
+	}
+	// Queries are frequent, and pin only through cursorPins.
+	if r.timeout != queryTimeout {
+		ctx = client.WithPinPurpose(ctx, fmt.Sprintf("%s from %s", incoming.URL.EscapedPath(), incoming.RemoteAddr))
 	}
 	response, err := r.handle(s, ctx, incoming)
 	if err != nil {

@@ -127,6 +127,7 @@ func (s *service) ingestBody(ctx context.Context, incoming *request) (*api.Inges
 		return nil, err
 	}
 	submission := s.batcher.newSubmission()
+	submission.admit = s.admitExpansion
 	response, err := s.submitRecords(ctx, incoming, submission)
 	if err != nil {
 		return nil, fmt.Errorf("read and queue the records of the body: %w", err)

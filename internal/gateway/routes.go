@@ -54,7 +54,7 @@ func listRoutes() []route {
 		{get, "/v1/page", read, (*service).handlePage, reading("url"), queryTimeout, queries},
 		{post, "/v1/lookup", read, (*service).handleLookup, reading(), queryTimeout, lookups},
 		{get, "/v1/export/{file}", read, (*service).handleExport, reading("row_count"), 0, newBufferingLimit("export streams", 40, 24<<20)},
-		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newBufferingLimit("change feeds", 64, 16<<20)},
+		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
 		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, newBufferingLimit("verifications", 4, 64<<20)},
 		{post, "/v1/repair", admin, (*service).handleRepair, []string{"replicas"}, 0, newBufferingLimit("repairs", 2, 64<<20)},
 		{post, "/v1/backup/begin", admin, (*service).handleBeginBackup, nil, backupTimeout, backups},

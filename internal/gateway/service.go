@@ -28,10 +28,11 @@ type service struct {
 	processed monotonicTimestamp
 
 	batcher          *batcher
-	bulk             *bulkWindow
+	bulk, expansion  *bulkWindow
 	ingestSlots      *semaphore.Weighted
 	largeRecordSlots *semaphore.Weighted
 	readMemory       *semaphore.Weighted
+	feedMemory       *feedMemory
 	counters         ingestCounters
 
 	cursorPins *cursorPins
@@ -51,10 +52,12 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
 		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
 	}
-	s.bulk = newBulkWindow(ctx, func(ctx context.Context) (client.Timestamp, error) {
+	getProcessed := func(ctx context.Context) (client.Timestamp, error) {
 		progress, err := observer.GetProgress(ctx, cluster, index.Observer())
 		return progress.ProcessedExceptQuarantined, err
-	})
+	}
+	s.bulk, s.expansion = newBulkWindow(ctx, getProcessed, minBulkWindowBytes), newBulkWindow(ctx, getProcessed, minExpansionWindowBytes)
+	s.feedMemory = newFeedMemory(s.readMemory, limits.maxReservedBytes)
 	s.floor.raise(floor)
 	s.sampler.readStatus = s.readStatus
 	return s

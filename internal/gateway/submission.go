@@ -21,6 +21,8 @@ type pendingPage struct {
 	version    linkindex.Version
 	submission *submission
 	byteCount  int64
+	// finish is the result of submission.admit.
+	finish func(client.Timestamp)
 	// firstFailure is zero until a transaction that the page waits for has failed.
 	firstFailure time.Time
 	// isBlocked reports that byteCount is charged to the batcher's blockedBytes,
@@ -42,6 +44,8 @@ type submissionOutcome struct {
 type submission struct {
 	batcher  *batcher
 	capacity *semaphore.Weighted
+	// admit, if not nil, is service.admitExpansion.
+	admit func(context.Context, linkindex.Version) (finish func(client.Timestamp), err error)
 
 	mutex sync.Mutex
 	// referenceCount is the number of pending pages, plus 1 until waitForPages.
@@ -64,9 +68,26 @@ func (b *batcher) newSubmission() *submission {
 }
 
 // submitPage queues version. It blocks while the queue or the submission's share
-// of it is full, and fails only if ctx ends.
-func (s *submission) submitPage(ctx context.Context, version linkindex.Version) error {
-	page := &pendingPage{version: version, submission: s, byteCount: int64(version.CountBytes() + pageOverheadBytes)}
+// of it is full, and fails only if ctx ends or admit refuses.
+func (s *submission) submitPage(ctx context.Context, version linkindex.Version) (err error) {
+	page := &pendingPage{version: version, submission: s, byteCount: int64(version.CountBytes() + pageOverheadBytes), finish: func(client.Timestamp) {}}
+	if s.admit != nil {
+		if page.finish, err = s.admit(ctx, version); err != nil {
+			return err
+		}
+	}
+	if err := s.acquireCapacity(ctx, page); err != nil {
+		page.finish(0)
+		return err
+	}
+	s.mutex.Lock()
+	s.referenceCount++
+	s.mutex.Unlock()
+	s.batcher.addPage(page)
+	return nil
+}
+
+func (s *submission) acquireCapacity(ctx context.Context, page *pendingPage) error {
 	requestBytes, queueBytes := s.getCharges(page)
 	if err := s.capacity.Acquire(ctx, requestBytes); err != nil {
 		return err
@@ -75,10 +96,6 @@ func (s *submission) submitPage(ctx context.Context, version linkindex.Version) 
 		s.capacity.Release(requestBytes)
 		return err
 	}
-	s.mutex.Lock()
-	s.referenceCount++
-	s.mutex.Unlock()
-	s.batcher.addPage(page)
 	return nil
 }
 

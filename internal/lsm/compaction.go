@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
 )
 
 const (
@@ -83,7 +85,7 @@ func (t *Tree) PlanCollection(timestamp uint64, filter Filter) *Compaction {
 // keys fewer than the inputs that run has.
 func (c *Compaction) Write(ctx context.Context, lower, upper []byte) (droppedCount int64, err error) {
 	writer, inputs := c.tree.directory.CreateFile(ctx, c.collectedTimestamp), c.inputs.Runs.summarize()
-	writer.isCompaction = true
+	writer.purpose = diskspace.Compaction
 	if c.output, err = c.inputs.writeRun(writer, lower, upper, c.filter); c.output != nil && c.filter == nil {
 		c.output[0].Summary.Uncollected = inputs.Uncollected
 	}

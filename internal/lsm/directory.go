@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
 )
 
 const fileSuffix = ".run"
@@ -20,6 +22,9 @@ type Options struct {
 	FS     vfs.FS
 	Path   string
 	Schema Schema
+	// Disk, if not nil, is asked before each write. A flush waits for space. Any other
+	// writer fails with diskspace.ErrNoSpace, and so returns what it has taken.
+	Disk *diskspace.Budget
 	// CacheBytes bounds the indexes and Bloom filters in memory.
 	CacheBytes int64
 	// BlockBytes is about what a point read decodes in one run, or half of that in a

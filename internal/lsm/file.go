@@ -21,6 +21,7 @@ type file struct {
 	// The file is deleted when referenceCount reaches zero.
 	referenceCount atomic.Int64
 
+	diskBytes    int64
 	sections     []section
 	usage        Usage
 	maxTimestamp uint64
@@ -45,6 +46,7 @@ func (f *file) readFileIndex() error {
 	if err != nil {
 		return err
 	}
+	f.diskBytes = info.Size()
 	footer, end := make([]byte, footerBytes), info.Size()-footerBytes
 	if err := f.readAt(footer, max(end, 0)); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minlz"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
 )
 
 // maxUnsyncedBytes makes a writer wait for the disk. An fsync of the Raft log can
@@ -32,7 +35,7 @@ type FileWriter struct {
 	unsyncedBytes int
 	err           error
 
-	isCompaction bool
+	purpose      diskspace.Purpose
 	isCompressed bool
 	blockBytes   int
 	// Keys at or below collectedTimestamp do not count as uncollected.
@@ -54,9 +57,9 @@ type FileWriter struct {
 }
 
 // CreateFile starts a run whose keys have been collected up to collectedTimestamp,
-// which may be zero. Cancelling ctx makes the writer fail.
+// which may be zero. Cancelling ctx makes the writer fail. Its purpose is diskspace.Snapshot.
 func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *FileWriter {
-	w := &FileWriter{ctx: ctx, directory: d, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp, blockBytes: d.options.BlockBytes}
+	w := &FileWriter{ctx: ctx, directory: d, purpose: diskspace.Snapshot, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp, blockBytes: d.options.BlockBytes}
 	// Other runs are soon rewritten, and compressing them costs more than writing them.
 	if collectedTimestamp != 0 {
 		w.isCompressed, w.blockBytes = true, 2*w.blockBytes
@@ -131,7 +134,7 @@ func (w *FileWriter) endSection() {
 
 func (w *FileWriter) write(data []byte) {
 	if w.err == nil {
-		w.err = w.ctx.Err()
+		w.err = cmp.Or(w.ctx.Err(), w.requestSpace(int64(len(data))))
 	}
 	if w.err == nil && w.output == nil {
 		w.output, w.err = w.directory.options.FS.Create(w.directory.getPath(w.number), vfs.WriteCategoryUnspecified)
@@ -144,8 +147,15 @@ func (w *FileWriter) write(data []byte) {
 	}
 }
 
+func (w *FileWriter) requestSpace(byteCount int64) error {
+	if w.purpose == diskspace.Flush {
+		return w.directory.options.Disk.AwaitSpace(w.ctx, w.purpose, byteCount)
+	}
+	return w.directory.options.Disk.CheckSpace(w.purpose, byteCount)
+}
+
 func (w *FileWriter) syncOutput() error {
-	if !w.isCompaction {
+	if w.purpose != diskspace.Compaction {
 		return w.output.SyncData()
 	}
 	w.directory.compactionSyncMutex.Lock()

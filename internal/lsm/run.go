@@ -107,3 +107,11 @@ func (r Runs) FindKey(byteCount int64) (key []byte, bytesBelow int64, err error)
 	left, _, err := r.Split(key)
 	return key, left.summarize().Total.ByteCount, err
 }
+
+// countDiskBytes returns the runs' share of their files.
+func (runs Runs) countDiskBytes() (byteCount int64) {
+	for _, run := range runs {
+		byteCount += int64(float64(run.file.diskBytes) * float64(run.Summary.Total.ByteCount) / float64(run.file.usage.ByteCount))
+	}
+	return byteCount
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
 )
 
 // Tree is the entries of one shard.
@@ -108,15 +110,17 @@ type Status struct {
 	Summary
 	// ActiveBytes is the memory of the entries since the last Freeze.
 	ActiveBytes int64
-	RunCount    int
-	NeedsMerge  bool
+	// DiskBytes is the runs' share of their files.
+	DiskBytes  int64
+	RunCount   int
+	NeedsMerge bool
 }
 
 // GetStatus returns the status of the published entries.
 func (t *Tree) GetStatus() Status {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	status := Status{Summary: t.runs.summarize(), ActiveBytes: t.memtables[len(t.memtables)-1].heapBytes, RunCount: len(t.runs), NeedsMerge: t.needsMerge}
+	status := Status{Summary: t.runs.summarize(), ActiveBytes: t.memtables[len(t.memtables)-1].heapBytes, DiskBytes: t.runs.countDiskBytes(), RunCount: len(t.runs), NeedsMerge: t.needsMerge}
 	for _, table := range t.memtables {
 		status.Summary = status.add(table.summary)
 	}
@@ -136,7 +140,9 @@ func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit
 	defer view.Close()
 	count := int(mark) - t.flushedCount
 	frozen := View{schema: view.schema, memtables: view.memtables[:count]}
-	flushed, err := frozen.writeRun(t.directory.CreateFile(ctx, 0), lower, upper, nil)
+	writer := t.directory.CreateFile(ctx, 0)
+	writer.purpose = diskspace.Flush
+	flushed, err := frozen.writeRun(writer, lower, upper, nil)
 	if err != nil {
 		return err
 	}

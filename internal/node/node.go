@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
@@ -66,6 +67,8 @@ type Node struct {
 	Server *grpc.Server
 	// RestartRecord is for the role to register with its witnesses, before NewHost.
 	RestartRecord *restart.Record
+	// Disk is the space budget of the data directory. FS keeps it current.
+	Disk *diskspace.Budget
 
 	identity      *pb.NodeIdentity
 	log           *raftlog.Log
@@ -112,6 +115,11 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 		return err
 	}
 	defer func() { _ = directoryLock.Close() }()
+	n.Disk = diskspace.NewBudget(n.FS, n.DataDirectory, n.Logger)
+	n.FS = n.Disk.GetFS()
+	diskContext, closeDisk := context.WithCancel(ctx)
+	defer closeDisk()
+	go n.Disk.Run(diskContext)
 	n.Monitor.AddSource(n.readDiskMetrics)
 	n.RestartRecord = n.openRestartRecord(config)
 	defer func() { _ = n.RestartRecord.Close() }()
@@ -125,6 +133,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	stopContext := ctx
 	ctx, n.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer n.cancel(nil)
+	context.AfterFunc(ctx, closeDisk)
 	defer context.AfterFunc(stopContext, func() { n.stopRole(ctx, context.Cause(stopContext)) })()
 	result := make(chan error, 1)
 	go func() {
@@ -176,7 +185,7 @@ func (n *Node) Serve() {
 func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry) *multiraft.Host {
 	return multiraft.NewHost(multiraft.Config{
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
-		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget,
+		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, Disk: n.Disk,
 	})
 }
 

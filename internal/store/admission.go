@@ -5,14 +5,32 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// checkOverload refuses writes that make work for observers while those, or the
-// engine's compactions, lag. The observers' own writes are what ends the lag.
-func (l *leader) checkOverload(lock *mvcc.Lock) error {
+// admitWrite is the admission of every client write: it returns an OVERLOADED failure if
+// rows must not be written now. usesReserve is the client's statement that the write finishes
+// accepted work or frees space. The caller does not hold the mutex.
+func (l *leader) admitWrite(rows mvcc.Batch, usesReserve bool) error {
+	err := l.store.checkDisks(pb.DiskStatus_FULL)
+	if err != nil && (usesReserve || !hasMutation(rows, addsData)) {
+		err = l.store.checkDisks(pb.DiskStatus_EXHAUSTED)
+	}
+	if err == nil {
+		err = l.checkBacklogs(rows)
+	}
+	if err != nil {
+		l.store.events.record(eventOverload, 1)
+	}
+	return err
+}
+
+// checkBacklogs refuses writes that make work for observers while the engine's compactions
+// lag, or an observer that throttles writes does. The observers' own writes end the lag.
+func (l *leader) checkBacklogs(rows mvcc.Batch) error {
 	for _, column := range l.replica.state.Load().ObservedColumns {
 		l.mutex.Lock()
 		isFull := column.ThrottlesWrites && l.notifications.IsFull(column.Observer)
 		l.mutex.Unlock()
-		if (!isFull && !l.store.isCompactionLagging.Load()) || !notifiesObserver(lock, column) {
+		isObserved := func(row []byte, mutation mvcc.Mutation) bool { return mvcc.IsObserved(column, row, mutation) }
+		if (!isFull && !l.store.isCompactionLagging.Load()) || !hasMutation(rows, isObserved) {
 			continue
 		}
 		if isFull {
@@ -29,10 +47,22 @@ func (l *leader) newBacklogFailure(observer string) error {
 	return pb.NewFailure(pb.Failure_OVERLOADED, "in shard %d, %s", l.shard.Id, l.notifications.DescribeBacklog(observer))
 }
 
-func notifiesObserver(lock *mvcc.Lock, column *pb.ObservedColumn) bool {
-	for row, mutations := range lock.Rows.All() {
+// admitBulkWork is the admission of a restore's chunks and a backfill's steps.
+func (s *store) admitBulkWork() error {
+	if s.isCompactionLagging.Load() {
+		return s.newCompactionLagFailure()
+	}
+	return s.checkDisks(pb.DiskStatus_FULL)
+}
+
+func addsData(_ []byte, mutation mvcc.Mutation) bool {
+	return mutation.Operation != mvcc.OperationDelete && mutation.Operation != mvcc.OperationReadLock
+}
+
+func hasMutation(rows mvcc.Batch, matches func(row []byte, mutation mvcc.Mutation) bool) bool {
+	for row, mutations := range rows.All() {
 		for mutation := range mutations.All() {
-			if mvcc.IsObserved(column, row, mutation) {
+			if matches(row, mutation) {
 				return true
 			}
 		}

@@ -13,7 +13,7 @@ import (
 
 // startBackfill continues each backfill whose queue has room. The caller holds the mutex.
 func (l *leader) startBackfill() {
-	if steps := l.notifications.PlanBackfills(); len(steps) > 0 && !l.store.isCompactionLagging.Load() {
+	if steps := l.notifications.PlanBackfills(); len(steps) > 0 && l.store.admitBulkWork() == nil {
 		l.recordRequest()
 		l.startJob(&l.isBackfilling, func() {
 			for _, step := range steps {

@@ -12,6 +12,8 @@ const (
 	// A shard is collected once this fraction of its keys or bytes has not been
 	// examined. That bounds its garbage, and makes rewriting cost a constant per write.
 	uncollectedDivisor = 2
+	// lowDiskUncollectedDivisor trades four times the rewriting for a seventh of the garbage.
+	lowDiskUncollectedDivisor = 8
 	// maxCollectionDelay is how far the safe point passes a write before that alone causes
 	// a collection: a small write may hide a large version. It is a day, in timestamps.
 	maxCollectionDelay = uint64(24*time.Hour/time.Millisecond) << pb.TimestampCounterBits
@@ -21,6 +23,8 @@ const (
 // the shard is unexamined, or any of it has been for long. Each collection resets it to
 // the zero value.
 type collectionPlanner struct {
+	// isDiskLow is set before each call of isDue.
+	isDiskLow bool
 	// planned is nil unless a large share is unexamined.
 	planned *plannedCollection
 	// overdueSafePoint, if not zero, is the safe point from which any unexamined key
@@ -36,7 +40,7 @@ type plannedCollection struct {
 
 // isDue is called in each storage round, and advances the plan.
 func (p *collectionPlanner) isDue(state *pb.ShardState, summary lsm.Summary) bool {
-	if isWorthCollecting(summary.Uncollected, summary.Total) {
+	if p.isWorthCollecting(summary.Uncollected, summary.Total) {
 		return p.isDueByShare(state, summary)
 	}
 	p.planned = nil
@@ -50,7 +54,7 @@ func (p *collectionPlanner) isDueByShare(state *pb.ShardState, summary lsm.Summa
 		if state.SafePoint < p.planned.safePoint {
 			return false
 		}
-		if isWorthCollecting(p.planned.uncollected, summary.Total) || summary.Total.ByteCount <= smallMemtableBytes {
+		if p.isWorthCollecting(p.planned.uncollected, summary.Total) || summary.Total.ByteCount <= smallMemtableBytes {
 			return true
 		}
 	}
@@ -63,7 +67,11 @@ func (p *collectionPlanner) isDueByAge(state *pb.ShardState) bool {
 	return state.SafePoint >= p.overdueSafePoint
 }
 
-func isWorthCollecting(uncollected, total lsm.Usage) bool {
+func (p *collectionPlanner) isWorthCollecting(uncollected, total lsm.Usage) bool {
+	divisor := int64(uncollectedDivisor)
+	if p.isDiskLow {
+		divisor = lowDiskUncollectedDivisor
+	}
 	return uncollected.KeyCount > 0 &&
-		(uncollected.KeyCount*uncollectedDivisor >= total.KeyCount || uncollected.ByteCount*uncollectedDivisor >= total.ByteCount)
+		(uncollected.KeyCount*divisor >= total.KeyCount || uncollected.ByteCount*divisor >= total.ByteCount)
 }

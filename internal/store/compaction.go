@@ -2,11 +2,13 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -22,6 +24,9 @@ const (
 	smallMemtableBytes = 1 << 20
 	// A store refuses ingest while a shard has overloadRunCount runs that wait for a merge.
 	overloadRunCount = 96
+	// The size of a compaction's output is unknown until it is written. One that runs out of
+	// space is discarded, and repeated after noSpacePauseFactor times its duration.
+	noSpacePauseFactor = 10
 	// storageRoundInterval is the time between two looks at all replicas of a busy
 	// store. It grows by storageRoundReplicaInterval for each of them.
 	storageRoundInterval        = 20 * time.Millisecond
@@ -95,9 +100,15 @@ func (s *store) startStorageJob(slots chan struct{}, isRunning *atomic.Bool, job
 	slots <- struct{}{}
 	isRunning.Store(true)
 	s.tasks.Go(func() {
-		_ = s.checkEngineError(job())
-		isRunning.Store(false)
+		startTime := time.Now()
+		err := s.checkEngineError(job())
 		<-slots
+		if errors.Is(err, diskspace.ErrNoSpace) {
+			s.events.record(eventDeferredCompaction, 1)
+			queue.Signal(s.storageSignal)
+			_ = rpc.Sleep(s.ctx, max(noSpacePauseFactor*time.Since(startTime), idleMaintenanceInterval))
+		}
+		isRunning.Store(false)
 		queue.Signal(s.storageSignal)
 	})
 }
@@ -126,6 +137,7 @@ func (s *store) startCompactions(replicas []replicaStatus, slots chan struct{}) 
 		if r.isCompacting.Load() {
 			continue
 		}
+		r.collection.isDiskLow = s.getDiskLevel(0) != pb.DiskStatus_OK
 		switch isCollectionDue := r.collection.isDue(r.state.Load(), r.Summary); {
 		case len(slots) == cap(slots):
 		// A collection takes long, so one slot stays free for merges.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -30,7 +31,7 @@ func (s *store) openEngine() (err error) {
 			err = fmt.Errorf("open the data engine in %s: %w", path, err)
 		}
 	}()
-	options := lsm.Options{FS: s.FS, Path: s.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, CacheBytes: s.config.MemoryBytes / 4}
+	options := lsm.Options{FS: s.FS, Path: s.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: s.Disk, CacheBytes: s.config.MemoryBytes / 4}
 	if s.directory, err = lsm.OpenDirectory(options); err != nil {
 		return err
 	}
@@ -45,10 +46,11 @@ func (s *store) openEngine() (err error) {
 
 func (e *engine) closeEngine() error { return errors.Join(e.catalog.close(), e.directory.Close()) }
 
-// checkEngineError stops the node after a failed read or write of its disk.
+// checkEngineError stops the node after a failed read or write of its disk. A
+// write that the disk budget refused has not failed, and can be repeated.
 func (s *store) checkEngineError(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, diskspace.ErrNoSpace) {
+		return err
 	}
 	if !errors.Is(err, multiraft.ErrStopped) && !errors.Is(err, context.Canceled) {
 		s.Fail(fmt.Errorf("data engine: %w", err))

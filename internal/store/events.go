@@ -23,6 +23,7 @@ const (
 	eventRollup
 	eventCollection
 	eventCollectedKey
+	eventDeferredCompaction
 	eventSplit
 	eventMerge
 	eventMove
@@ -32,21 +33,22 @@ const (
 
 // eventDescriptions has the key of each event in heartbeats, which also names its metric.
 var eventDescriptions = [eventCount]struct{ name, help string }{
-	eventCommit:       {pb.EventCommits, "Transactions committed at their primary row."},
-	eventConflict:     {pb.EventConflicts, "Prewrites refused for a write conflict."},
-	eventOverload:     {"overload_refusals", "Prewrites refused for a full backlog or lagging compactions."},
-	eventLockWait:     {"read_lock_waits", "Times that a read waited for a lock."},
-	eventRollForward:  {"resolver_roll_forwards", "Locks that a resolver committed in place of their owner."},
-	eventRollBack:     {"resolver_rollbacks", "Transactions that a resolver rolled back in place of their owner."},
-	eventClaimedRow:   {"claimed_rows", "Notified rows leased to workers."},
-	eventProcessedRow: {"processed_rows", "Notified rows that workers have processed."},
-	eventRollup:       {"rollups", "Rollups written for counters."},
-	eventCollection:   {"collections", "Garbage collections of the shards that the store leads."},
-	eventCollectedKey: {"collected_keys", "Keys that those collections dropped."},
-	eventSplit:        {"splits", "Shard splits."},
-	eventMerge:        {"merges", "Shard merges."},
-	eventMove:         {"moves", "Completed moves of a replica."},
-	eventSnapshot:     {"snapshots_installed", "Raft snapshots installed."},
+	eventCommit:             {pb.EventCommits, "Transactions committed at their primary row."},
+	eventConflict:           {pb.EventConflicts, "Prewrites refused for a write conflict."},
+	eventOverload:           {"overload_refusals", "Prewrites refused for a full backlog, full disks or lagging compactions."},
+	eventLockWait:           {"read_lock_waits", "Times that a read waited for a lock."},
+	eventRollForward:        {"resolver_roll_forwards", "Locks that a resolver committed in place of their owner."},
+	eventRollBack:           {"resolver_rollbacks", "Transactions that a resolver rolled back in place of their owner."},
+	eventClaimedRow:         {"claimed_rows", "Notified rows leased to workers."},
+	eventProcessedRow:       {"processed_rows", "Notified rows that workers have processed."},
+	eventRollup:             {"rollups", "Rollups written for counters."},
+	eventCollection:         {"collections", "Garbage collections of the shards that the store leads."},
+	eventCollectedKey:       {"collected_keys", "Keys that those collections dropped."},
+	eventDeferredCompaction: {"deferred_compactions", "Merges of runs and collections that were put off for lack of disk space."},
+	eventSplit:              {"splits", "Shard splits."},
+	eventMerge:              {"merges", "Shard merges."},
+	eventMove:               {"moves", "Completed moves of a replica."},
+	eventSnapshot:           {"snapshots_installed", "Raft snapshots installed."},
 }
 
 var observerEventHelp = map[string]string{

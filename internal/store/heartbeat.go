@@ -92,6 +92,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		LastTimestamp:    h.router.GetLastTimestamp(),
 		RecoveryWaits:    h.ListRecoveryWaits(),
 		Usage:            rpc.ReadUsage(),
+		Disk:             h.getDiskStatus(),
 	}
 	if request.IsCatchingUp = h.CheckReadiness() != nil; !request.IsCatchingUp {
 		request.AppendDelaysUs = h.host.TakeAppendDelays()
@@ -121,6 +122,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		return nil, err
 	}
 	h.router.UpdateDirectory(response.Directory)
+	h.limitingDisk.Store(response.LimitingDisk)
 	h.setSplitLoad(response.SplitLoad, leaderLoad)
 	return response, nil
 }
@@ -154,11 +156,11 @@ func (h *heartbeater) getLeaderlessSince() map[*replica]time.Time {
 }
 
 func (l *leader) newReport() *pb.ShardReport {
-	state := l.replica.state.Load()
+	state, tree := l.replica.state.Load(), l.replica.tree.GetStatus()
 	l.readMutex.Lock()
 	defer l.readMutex.Unlock()
 	return &pb.ShardReport{
-		Shard: state.Shard, Term: l.term, ByteCount: l.replica.tree.GetStatus().Total.ByteCount,
+		Shard: state.Shard, Term: l.term, ByteCount: tree.Total.ByteCount, DiskBytes: tree.DiskBytes + tree.ActiveBytes,
 		Load: l.load.rowsPerSecond, IsLoadUnknown: !l.load.isMeasured,
 		IsUnderused: l.load.windowStart.Sub(l.load.underusedSince) >= l.store.config.MergeDelay,
 	}

@@ -24,8 +24,7 @@ func (l *leader) newPrewrite(c call, request *pb.PrewriteRequest) (concurrency.O
 	if primary, others := lock.Partition(lock.PrimaryRow, mvcc.GetSuccessor(lock.PrimaryRow)); primary != nil && others != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "prewrite: primary row %q must have a request of its own", lock.PrimaryRow)
 	}
-	if err := l.checkOverload(lock); err != nil {
-		l.store.events.record(eventOverload, 1)
+	if err := l.admitWrite(lock.Rows, request.UsesDiskReserve); err != nil {
 		return nil, err
 	}
 	l.sampleWrites(lock)

@@ -111,8 +111,8 @@ func (l *leader) importChunk(c call, command *pb.ImportCommand) error {
 	if err := mvcc.ValidateChunk(command.Chunk, c.Start, c.End); err != nil {
 		return pb.NewFailure(pb.Failure_INVALID, "import: %v", err)
 	}
-	if l.store.isCompactionLagging.Load() {
-		return l.store.newCompactionLagFailure()
+	if err := l.store.admitBulkWork(); err != nil {
+		return err
 	}
 	return l.propose(&pb.Command{Effect: &pb.Command_Import{Import: command}}, nil)
 }

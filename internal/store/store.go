@@ -38,7 +38,7 @@ type Config struct {
 	// MemoryBytes is for the engine's memtables, indexes and filters. The default is half
 	// of Node.MemoryBudget.
 	MemoryBytes int64
-	// SplitBytes is the uncompressed size at which a shard splits. The default is 2 GiB.
+	// SplitBytes is the uncompressed size at which a shard splits. The default is 2 GiB, or less on a small disk.
 	SplitBytes int64
 	// SplitLoad is the rows per second at which a shard splits, even if the load is
 	// already spread over all stores. The default is 300,000.
@@ -86,6 +86,8 @@ type store struct {
 	heartbeatSignal, stableSignal, storageSignal chan struct{}
 	// splitLoad is Config.SplitLoad, or less if the coordinator asks for more shards.
 	splitLoad atomic.Pointer[float64]
+	// limitingDisk is that of the last pb.HeartbeatResponse.
+	limitingDisk atomic.Pointer[pb.DiskStatus]
 	// leaderList is current while its changeCount equals leaderChangeCount.
 	leaderList        atomic.Pointer[leaderList]
 	leaderChangeCount atomic.Uint64
@@ -100,12 +102,9 @@ type store struct {
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
 func Run(ctx context.Context, config Config) error {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, config.Node.MemoryBudget.GetBytes()/2)
-	config.SplitBytes = cmp.Or(config.SplitBytes, 2<<30)
 	config.SplitLoad = cmp.Or(config.SplitLoad, 300_000)
 	config.MergeDelay = cmp.Or(config.MergeDelay, 5*time.Minute)
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
-	// A shorter log would force flushes of memtables that are not full.
-	config.Node.LogRetentionBytes = cmp.Or(config.Node.LogRetentionBytes, config.MemoryBytes/2)
 	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {
 		return newStore(ctx, n, config).run()
 	})
@@ -127,6 +126,7 @@ func newStore(ctx context.Context, n *node.Node, config Config) *store {
 }
 
 func (s *store) run() (err error) {
+	s.fitToDisk()
 	if s.router, err = routing.New(s.config.Coordinators, s.DialOptions); err != nil {
 		return err
 	}

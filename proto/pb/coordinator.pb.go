@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DiskStatus_Level int32
+
+const (
+	DiskStatus_OK DiskStatus_Level = 0
+	// The store takes no further replica, and gives some up.
+	DiskStatus_LOW DiskStatus_Level = 1
+	// Only the reserve is left, for accepted work and deletions.
+	DiskStatus_FULL DiskStatus_Level = 2
+	// The rest of the reserve is for compactions and elections.
+	DiskStatus_EXHAUSTED DiskStatus_Level = 3
+)
+
+// Enum value maps for DiskStatus_Level.
+var (
+	DiskStatus_Level_name = map[int32]string{
+		0: "OK",
+		1: "LOW",
+		2: "FULL",
+		3: "EXHAUSTED",
+	}
+	DiskStatus_Level_value = map[string]int32{
+		"OK":        0,
+		"LOW":       1,
+		"FULL":      2,
+		"EXHAUSTED": 3,
+	}
+)
+
+func (x DiskStatus_Level) Enum() *DiskStatus_Level {
+	p := new(DiskStatus_Level)
+	*p = x
+	return p
+}
+
+func (x DiskStatus_Level) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskStatus_Level) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutwater_coordinator_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskStatus_Level) Type() protoreflect.EnumType {
+	return &file_cutwater_coordinator_proto_enumTypes[0]
+}
+
+func (x DiskStatus_Level) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskStatus_Level.Descriptor instead.
+func (DiskStatus_Level) EnumDescriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -564,6 +619,8 @@ type ShardReport struct {
 	IsUnderused bool `protobuf:"varint,5,opt,name=is_underused,json=isUnderused,proto3" json:"is_underused,omitempty"`
 	// The leader is too new to have measured the load.
 	IsLoadUnknown bool `protobuf:"varint,6,opt,name=is_load_unknown,json=isLoadUnknown,proto3" json:"is_load_unknown,omitempty"`
+	// What the runs of the leader's replica take on disk.
+	DiskBytes     int64 `protobuf:"varint,30,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +697,91 @@ func (x *ShardReport) GetIsLoadUnknown() bool {
 	return false
 }
 
+func (x *ShardReport) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+// DiskStatus is the disk space of one store.
+type DiskStatus struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Level          DiskStatus_Level       `protobuf:"varint,1,opt,name=level,proto3,enum=cutwater.DiskStatus_Level" json:"level,omitempty"`
+	StoreName      string                 `protobuf:"bytes,2,opt,name=store_name,json=storeName,proto3" json:"store_name,omitempty"`
+	AvailableBytes int64                  `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	ReserveBytes   int64                  `protobuf:"varint,4,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// What the store can take before it is LOW, or the negative of what it must shed.
+	SpareBytes    int64 `protobuf:"varint,5,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskStatus) Reset() {
+	*x = DiskStatus{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskStatus) ProtoMessage() {}
+
+func (x *DiskStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
+func (*DiskStatus) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiskStatus) GetLevel() DiskStatus_Level {
+	if x != nil {
+		return x.Level
+	}
+	return DiskStatus_OK
+}
+
+func (x *DiskStatus) GetStoreName() string {
+	if x != nil {
+		return x.StoreName
+	}
+	return ""
+}
+
+func (x *DiskStatus) GetAvailableBytes() int64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetSpareBytes() int64 {
+	if x != nil {
+		return x.SpareBytes
+	}
+	return 0
+}
+
 type HeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero for a store that has not joined a cluster.
@@ -667,13 +809,14 @@ type HeartbeatRequest struct {
 	// The greatest timestamp that the store has allocated, or that a shard it leads holds.
 	LastTimestamp uint64          `protobuf:"varint,41,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
+	Disk          *DiskStatus     `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +828,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +841,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -799,6 +942,13 @@ func (x *HeartbeatRequest) GetRecoveryWaits() []*RecoveryWait {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetDisk() *DiskStatus {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -812,6 +962,8 @@ type HeartbeatResponse struct {
 	// The rows per second at which a shard should split to spread the cluster's
 	// load, or zero if no split is needed for that.
 	SplitLoad float64 `protobuf:"fixed64,6,opt,name=split_load,json=splitLoad,proto3" json:"split_load,omitempty"`
+	// The fullest disk that a shard needs for its quorum, if that is FULL or worse.
+	LimitingDisk *DiskStatus `protobuf:"bytes,33,opt,name=limiting_disk,json=limitingDisk,proto3" json:"limiting_disk,omitempty"`
 	// If not empty, why the store is to lead no shard.
 	SlowCause     string `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	Generation    uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -821,7 +973,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +985,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +998,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -891,6 +1043,13 @@ func (x *HeartbeatResponse) GetSplitLoad() float64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetLimitingDisk() *DiskStatus {
+	if x != nil {
+		return x.LimitingDisk
+	}
+	return nil
+}
+
 func (x *HeartbeatResponse) GetSlowCause() string {
 	if x != nil {
 		return x.SlowCause
@@ -928,7 +1087,7 @@ type AssignmentRequest struct {
 
 func (x *AssignmentRequest) Reset() {
 	*x = AssignmentRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1099,7 @@ func (x *AssignmentRequest) String() string {
 func (*AssignmentRequest) ProtoMessage() {}
 
 func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1112,7 @@ func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentRequest.ProtoReflect.Descriptor instead.
 func (*AssignmentRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AssignmentRequest) GetWorkerId() uint64 {
@@ -1032,7 +1191,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1203,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1216,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreLoad) GetNodeId() uint64 {
@@ -1096,7 +1255,7 @@ type AssignmentResponse struct {
 
 func (x *AssignmentResponse) Reset() {
 	*x = AssignmentResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1267,7 @@ func (x *AssignmentResponse) String() string {
 func (*AssignmentResponse) ProtoMessage() {}
 
 func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1280,7 @@ func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentResponse.ProtoReflect.Descriptor instead.
 func (*AssignmentResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AssignmentResponse) GetStoreNodeIds() []uint64 {
@@ -1156,14 +1315,16 @@ type PinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	PinId uint64                 `protobuf:"fixed64,1,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
 	// Zero releases the pin.
-	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Who needs the snapshot, for operators.
+	Holder        string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1336,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1349,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinRequest) GetPinId() uint64 {
@@ -1205,6 +1366,13 @@ func (x *PinRequest) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *PinRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
 type AdvanceOracleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -1214,7 +1382,7 @@ type AdvanceOracleRequest struct {
 
 func (x *AdvanceOracleRequest) Reset() {
 	*x = AdvanceOracleRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1394,7 @@ func (x *AdvanceOracleRequest) String() string {
 func (*AdvanceOracleRequest) ProtoMessage() {}
 
 func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1407,7 @@ func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceOracleRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceOracleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdvanceOracleRequest) GetTimestamp() uint64 {
@@ -1258,7 +1426,7 @@ type StartHistoryRequest struct {
 
 func (x *StartHistoryRequest) Reset() {
 	*x = StartHistoryRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1438,7 @@ func (x *StartHistoryRequest) String() string {
 func (*StartHistoryRequest) ProtoMessage() {}
 
 func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1451,7 @@ func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartHistoryRequest.ProtoReflect.Descriptor instead.
 func (*StartHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartHistoryRequest) GetTimestamp() uint64 {
@@ -1304,7 +1472,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1484,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1497,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -1356,7 +1524,7 @@ type FenceStoresRequest struct {
 
 func (x *FenceStoresRequest) Reset() {
 	*x = FenceStoresRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1536,7 @@ func (x *FenceStoresRequest) String() string {
 func (*FenceStoresRequest) ProtoMessage() {}
 
 func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1549,7 @@ func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
 func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FenceStoresRequest) GetNodeIds() []uint64 {
@@ -1401,7 +1569,7 @@ type FenceStoresResponse struct {
 
 func (x *FenceStoresResponse) Reset() {
 	*x = FenceStoresResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1581,7 @@ func (x *FenceStoresResponse) String() string {
 func (*FenceStoresResponse) ProtoMessage() {}
 
 func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1594,7 @@ func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresResponse.ProtoReflect.Descriptor instead.
 func (*FenceStoresResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FenceStoresResponse) GetTimestamp() uint64 {
@@ -1446,7 +1614,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1626,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1639,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardTerms) GetTerms() map[uint64]uint64 {
@@ -1494,7 +1662,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1674,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1687,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IncarnationRequest) GetNodeId() uint64 {
@@ -1553,7 +1721,7 @@ type IncarnationResponse struct {
 
 func (x *IncarnationResponse) Reset() {
 	*x = IncarnationResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1733,7 @@ func (x *IncarnationResponse) String() string {
 func (*IncarnationResponse) ProtoMessage() {}
 
 func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1746,7 @@ func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationResponse.ProtoReflect.Descriptor instead.
 func (*IncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IncarnationResponse) GetIncarnation() uint64 {
@@ -1599,7 +1767,7 @@ type PeerIncarnations struct {
 
 func (x *PeerIncarnations) Reset() {
 	*x = PeerIncarnations{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1779,7 @@ func (x *PeerIncarnations) String() string {
 func (*PeerIncarnations) ProtoMessage() {}
 
 func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1792,7 @@ func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIncarnations.ProtoReflect.Descriptor instead.
 func (*PeerIncarnations) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PeerIncarnations) GetIncarnations() map[uint64]uint64 {
@@ -1650,7 +1818,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1830,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1843,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoveryWait) GetWaitingNode() string {
@@ -1713,8 +1881,10 @@ type ClusterStatus struct {
 	Shards       []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	SafePoint    uint64                 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	Workers      []*WorkerStatus        `protobuf:"bytes,10,rep,name=workers,proto3" json:"workers,omitempty"`
-	LinkFaults   []*LinkFault           `protobuf:"bytes,70,rep,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
-	History      *History               `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
+	// The oldest pins that hold the safe point back.
+	Pins       []*PinRequest `protobuf:"bytes,33,rep,name=pins,proto3" json:"pins,omitempty"`
+	LinkFaults []*LinkFault  `protobuf:"bytes,70,rep,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
+	History    *History      `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
 	// Stores and workers may not have reported to this leader yet.
 	IsLeaderNew   bool `protobuf:"varint,43,opt,name=is_leader_new,json=isLeaderNew,proto3" json:"is_leader_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1723,7 +1893,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1905,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1918,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -1782,6 +1952,13 @@ func (x *ClusterStatus) GetSafePoint() uint64 {
 func (x *ClusterStatus) GetWorkers() []*WorkerStatus {
 	if x != nil {
 		return x.Workers
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetPins() []*PinRequest {
+	if x != nil {
+		return x.Pins
 	}
 	return nil
 }
@@ -1821,7 +1998,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2010,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2023,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -1903,7 +2080,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2092,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2105,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -1966,6 +2143,7 @@ type StoreStatus struct {
 	// As in HeartbeatResponse.
 	SlowCause     string            `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	Events        map[string]uint64 `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Disk          *DiskStatus       `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
 	UptimeMs      int64             `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	Usage         *ProcessUsage     `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1974,7 +2152,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2164,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2177,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -2030,6 +2208,13 @@ func (x *StoreStatus) GetEvents() map[string]uint64 {
 	return nil
 }
 
+func (x *StoreStatus) GetDisk() *DiskStatus {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 func (x *StoreStatus) GetUptimeMs() int64 {
 	if x != nil {
 		return x.UptimeMs
@@ -2054,7 +2239,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2251,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2264,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -2123,7 +2308,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2320,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2333,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -2257,7 +2442,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2454,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2467,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -2324,7 +2509,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2521,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2534,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -2462,7 +2647,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tdirectory\x18\x02 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12+\n" +
 	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\"4\n" +
 	"\x17AllocateShardIDResponse\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\xd0\x01\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\xef\x01\n" +
 	"\vShardReport\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -2470,7 +2655,23 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
 	"\fis_underused\x18\x05 \x01(\bR\visUnderused\x12&\n" +
-	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\"\x8f\x06\n" +
+	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\xff\x01\n" +
+	"\n" +
+	"DiskStatus\x120\n" +
+	"\x05level\x18\x01 \x01(\x0e2\x1a.cutwater.DiskStatus.LevelR\x05level\x12\x1d\n" +
+	"\n" +
+	"store_name\x18\x02 \x01(\tR\tstoreName\x12'\n" +
+	"\x0favailable_bytes\x18\x03 \x01(\x03R\x0eavailableBytes\x12#\n" +
+	"\rreserve_bytes\x18\x04 \x01(\x03R\freserveBytes\x12\x1f\n" +
+	"\vspare_bytes\x18\x05 \x01(\x03R\n" +
+	"spareBytes\"1\n" +
+	"\x05Level\x12\x06\n" +
+	"\x02OK\x10\x00\x12\a\n" +
+	"\x03LOW\x10\x01\x12\b\n" +
+	"\x04FULL\x10\x02\x12\r\n" +
+	"\tEXHAUSTED\x10\x03\"\xb9\x06\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -2488,13 +2689,14 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12%\n" +
 	"\x0elast_timestamp\x18) \x01(\x04R\rlastTimestamp\x12=\n" +
-	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x1a9\n" +
+	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12(\n" +
+	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd5\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x90\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2504,7 +2706,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vfirst_shard\x18\x05 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x12\x1d\n" +
 	"\n" +
-	"split_load\x18\x06 \x01(\x01R\tsplitLoad\x12\x1d\n" +
+	"split_load\x18\x06 \x01(\x01R\tsplitLoad\x129\n" +
+	"\rlimiting_disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x12\x1d\n" +
 	"\n" +
 	"slow_cause\x18F \x01(\tR\tslowCause\x12\x1e\n" +
 	"\n" +
@@ -2531,11 +2734,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0estore_node_ids\x18\x01 \x03(\x06R\fstoreNodeIds\x12-\n" +
 	"\x12delay_milliseconds\x18\x02 \x01(\rR\x11delayMilliseconds\x121\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12+\n" +
-	"\ahistory\x18\x04 \x01(\v2\x11.cutwater.HistoryR\ahistory\"A\n" +
+	"\ahistory\x18\x04 \x01(\v2\x11.cutwater.HistoryR\ahistory\"Y\n" +
 	"\n" +
 	"PinRequest\x12\x15\n" +
 	"\x06pin_id\x18\x01 \x01(\x06R\x05pinId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"4\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\"4\n" +
 	"\x14AdvanceOracleRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"3\n" +
 	"\x13StartHistoryRequest\x12\x1c\n" +
@@ -2569,7 +2773,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\x86\x03\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xb0\x03\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -2577,7 +2781,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x120\n" +
 	"\aworkers\x18\n" +
-	" \x03(\v2\x16.cutwater.WorkerStatusR\aworkers\x124\n" +
+	" \x03(\v2\x16.cutwater.WorkerStatusR\aworkers\x12(\n" +
+	"\x04pins\x18! \x03(\v2\x14.cutwater.PinRequestR\x04pins\x124\n" +
 	"\vlink_faults\x18F \x03(\v2\x13.cutwater.LinkFaultR\n" +
 	"linkFaults\x12+\n" +
 	"\ahistory\x18* \x01(\v2\x11.cutwater.HistoryR\ahistory\x12\"\n" +
@@ -2595,13 +2800,14 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12,\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\"\xb0\x02\n" +
+	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\"\xda\x02\n" +
 	"\vStoreStatus\x12+\n" +
 	"\x05store\x18\x01 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"slow_cause\x18F \x01(\tR\tslowCause\x129\n" +
-	"\x06events\x18\x03 \x03(\v2!.cutwater.StoreStatus.EventsEntryR\x06events\x12\x1b\n" +
+	"\x06events\x18\x03 \x03(\v2!.cutwater.StoreStatus.EventsEntryR\x06events\x12(\n" +
+	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x12\x1b\n" +
 	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x1a9\n" +
@@ -2688,143 +2894,151 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 	return file_cutwater_coordinator_proto_rawDescData
 }
 
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_cutwater_coordinator_proto_goTypes = []any{
-	(*Empty)(nil),                   // 0: cutwater.Empty
-	(*IdentifyResponse)(nil),        // 1: cutwater.IdentifyResponse
-	(*ProcessUsage)(nil),            // 2: cutwater.ProcessUsage
-	(*StoreRecord)(nil),             // 3: cutwater.StoreRecord
-	(*Directory)(nil),               // 4: cutwater.Directory
-	(*LocateShardsRequest)(nil),     // 5: cutwater.LocateShardsRequest
-	(*LocateShardsResponse)(nil),    // 6: cutwater.LocateShardsResponse
-	(*AllocateShardIDResponse)(nil), // 7: cutwater.AllocateShardIDResponse
-	(*ShardReport)(nil),             // 8: cutwater.ShardReport
-	(*HeartbeatRequest)(nil),        // 9: cutwater.HeartbeatRequest
-	(*HeartbeatResponse)(nil),       // 10: cutwater.HeartbeatResponse
-	(*AssignmentRequest)(nil),       // 11: cutwater.AssignmentRequest
-	(*StoreLoad)(nil),               // 12: cutwater.StoreLoad
-	(*AssignmentResponse)(nil),      // 13: cutwater.AssignmentResponse
-	(*PinRequest)(nil),              // 14: cutwater.PinRequest
-	(*AdvanceOracleRequest)(nil),    // 15: cutwater.AdvanceOracleRequest
-	(*StartHistoryRequest)(nil),     // 16: cutwater.StartHistoryRequest
-	(*RetireStoreRequest)(nil),      // 17: cutwater.RetireStoreRequest
-	(*FenceStoresRequest)(nil),      // 18: cutwater.FenceStoresRequest
-	(*FenceStoresResponse)(nil),     // 19: cutwater.FenceStoresResponse
-	(*ShardTerms)(nil),              // 20: cutwater.ShardTerms
-	(*IncarnationRequest)(nil),      // 21: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),     // 22: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),        // 23: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),            // 24: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),           // 25: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 26: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 27: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 28: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 29: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 30: cutwater.CoordinatorState
-	(*Rebuild)(nil),                 // 31: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 32: cutwater.CoordinatorCommand
-	nil,                             // 33: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 34: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                             // 35: cutwater.ShardTerms.TermsEntry
-	nil,                             // 36: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                             // 37: cutwater.StoreStatus.EventsEntry
-	nil,                             // 38: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 39: cutwater.CoordinatorState.StoreIncarnationsEntry
-	nil,                             // 40: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 41: cutwater.ShardLocation
-	(*History)(nil),                 // 42: cutwater.History
-	(*ShardDescriptor)(nil),         // 43: cutwater.ShardDescriptor
-	(*LinkFault)(nil),               // 44: cutwater.LinkFault
-	(*Membership)(nil),              // 45: cutwater.Membership
-	(*TimestampRequest)(nil),        // 46: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 47: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 48: cutwater.TimestampResponse
+	(DiskStatus_Level)(0),           // 0: cutwater.DiskStatus.Level
+	(*Empty)(nil),                   // 1: cutwater.Empty
+	(*IdentifyResponse)(nil),        // 2: cutwater.IdentifyResponse
+	(*ProcessUsage)(nil),            // 3: cutwater.ProcessUsage
+	(*StoreRecord)(nil),             // 4: cutwater.StoreRecord
+	(*Directory)(nil),               // 5: cutwater.Directory
+	(*LocateShardsRequest)(nil),     // 6: cutwater.LocateShardsRequest
+	(*LocateShardsResponse)(nil),    // 7: cutwater.LocateShardsResponse
+	(*AllocateShardIDResponse)(nil), // 8: cutwater.AllocateShardIDResponse
+	(*ShardReport)(nil),             // 9: cutwater.ShardReport
+	(*DiskStatus)(nil),              // 10: cutwater.DiskStatus
+	(*HeartbeatRequest)(nil),        // 11: cutwater.HeartbeatRequest
+	(*HeartbeatResponse)(nil),       // 12: cutwater.HeartbeatResponse
+	(*AssignmentRequest)(nil),       // 13: cutwater.AssignmentRequest
+	(*StoreLoad)(nil),               // 14: cutwater.StoreLoad
+	(*AssignmentResponse)(nil),      // 15: cutwater.AssignmentResponse
+	(*PinRequest)(nil),              // 16: cutwater.PinRequest
+	(*AdvanceOracleRequest)(nil),    // 17: cutwater.AdvanceOracleRequest
+	(*StartHistoryRequest)(nil),     // 18: cutwater.StartHistoryRequest
+	(*RetireStoreRequest)(nil),      // 19: cutwater.RetireStoreRequest
+	(*FenceStoresRequest)(nil),      // 20: cutwater.FenceStoresRequest
+	(*FenceStoresResponse)(nil),     // 21: cutwater.FenceStoresResponse
+	(*ShardTerms)(nil),              // 22: cutwater.ShardTerms
+	(*IncarnationRequest)(nil),      // 23: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),     // 24: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),        // 25: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),            // 26: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),           // 27: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 28: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 29: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 30: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 31: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 32: cutwater.CoordinatorState
+	(*Rebuild)(nil),                 // 33: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 34: cutwater.CoordinatorCommand
+	nil,                             // 35: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 36: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                             // 37: cutwater.ShardTerms.TermsEntry
+	nil,                             // 38: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                             // 39: cutwater.StoreStatus.EventsEntry
+	nil,                             // 40: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 41: cutwater.CoordinatorState.StoreIncarnationsEntry
+	nil,                             // 42: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 43: cutwater.ShardLocation
+	(*History)(nil),                 // 44: cutwater.History
+	(*ShardDescriptor)(nil),         // 45: cutwater.ShardDescriptor
+	(*LinkFault)(nil),               // 46: cutwater.LinkFault
+	(*Membership)(nil),              // 47: cutwater.Membership
+	(*TimestampRequest)(nil),        // 48: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 49: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 50: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
-	2,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	24, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	3,  // 2: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	41, // 3: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	4,  // 4: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	42, // 5: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	43, // 6: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	3,  // 7: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	8,  // 8: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	33, // 9: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	34, // 10: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	2,  // 11: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	24, // 12: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	4,  // 13: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	43, // 14: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	43, // 15: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	12, // 16: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	2,  // 17: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	4,  // 18: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	42, // 19: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	35, // 20: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	36, // 21: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	27, // 22: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	28, // 23: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	29, // 24: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	26, // 25: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	44, // 26: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	42, // 27: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	2,  // 28: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	2,  // 29: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 30: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	37, // 31: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	2,  // 32: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	8,  // 33: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	45, // 34: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	4,  // 35: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	43, // 36: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	43, // 37: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	38, // 38: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	31, // 39: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	39, // 40: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	3,  // 41: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	43, // 42: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	43, // 43: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	40, // 44: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	31, // 45: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	21, // 46: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	0,  // 47: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	46, // 48: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 49: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	0,  // 50: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	9,  // 51: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	11, // 52: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	14, // 53: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	15, // 54: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	16, // 55: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	17, // 56: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	18, // 57: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	20, // 58: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	47, // 59: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	21, // 60: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	21, // 61: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	0,  // 62: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,  // 63: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	48, // 64: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	6,  // 65: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	7,  // 66: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	10, // 67: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	13, // 68: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	0,  // 69: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	0,  // 70: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	0,  // 71: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	0,  // 72: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	19, // 73: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	20, // 74: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	0,  // 75: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	22, // 76: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	22, // 77: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	25, // 78: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	63, // [63:79] is the sub-list for method output_type
-	47, // [47:63] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
+	26, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	4,  // 2: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	43, // 3: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	5,  // 4: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	44, // 5: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	45, // 6: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,  // 7: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	4,  // 8: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	9,  // 9: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	35, // 10: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	36, // 11: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,  // 12: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	26, // 13: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	10, // 14: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,  // 15: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	45, // 16: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	45, // 17: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	10, // 18: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
+	14, // 19: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,  // 20: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	5,  // 21: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	44, // 22: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	37, // 23: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	38, // 24: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	29, // 25: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	30, // 26: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	31, // 27: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	28, // 28: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	16, // 29: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	46, // 30: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	44, // 31: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,  // 32: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 33: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 34: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	39, // 35: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	10, // 36: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 37: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	9,  // 38: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	47, // 39: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	5,  // 40: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	45, // 41: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	45, // 42: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	40, // 43: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	33, // 44: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	41, // 45: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	4,  // 46: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	45, // 47: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	45, // 48: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	42, // 49: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	33, // 50: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	23, // 51: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	1,  // 52: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	48, // 53: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 54: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 55: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	11, // 56: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	13, // 57: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	16, // 58: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	17, // 59: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	18, // 60: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	19, // 61: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	20, // 62: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	22, // 63: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	49, // 64: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	23, // 65: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	23, // 66: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 67: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 68: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	50, // 69: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	7,  // 70: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	8,  // 71: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	12, // 72: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	15, // 73: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 74: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 75: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 76: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 77: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	21, // 78: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	22, // 79: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	1,  // 80: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	24, // 81: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	24, // 82: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	27, // 83: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	68, // [68:84] is the sub-list for method output_type
+	52, // [52:68] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -2842,13 +3056,14 @@ func file_cutwater_coordinator_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   41,
+			NumEnums:      1,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_cutwater_coordinator_proto_goTypes,
 		DependencyIndexes: file_cutwater_coordinator_proto_depIdxs,
+		EnumInfos:         file_cutwater_coordinator_proto_enumTypes,
 		MessageInfos:      file_cutwater_coordinator_proto_msgTypes,
 	}.Build()
 	File_cutwater_coordinator_proto = out.File

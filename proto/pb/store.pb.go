@@ -1064,7 +1064,9 @@ type Failure struct {
 	// For WRONG_STORE: what the store knows about the request's rows.
 	Locations []*ShardLocation `protobuf:"bytes,3,rep,name=locations,proto3" json:"locations,omitempty"`
 	// For CONFLICT: the rows that could not be locked, up to a limit.
-	Conflicts     []*Cell `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Conflicts []*Cell `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// For OVERLOADED: the cause is a lack of disk space.
+	IsDiskFull    bool `protobuf:"varint,30,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1127,13 @@ func (x *Failure) GetConflicts() []*Cell {
 		return x.Conflicts
 	}
 	return nil
+}
+
+func (x *Failure) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 type ShardLocation struct {
@@ -1563,9 +1572,11 @@ type PrewriteRequest struct {
 	StartTimestamp uint64                 `protobuf:"varint,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	PrimaryRow     []byte                 `protobuf:"bytes,2,opt,name=primary_row,json=primaryRow,proto3" json:"primary_row,omitempty"`
 	// An encoded mvcc.Batch: either the primary row alone, or secondary rows.
-	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The transaction finishes accepted work or frees space.
+	UsesDiskReserve bool `protobuf:"varint,14,opt,name=uses_disk_reserve,json=usesDiskReserve,proto3" json:"uses_disk_reserve,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1617,6 +1628,13 @@ func (x *PrewriteRequest) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *PrewriteRequest) GetUsesDiskReserve() bool {
+	if x != nil {
+		return x.UsesDiskReserve
+	}
+	return false
 }
 
 // DecideRequest acts on the primary row of a transaction, which is start.
@@ -3503,12 +3521,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\x120\n" +
 	"\x06backup\x18F \x01(\v2\x18.cutwater.BackupResponseR\x06backup\x129\n" +
 	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x12<\n" +
-	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\"\xaf\x02\n" +
+	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\"\xd1\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +
 	"\tlocations\x18\x03 \x03(\v2\x17.cutwater.ShardLocationR\tlocations\x12,\n" +
-	"\tconflicts\x18\x04 \x03(\v2\x0e.cutwater.CellR\tconflicts\"y\n" +
+	"\tconflicts\x18\x04 \x03(\v2\x0e.cutwater.CellR\tconflicts\x12 \n" +
+	"\fis_disk_full\x18\x1e \x01(\bR\n" +
+	"isDiskFull\"y\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0f\n" +
 	"\vWRONG_STORE\x10\x01\x12\v\n" +
@@ -3557,12 +3577,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
-	"split_rows\x18\x10 \x03(\fR\tsplitRows\"o\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\x9b\x01\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\"\xee\x01\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12*\n" +
+	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\"\xee\x01\n" +
 	"\rDecideRequest\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.cutwater.DecideRequest.ActionR\x06action\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12)\n" +

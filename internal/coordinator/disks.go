@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// weighDisks adds the disk space of the last heartbeats to stores, and publishes the
+// limiting disk.
+func (b *balancer) weighDisks(stores []placement.Store, shards []placement.Shard) {
+	disks := map[uint64]*pb.DiskStatus{}
+	b.mutex.Lock()
+	for _, store := range stores {
+		if store.State == placement.StoreLive || store.State == placement.StoreDraining {
+			disks[store.ID] = b.heartbeats[store.ID].disk
+		}
+	}
+	b.mutex.Unlock()
+	limiting := findLimitingDisk(disks, shards)
+	if previous := b.limitingDisk.Swap(limiting); limiting == nil && previous != nil {
+		b.Logger.Info("disks have space again; writes are accepted")
+	} else if limiting.GetLevel() != previous.GetLevel() {
+		b.Logger.Warn("disks are full; new writes are refused", "store", limiting.StoreName, "disk", limiting.Level, "available_bytes", limiting.AvailableBytes)
+	}
+	for index := range stores {
+		if store, disk := &stores[index], disks[stores[index].ID]; disk != nil {
+			store.SpareBytes = new(disk.SpareBytes)
+			// A store that the cluster does not wait for may soon be unable to append.
+			store.IsSlow = store.IsSlow || disk.Level > max(limiting.GetLevel(), pb.DiskStatus_LOW)
+		}
+	}
+}
+
+// findLimitingDisk returns the fullest of disks that a shard needs for its quorum, or nil if
+// that is not full. So a minority of full disks, like one of failed stores, refuses no write.
+func findLimitingDisk(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) (limiting *pb.DiskStatus) {
+	var voterDisks []*pb.DiskStatus
+	for _, shard := range shards {
+		voterDisks = voterDisks[:0]
+		voterCount := 0
+		for _, replica := range shard.Replicas {
+			if replica.Learner {
+				continue
+			}
+			if voterCount++; disks[replica.Store] != nil {
+				voterDisks = append(voterDisks, disks[replica.Store])
+			}
+		}
+		slices.SortFunc(voterDisks, func(first, second *pb.DiskStatus) int { return cmp.Compare(first.Level, second.Level) })
+		for _, disk := range voterDisks[:min(voterCount/2+1, len(voterDisks))] {
+			if disk.Level > max(limiting.GetLevel(), pb.DiskStatus_LOW) {
+				limiting = disk
+			}
+		}
+	}
+	return limiting
+}

@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestLimitingDiskIsTheFullestOfAQuorum(t *testing.T) {
+	const ok, low, full, exhausted = pb.DiskStatus_OK, pb.DiskStatus_LOW, pb.DiskStatus_FULL, pb.DiskStatus_EXHAUSTED
+	shards := []placement.Shard{{Replicas: []placement.Replica{{Store: 1}, {Store: 2}, {Store: 3}, {Store: 4, Learner: true}}}}
+	for name, test := range map[string]struct {
+		levels   []pb.DiskStatus_Level
+		expected pb.DiskStatus_Level
+	}{
+		"all are low":                   {[]pb.DiskStatus_Level{low, low, low}, ok},
+		"a minority is exhausted":       {[]pb.DiskStatus_Level{exhausted, ok, ok, exhausted}, ok},
+		"a majority is full":            {[]pb.DiskStatus_Level{exhausted, ok, full, ok}, full},
+		"one is exhausted and one down": {[]pb.DiskStatus_Level{exhausted, ok}, exhausted},
+	} {
+		disks := map[uint64]*pb.DiskStatus{}
+		for index, level := range test.levels {
+			disks[uint64(index+1)] = &pb.DiskStatus{Level: level}
+		}
+		require.Equal(t, test.expected, findLimitingDisk(disks, shards).GetLevel(), name)
+	}
+}
+
+func TestPinYieldsOnlyToADiskThatIsLowAndFilling(t *testing.T) {
+	const retained = 100
+	table, now := newPinTable(), time.Time{}
+	older, newer := &pb.PinRequest{PinId: 1, Timestamp: 5, Holder: "export"}, &pb.PinRequest{PinId: 2, Timestamp: 45, Holder: "backup"}
+	require.NoError(t, table.update(older, now))
+	require.NoError(t, table.update(newer, now))
+	for index, step := range []struct {
+		level          pb.DiskStatus_Level
+		availableBytes int64
+		expected       *pb.PinRequest
+	}{
+		{pb.DiskStatus_OK, 9000, older}, {pb.DiskStatus_OK, 2000, older}, {pb.DiskStatus_LOW, 1100, older}, {pb.DiskStatus_LOW, 1050, older},
+		{pb.DiskStatus_LOW, 1000, newer}, {pb.DiskStatus_LOW, 1000, newer},
+	} {
+		table.recordDisk(1, &pb.DiskStatus{Level: step.level, AvailableBytes: step.availableBytes, ReserveBytes: 100 * pinCostDivisor}, uint64(10*(index+1)))
+		fence, _ := table.raiseFence(retained, now)
+		require.Equal(t, step.expected.Timestamp, fence, "step %d", index)
+		require.Equal(t, step.expected.Holder, table.listHolding()[0].Holder, "step %d", index)
+	}
+	require.ErrorContains(t, table.update(older, now), "below the garbage collection fence")
+}

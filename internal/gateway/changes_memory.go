@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+// feedBatchBytes is what the scans and encoders of one batch buffer.
+const feedBatchBytes = 16 << 20
+
+var errBatchIsLarge = errors.New("batch exceeds the buffer of a feed without a reservation")
+
+// feedMemory lends memory for large reads to change feeds, one batch at a time. So an idle
+// feed holds none, and all feeds together leave half of it to other requests.
+type feedMemory struct {
+	readMemory *semaphore.Weighted
+	// streamSlots are held for as long as a consumer takes to receive a batch. bufferSlots
+	// are held only while the cluster is read, so that no consumer delays a small batch.
+	streamSlots, bufferSlots *semaphore.Weighted
+}
+
+func newFeedMemory(readMemory *semaphore.Weighted, readMemoryBytes int64) *feedMemory {
+	slotCount := readMemoryBytes / 2 / feedBatchBytes
+	return &feedMemory{readMemory, semaphore.NewWeighted(max(slotCount-slotCount/4, 1)), semaphore.NewWeighted(max(slotCount/4, 1))}
+}
+
+// sendBatch writes one batch to output. It may call writeBatch twice, and discard the first result.
+func (m *feedMemory) sendBatch(ctx context.Context, output io.Writer, writeBatch func(io.Writer) error) error {
+	if !m.tryReserve() {
+		if err := m.sendSmallBatch(ctx, output, writeBatch); !errors.Is(err, errBatchIsLarge) {
+			return err
+		}
+		// A waiter on readMemory would make it refuse every other request.
+		for !m.tryReserve() {
+			if err := rpc.Sleep(ctx, api.MinChangeInterval); err != nil {
+				return err
+			}
+		}
+	}
+	defer m.streamSlots.Release(1)
+	defer m.readMemory.Release(feedBatchBytes)
+	return writeBatch(output)
+}
+
+func (m *feedMemory) tryReserve() bool {
+	if !m.streamSlots.TryAcquire(1) {
+		return false
+	}
+	if !m.readMemory.TryAcquire(feedBatchBytes) {
+		m.streamSlots.Release(1)
+		return false
+	}
+	return true
+}
+
+// sendSmallBatch fails with errBatchIsLarge, having sent nothing, if the batch needs a reservation.
+func (m *feedMemory) sendSmallBatch(ctx context.Context, output io.Writer, writeBatch func(io.Writer) error) error {
+	if err := m.bufferSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	var buffer smallBatchBuffer
+	err := writeBatch(&buffer)
+	m.bufferSlots.Release(1)
+	if err == nil && len(buffer) > 0 {
+		_, err = output.Write(buffer)
+	}
+	return err
+}
+
+type smallBatchBuffer []byte
+
+func (b *smallBatchBuffer) Write(content []byte) (int, error) {
+	if len(*b)+len(content) > minReservationBytes {
+		return 0, errBatchIsLarge
+	}
+	*b = append(*b, content...)
+	return len(content), nil
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"cmp"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// On a small disk, the defaults of the log retention and the split size shrink to shares of
+// the reserve, so that a collection fits in it beside a log that lags.
+const (
+	defaultSplitBytes                      = 2 << 30
+	logReserveDivisor, splitReserveDivisor = 4, 2
+)
+
+// fitToDisk sets the defaults that depend on the disk.
+func (s *store) fitToDisk() {
+	reserveBytes := s.Disk.GetReserveBytes()
+	s.config.SplitBytes = cmp.Or(s.config.SplitBytes, min(defaultSplitBytes, reserveBytes/splitReserveDivisor))
+	// A log shorter than half the memory forces flushes of memtables that are not full.
+	s.LogRetentionBytes = cmp.Or(s.LogRetentionBytes, min(s.config.MemoryBytes/2, reserveBytes/logReserveDivisor))
+}
+
+// getDiskLevel counts pendingBytes as written, except against the writes that use the reserve.
+func (s *store) getDiskLevel(pendingBytes int64) pb.DiskStatus_Level {
+	switch {
+	case s.Disk.GetSpareBytes(diskspace.AcceptedWork) < 0:
+		return pb.DiskStatus_EXHAUSTED
+	case s.Disk.GetSpareBytes(diskspace.NewWork) < pendingBytes:
+		return pb.DiskStatus_FULL
+	case s.Disk.GetSpareBytes(diskspace.Growth) < pendingBytes:
+		return pb.DiskStatus_LOW
+	default:
+		return pb.DiskStatus_OK
+	}
+}
+
+func (s *store) getDiskStatus() *pb.DiskStatus {
+	var memtableBytes int64
+	// The first heartbeat precedes the opening of the engine.
+	if s.directory != nil {
+		memtableBytes = s.directory.GetMemtableBytes()
+	}
+	return &pb.DiskStatus{
+		Level: s.getDiskLevel(memtableBytes), StoreName: s.Name, AvailableBytes: s.Disk.GetAvailableBytes(), ReserveBytes: s.Disk.GetReserveBytes(),
+		SpareBytes: s.Disk.GetSpareBytes(diskspace.Growth) - memtableBytes,
+	}
+}
+
+// checkDisks fails if the cluster's limiting disk has reached refusedLevel, or this store's is
+// exhausted. The store's own disk is no better guide, since a write expands to rows on all stores.
+func (s *store) checkDisks(refusedLevel pb.DiskStatus_Level) error {
+	disk := s.limitingDisk.Load()
+	if s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED {
+		disk = s.getDiskStatus()
+	} else if disk.GetLevel() < refusedLevel {
+		return nil
+	}
+	failure := pb.NewFailure(pb.Failure_OVERLOADED, "store %q has %s of disk space available and keeps %s in reserve; add space or stores, or delete data",
+		disk.StoreName, humanize.IBytes(uint64(disk.AvailableBytes)), humanize.IBytes(uint64(disk.ReserveBytes)))
+	failure.IsDiskFull = true
+	return failure
+}
