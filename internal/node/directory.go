@@ -19,7 +19,10 @@ import (
 
 // FormatVersion is the version of everything in a data directory. docs/format.md says
 // how to change it.
-const FormatVersion = 3
+const FormatVersion = 4
+
+// minFormatVersion is the oldest version that this release reads.
+const minFormatVersion = 3
 
 const (
 	identityFileName = "IDENTITY"
@@ -50,6 +53,11 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 		_, _ = rand.Read(random[:])
 		n.identity = &pb.NodeIdentity{FormatVersion: FormatVersion, Role: role, NodeId: binary.BigEndian.Uint64(random[:]) | 1}
 		err = errors.Join(n.writeIdentity(), n.SyncDirectory(n.FS.PathDir(n.DataDirectory)))
+	} else if err == nil && n.identity.FormatVersion < FormatVersion {
+		// Each version includes the older ones, so this atomic write is the whole migration. It
+		// precedes all other writes, which an older release might misread.
+		n.identity.FormatVersion = FormatVersion
+		err = n.writeIdentity()
 	}
 	if err != nil {
 		return nil, errors.Join(err, directoryLock.Close())
@@ -89,8 +97,8 @@ func decodeIdentity(dataDirectory string, data []byte) (*pb.NodeIdentity, error)
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, identity); err != nil {
 		return nil, fmt.Errorf("read %s in %s: %w", identityFileName, dataDirectory, err)
 	}
-	if identity.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("data directory %s has format version %d; this release reads version %d", dataDirectory, identity.FormatVersion, FormatVersion)
+	if identity.FormatVersion < minFormatVersion || identity.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("data directory %s has format version %d; this release reads versions %d to %d", dataDirectory, identity.FormatVersion, minFormatVersion, FormatVersion)
 	}
 	return identity, nil
 }

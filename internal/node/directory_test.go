@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -75,4 +76,15 @@ func TestDirectoryStaysBoundToItsFirstCluster(t *testing.T) {
 	require.NoError(t, joinCluster(1))
 	require.ErrorContains(t, joinCluster(2), "belongs to cluster 1")
 	require.NoError(t, joinCluster(1))
+}
+
+func TestOlderDirectoryGetsCurrentVersionBeforeRoleRuns(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "IDENTITY"), []byte(`{"formatVersion": 3, "role": "store", "nodeId": "7", "clusterId": "9"}`), 0o600))
+	require.NoError(t, runNode(t, directory, "store", func(n *node.Node) error {
+		identity, err := n.ReadFile("IDENTITY")
+		require.JSONEq(t, fmt.Sprintf(`{"formatVersion": %d, "role": "store", "nodeId": "7", "clusterId": "9"}`, node.FormatVersion), string(identity))
+		return err
+	}))
 }

@@ -713,7 +713,8 @@ func (x *Checkpoint) GetNotificationKeys() [][]byte {
 	return nil
 }
 
-// RunList names the runs that hold a replica's versions as of its checkpoint.
+// RunList names the runs that hold a replica's versions as of its checkpoint, in the
+// order of their partitions.
 type RunList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
@@ -762,15 +763,18 @@ func (x *RunList) GetRuns() []*Run {
 type Run struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FileNumber uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
-	Lower      []byte                 `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
-	Upper      []byte                 `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
-	KeyCount   int64                  `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	ByteCount  int64                  `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// An empty bound is that of the previous run in the list.
+	Lower     []byte `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper     []byte `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
+	KeyCount  int64  `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	ByteCount int64  `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// The part that garbage collection has not examined.
 	UncollectedKeyCount  int64 `protobuf:"varint,6,opt,name=uncollected_key_count,json=uncollectedKeyCount,proto3" json:"uncollected_key_count,omitempty"`
 	UncollectedByteCount int64 `protobuf:"varint,7,opt,name=uncollected_byte_count,json=uncollectedByteCount,proto3" json:"uncollected_byte_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If not empty, the run is the first of a partition, which starts at this key.
+	PartitionLower []byte `protobuf:"bytes,8,opt,name=partition_lower,json=partitionLower,proto3" json:"partition_lower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -850,6 +854,13 @@ func (x *Run) GetUncollectedByteCount() int64 {
 		return x.UncollectedByteCount
 	}
 	return 0
+}
+
+func (x *Run) GetPartitionLower() []byte {
+	if x != nil {
+		return x.PartitionLower
+	}
+	return nil
 }
 
 // Tombstone bars destroyed replicas of a shard from returning to a store.
@@ -2355,7 +2366,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05locks\x18\x02 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x12+\n" +
 	"\x11notification_keys\x18\x03 \x03(\fR\x10notificationKeys\",\n" +
 	"\aRunList\x12!\n" +
-	"\x04runs\x18\x01 \x03(\v2\r.cutwater.RunR\x04runs\"\xf8\x01\n" +
+	"\x04runs\x18\x01 \x03(\v2\r.cutwater.RunR\x04runs\"\xa1\x02\n" +
 	"\x03Run\x12\x1f\n" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
 	"fileNumber\x12\x14\n" +
@@ -2365,7 +2376,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x03R\tbyteCount\x122\n" +
 	"\x15uncollected_key_count\x18\x06 \x01(\x03R\x13uncollectedKeyCount\x124\n" +
-	"\x16uncollected_byte_count\x18\a \x01(\x03R\x14uncollectedByteCount\"Z\n" +
+	"\x16uncollected_byte_count\x18\a \x01(\x03R\x14uncollectedByteCount\x12'\n" +
+	"\x0fpartition_lower\x18\b \x01(\fR\x0epartitionLower\"Z\n" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12.\n" +

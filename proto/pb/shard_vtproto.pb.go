@@ -271,6 +271,11 @@ func (m *Run) CloneVT() *Run {
 		copy(tmpBytes, rhs)
 		r.Upper = tmpBytes
 	}
+	if rhs := m.PartitionLower; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PartitionLower = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1224,6 +1229,9 @@ func (this *Run) EqualVT(that *Run) bool {
 		return false
 	}
 	if this.UncollectedByteCount != that.UncollectedByteCount {
+		return false
+	}
+	if string(this.PartitionLower) != string(that.PartitionLower) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2753,6 +2761,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PartitionLower) > 0 {
+		i -= len(m.PartitionLower)
+		copy(dAtA[i:], m.PartitionLower)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PartitionLower)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.UncollectedByteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncollectedByteCount))
@@ -4419,6 +4434,10 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.UncollectedByteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncollectedByteCount))
+	}
+	l = len(m.PartitionLower)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6782,6 +6801,40 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionLower", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartitionLower = append(m.PartitionLower[:0], dAtA[iNdEx:postIndex]...)
+			if m.PartitionLower == nil {
+				m.PartitionLower = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11751,6 +11804,37 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionLower", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartitionLower = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

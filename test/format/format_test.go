@@ -26,6 +26,9 @@ import (
 // dataDirectory is where a node of package clustertest keeps its data.
 const dataDirectory = "/data"
 
+// releasedClusterPath is the fixture of the newest version that has been released.
+const releasedClusterPath = "testdata/cluster-3.zip"
+
 var (
 	currentClusterPath = fmt.Sprintf("testdata/cluster-%d.zip", node.FormatVersion)
 	currentBackupPath  = fmt.Sprintf("testdata/backup-%d", backup.FormatVersion)
@@ -55,7 +58,7 @@ func extractArchive(t *testing.T, path string) (directory string) {
 
 func TestEveryStoredClusterOpens(t *testing.T) {
 	t.Parallel()
-	forEachFixture(t, "testdata/cluster-*.zip", currentClusterPath, func(t *testing.T, path string) {
+	forEachFixture(t, "testdata/cluster-*.zip", releasedClusterPath, func(t *testing.T, path string) {
 		directory := extractArchive(t, path)
 		s := startSystem(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: storeCount, GetDisk: func(nodeName string) *vfs.MemFS {
 			disk := vfs.NewCrashableMem()
@@ -106,7 +109,7 @@ func requireRefusal(t *testing.T, expectedError string, arguments ...string) {
 
 func TestNewerDataDirectoryIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
-	directory := extractArchive(t, currentClusterPath)
+	directory := extractArchive(t, releasedClusterPath)
 	for _, nodeName := range []string{"coordinator-2", "store-2"} {
 		path := filepath.Join(directory, nodeName, "IDENTITY")
 		identity, err := os.ReadFile(path)
