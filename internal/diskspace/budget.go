@@ -28,7 +28,7 @@ const (
 	Growth Purpose = iota
 	// NewWork is a client's write.
 	NewWork
-	// Snapshot is an incoming copy of a shard.
+	// Snapshot is an incoming copy of a shard, or what a compaction writes beyond what it frees.
 	Snapshot
 	// AcceptedWork is an observer's write, or a deletion.
 	AcceptedWork

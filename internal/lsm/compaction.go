@@ -92,6 +92,21 @@ func (c *Compaction) Write(ctx context.Context, lower, upper []byte) (droppedCou
 	return inputs.Total.KeyCount - c.output.summarize().Total.KeyCount, err
 }
 
+// MeasureFiles returns the size of the new run's file, and that of the files which Install
+// would free, given the runs of all other trees.
+func (c *Compaction) MeasureFiles(otherRuns Runs) (writtenBytes, freedBytes int64) {
+	isKept := map[*file]bool{}
+	for _, run := range otherRuns {
+		isKept[run.file] = true
+	}
+	for _, run := range c.inputs.Runs {
+		if !isKept[run.file] {
+			freedBytes, isKept[run.file] = freedBytes+run.file.diskBytes, true
+		}
+	}
+	return c.output.countDiskBytes(), freedBytes
+}
+
 // Install replaces the inputs, which the tree must still have, by the new run. Like
 // Tree.Flush, it needs one caller at a time.
 func (c *Compaction) Install(commit Commit) error {

@@ -104,6 +104,18 @@ func (c *catalog) getRuns(shardID uint64) lsm.Runs {
 	return c.runs[shardID]
 }
 
+// listOtherRuns returns the runs of all replicas but one. The catalog holds their references.
+func (c *catalog) listOtherRuns(shardID uint64) (others lsm.Runs) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for otherID, runs := range c.runs {
+		if otherID != shardID {
+			others = append(others, runs...)
+		}
+	}
+	return others
+}
+
 // commit makes an edit durable, and then releases the runs that it replaces.
 func (c *catalog) commit(edit *catalogEdit) error {
 	c.mutex.Lock()

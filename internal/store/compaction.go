@@ -186,6 +186,9 @@ func (r *replica) compact(plan func(safePoint uint64) *lsm.Compaction) (droppedC
 	if droppedCount, err = compaction.Write(ctx, lower, upper); err != nil {
 		return 0, err
 	}
+	if err := r.checkCompactionGrowth(compaction); err != nil {
+		return 0, err
+	}
 	r.catalogMutex.Lock()
 	defer r.catalogMutex.Unlock()
 	if ctx.Err() != nil {

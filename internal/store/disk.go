@@ -6,6 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -63,4 +64,17 @@ func (s *store) checkDisks(refusedLevel pb.DiskStatus_Level) error {
 		disk.StoreName, humanize.IBytes(uint64(disk.AvailableBytes)), humanize.IBytes(uint64(disk.ReserveBytes)))
 	failure.IsDiskFull = true
 	return failure
+}
+
+// checkCompactionGrowth refuses a written compaction that would keep the space of accepted
+// work. One frees less than it writes if, after a split, another shard has the same files.
+func (r *replica) checkCompactionGrowth(compaction *lsm.Compaction) error {
+	disk := r.store.Disk
+	if disk.GetSpareBytes(diskspace.Snapshot) >= 0 {
+		return nil
+	}
+	if writtenBytes, freedBytes := compaction.MeasureFiles(r.store.catalog.listOtherRuns(r.id.Group)); writtenBytes > freedBytes {
+		return disk.CheckSpace(diskspace.Snapshot, -freedBytes)
+	}
+	return nil
 }

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+)
+
+// setAvailableBytes takes values under 384 MiB, for which the reserve is 128 MiB.
+func (f *fixture) setAvailableBytes(byteCount int64) {
+	f.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(byteCount), TotalBytes: 1 << 40})
+	f.waitUntil("the budget has the free space", func() bool { return f.Disk.GetSpareBytes(diskspace.NewWork) == byteCount-128<<20 })
+}
+
+func TestCompactionWithoutSpaceIsDiscardedAndDoesNotStopTheStore(t *testing.T) {
+	f := startFixture(t)
+	f.setCells("old", "a")
+	f.setCells("new", "a")
+	f.advanceSafePoint("a")
+	f.setAvailableBytes(20 << 20)
+	require.ErrorIs(t, f.checkEngineError(f.getReplica("a").collectGarbage()), diskspace.ErrNoSpace)
+	require.NoError(t, f.ctx.Err())
+	f.waitForFileCount(1)
+
+	f.setAvailableBytes(30 << 20)
+	require.NoError(t, f.getReplica("a").collectGarbage())
+	require.Equal(t, []string{"a=new"}, f.listVersions("a"))
+}
+
+func TestCompactionOfSharedFilesLeavesSpaceForAcceptedWork(t *testing.T) {
+	f := startFixture(t)
+	f.setCells("x", "a", "n")
+	f.splitShard("m", 2)
+	f.advanceSafePoint("a")
+	f.setAvailableBytes(60 << 20)
+	require.ErrorIs(t, f.getReplica("a").collectGarbage(), diskspace.ErrNoSpace)
+	f.setAvailableBytes(70 << 20)
+	require.NoError(t, f.getReplica("a").collectGarbage())
+}
+
+// Deleting replicas is how a full store gains space.
+func TestFlushThatWaitsForSpaceDoesNotBlockDestruction(t *testing.T) {
+	f := startFixture(t)
+	f.setCells("x", "a")
+	f.setAvailableBytes(10 << 20)
+	r, result := f.getReplica("a"), make(chan error, 1)
+	go func() { result <- r.writeCheckpoint() }()
+	f.waitUntil("the flush has begun", func() bool { return r.tree.GetStatus().ActiveBytes == 0 })
+	f.destroyReplica(r, r.id.Replica, nil, nil)
+	require.Error(t, f.checkEngineError(<-result))
+	require.NoError(t, f.ctx.Err())
+	require.Nil(t, f.getReplica("a"))
+}
