@@ -94,6 +94,7 @@ type store struct {
 	// activeRoundsLeft is the greatest of the leaders' counts.
 	activeRoundsLeft    atomic.Int32
 	unsentBytes         atomic.Int64
+	lockBudget          lockBudget
 	prewriteBytes       atomic.Int64
 	isCompactionLagging atomic.Bool
 	requestDurations    requestDurations

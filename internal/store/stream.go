@@ -110,6 +110,9 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 	writes, gets := map[*leader][]call{}, map[*leader][]call{}
 	for _, request := range requests {
 		c := call{Request: request, clientStream: s, deadline: deadline}
+		if c.deferLargePrewrite() {
+			continue
+		}
 		if byteCount := int64(len(c.GetPrewrite().GetRows())); byteCount > 0 && s.store.prewriteBytes.Add(byteCount)-byteCount >= s.store.MemoryBudget.Scale(maxPrewriteBytes) {
 			c.respond(nil, errPending)
 			continue

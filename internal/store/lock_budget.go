@@ -1,0 +1,105 @@
+package store
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// maxLockBytes bounds the locks of the shards that a store leads, under the default memory
+	// budget. The store holds as much again for each follower replica, and copies at checkpoints.
+	maxLockBytes = 128 << 20
+	// minBudgetedLockBytes exempts small prewrites, so that they never wait for large ones.
+	minBudgetedLockBytes = 16 << 10
+	// lockBudgetTimeout is how long a transaction counts. One that takes longer waits for an
+	// unavailable shard, or for a transaction that the budget delays, and must not stop the others.
+	lockBudgetTimeout = 5 * time.Second
+)
+
+// lockBudget delays large transactions while others hold too many bytes of locks. It admits
+// those that have begun to lock here, and one older than all of them, so that the oldest
+// transaction of the cluster proceeds on every store. It is safe for concurrent use.
+type lockBudget struct {
+	mutex     sync.Mutex
+	byteCount int64
+	// holders may still have transactions that have finished.
+	holders map[uint64]lockHolder
+}
+
+type lockHolder struct {
+	byteCount     int64
+	admissionTime time.Time
+}
+
+// admit reports whether a transaction may lock byteCount more. listLocking returns the
+// transactions that have locks now.
+func (b *lockBudget) admit(startTimestamp uint64, byteCount, limitBytes int64, now time.Time, listLocking func() map[uint64]bool) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	holder, isHolder := b.holders[startTimestamp]
+	if !isHolder {
+		if b.byteCount >= limitBytes {
+			b.forgetFinished(listLocking(), now)
+		}
+		if b.byteCount >= limitBytes && b.hasOlderHolder(startTimestamp) {
+			return false
+		}
+		holder.admissionTime = now
+	}
+	if b.holders == nil {
+		b.holders = map[uint64]lockHolder{}
+	}
+	holder.byteCount += byteCount
+	b.holders[startTimestamp], b.byteCount = holder, b.byteCount+byteCount
+	return true
+}
+
+// forgetFinished keeps a transaction for at least one round, in which it takes its first lock.
+func (b *lockBudget) forgetFinished(isLocking map[uint64]bool, now time.Time) {
+	maps.DeleteFunc(b.holders, func(startTimestamp uint64, holder lockHolder) bool {
+		age := now.Sub(holder.admissionTime)
+		isFinished := age >= lockBudgetTimeout || (age >= stableInterval && !isLocking[startTimestamp])
+		if isFinished {
+			b.byteCount -= holder.byteCount
+		}
+		return isFinished
+	})
+}
+
+func (b *lockBudget) hasOlderHolder(startTimestamp uint64) bool {
+	for other := range b.holders {
+		if other < startTimestamp {
+			return true
+		}
+	}
+	return false
+}
+
+// deferLargePrewrite reports whether the call is a prewrite that the lock budget delays. It
+// then drops the request, and tells the client after discardDelay to repeat it.
+func (c call) deferLargePrewrite() bool {
+	s, request := c.store, c.GetPrewrite()
+	byteCount := int64(len(request.GetRows()))
+	if byteCount < minBudgetedLockBytes || s.lockBudget.admit(request.StartTimestamp, byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
+		return false
+	}
+	deferred := c
+	deferred.Request = &pb.Request{Id: c.Id}
+	time.AfterFunc(discardDelay, func() { deferred.respond(nil, errPending) })
+	return true
+}
+
+func (s *store) listLockingTransactions() map[uint64]bool {
+	isLocking := map[uint64]bool{}
+	for _, l := range s.listLeaders() {
+		l.mutex.Lock()
+		for lock := range l.concurrency.ListLocks() {
+			isLocking[lock.StartTimestamp] = true
+		}
+		l.mutex.Unlock()
+	}
+	return isLocking
+}
