@@ -14,6 +14,8 @@ PACKAGES ?= ./...
 # The example is a module of its own, which ./... does not match.
 EXAMPLE := $(if $(filter ./...,$(PACKAGES)),examples/referringdomains)
 FUZZ_COUNT ?= 200000
+SEED ?= 1
+SEEDS ?= 300
 
 # Each tool is installed under bin/tools/NAME@VERSION, so a new version is a new target.
 BUF := github.com/bufbuild/buf/cmd/buf@v1.75.0
@@ -36,7 +38,7 @@ CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-install test test-race fuzz check-links check-parquet check-crawlers check-console check-model format-fixtures lint format check-format vet generate check-generated tools clean help
+.PHONY: build dist profile check-deploy check-proxies check-install test test-race fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -94,6 +96,9 @@ fuzz: ## Run each fuzz target on FUZZ_COUNT inputs.
 
 check-model: ## Check the protocol models, which needs Spin and gcc.
 	test/model/run.sh
+
+check-simulation: ## Simulate a cluster under faults, for SEEDS seeds from SEED on.
+	$(GO) test -count=1 -timeout 0 -v ./test/simulation -seed $(SEED) -seeds $(SEEDS) $(TEST_FLAGS)
 
 format-fixtures: ## Write the missing fixtures of the current stored formats into test/format/testdata.
 	$(GO) test -count=1 -run TestWriteFixtures ./test/format -write-fixtures

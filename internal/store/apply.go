@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
@@ -33,7 +34,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	r.tree.ExpectReads(r.leader.Load() != nil)
-	a := &applier{replica: r}
+	a, previous := &applier{replica: r}, r.state.Load()
 	a.begin()
 	for index := range entries {
 		entry := &entries[index]
@@ -50,6 +51,9 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 		}
 	}
 	a.publish()
+	if invariants.Enabled {
+		checkTransition(previous, a.state, a.writer.Locks)
+	}
 	return nil
 }
 

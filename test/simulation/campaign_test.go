@@ -27,7 +27,7 @@ import (
 
 var (
 	firstSeed       = flag.Uint64("seed", 1, "first seed")
-	seedCount       = flag.Uint64("seeds", 6, "number of consecutive seeds")
+	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of consecutive seeds")
 	parallelism     = flag.Int("jobs", runtime.GOMAXPROCS(0), "number of seeds that run at once")
 	outputDirectory = flag.String("output-dir", os.TempDir(), "`directory` in which each seed creates its own")
 	keepsFiles      = flag.Bool("keep", false, "keep the files of seeds that pass")
@@ -37,6 +37,7 @@ var (
 func init() { flag.TextVar(&logLevel, "log-level", slog.LevelInfo, "least `level` in cluster.log") }
 
 const (
+	defaultSeedCount = 6
 	// processTimeout, in real time, ends a seed in which a goroutine never blocks.
 	processTimeout = 3 * time.Minute
 	// maxFailureCount ends a campaign, whose failed seeds would otherwise fill the disk.
@@ -97,6 +98,11 @@ func TestSimulation(t *testing.T) {
 	require.Empty(t, failedSeeds, "seeds that failed, beside %d that passed", totals[passedSeedCountName])
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Fprintf(t.Output(), "%-44s %d\n", name, totals[name])
+	}
+	if *seedCount >= defaultSeedCount {
+		for _, check := range campaignChecks {
+			require.Positive(t, totals["check "+check], "check %q was never evaluated", check)
+		}
 	}
 
 	replayed, err := runSeedProcess(t.Context(), binaryPath, *firstSeed, false)

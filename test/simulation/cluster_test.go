@@ -128,9 +128,12 @@ func (s *simulation) runWorkload(ctx context.Context, p *process, host *memnet.H
 		return err
 	}
 	defer opened.Close()
-	p.storage = &workload.Storage{Client: opened, Recorder: s.operator.Recorder, IntervalFactor: clientIntervalFactor}
+	p.storage = &workload.Storage{Client: opened, Recorder: s.operator.Recorder, IntervalFactor: loadIntervalFactor}
 	if p.role == roleClient {
-		p.storage.Run(ctx, rand.Uint64())
+		loadContext, cancel := context.WithCancel(s.loadContext)
+		context.AfterFunc(ctx, cancel)
+		p.storage.Run(loadContext, rand.Uint64())
+		<-ctx.Done()
 		return nil
 	}
 	return s.runWorker(ctx, observer.Options{Name: p.name, Logger: s.logger.With("node", p.name)}, p.storage)

@@ -13,10 +13,10 @@ const (
 	replicaCount     = 3
 	workerCount      = 2
 	clientCount      = 2
-	// clientIntervalFactor lightens the load. More seeds find more than more transactions in each.
-	clientIntervalFactor = 3
+	// loadIntervalFactor lightens the load. More seeds find more than more transactions in each.
+	loadIntervalFactor = 3
 
-	faultPhaseDuration = 15 * time.Second
+	faultPhaseDuration = 10 * time.Second
 	mergeDelay         = 3 * time.Second
 	retention          = 3 * time.Second
 	deadStoreTimeout   = 4 * time.Second
@@ -40,8 +40,8 @@ func drawConfig(random *rand.Rand) config {
 		SplitBytes:          operator.Choose[int64](random, 256<<10, 1<<20),
 		LogRetentionBytes:   operator.Choose[int64](random, 16<<10, 128<<10, 4<<20),
 		MemoryBytes:         operator.Choose[int64](random, 1<<20, 32<<20),
-		NetworkLatency:      operator.Choose(random, 100*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond),
-		SyncLatency:         operator.Choose(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+		NetworkLatency:      operator.Choose(random, 250*time.Microsecond, time.Millisecond, 4*time.Millisecond, 4*time.Millisecond),
+		SyncLatency:         operator.Choose(random, 250*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		UsesRelays:          random.IntN(3) == 0,
 		FollowsFeed:         random.IntN(4) == 0,
 	}
@@ -51,4 +51,8 @@ func drawConfig(random *rand.Rand) config {
 // inside the bubble, it is a function of the seed and of the execution so far.
 func drawDuration(low, high time.Duration) time.Duration { return low + rand.N(high-low+1) }
 
-func drawLatency(minimum time.Duration) time.Duration { return drawDuration(minimum, 3*minimum) }
+// drawLatency returns one to three times unit, such that it ends on a multiple of unit.
+// Events then coincide, and so race with each other and share batches, as on a busy machine.
+func drawLatency(unit time.Duration) time.Duration {
+	return time.Until(time.Now().Add((2 + rand.N[time.Duration](2)) * unit).Truncate(unit))
+}

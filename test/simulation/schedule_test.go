@@ -16,6 +16,7 @@ import (
 const (
 	configStream = iota
 	scheduleStream
+	sustainedStream
 )
 
 // faultType is a row of a table of faults.
@@ -65,7 +66,7 @@ func (s *simulation) injectFaults() {
 
 	// An episode is up to three faults that begin close together.
 	types := drawSubset(random, clusterFaults, 2+random.IntN(5))
-	for start := drawSeconds(random, 0.2, 2); start < faultPhaseDuration; start += drawSeconds(random, 1, 5) {
+	for start := drawSeconds(random, 0.2, 1); start < faultPhaseDuration; start += drawSeconds(random, 1, 4) {
 		for range 1 + random.IntN(3) {
 			planFault(start+drawSeconds(random, 0, operator.Choose(random, 0.02, 1.5)), types)
 		}
@@ -73,11 +74,11 @@ func (s *simulation) injectFaults() {
 	for start := drawSeconds(random, 1, 8); start < faultPhaseDuration; start += drawSeconds(random, 2, 8) {
 		planFault(start, commitFaults)
 	}
-	for start := drawSeconds(random, 0.5, 20); start < faultPhaseDuration; start += drawSeconds(random, 4, 12) {
+	for start := drawSeconds(random, 0.2, 14); start < faultPhaseDuration; start += drawSeconds(random, 4, 12) {
 		planFault(start, storeDiskFaults)
 	}
 	// The status does not show when a coordinator has caught up, so at most one loses data.
-	planFault(drawSeconds(random, 0.5, 40), coordinatorDiskFaults)
+	planFault(drawSeconds(random, 0.2, 30), coordinatorDiskFaults)
 	for range 1 + random.IntN(3) {
 		random := splitRandom(random)
 		group.Go(func() {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -64,6 +65,8 @@ type simulation struct {
 	storage  *workload.Storage
 	crawl    *workload.Crawl
 	feed     *workload.FeedConsumer
+	// loadContext ends when the clients are to stop their operations.
+	loadContext context.Context
 	// backfillStarted is closed when the workers are to run the backfilled observers.
 	backfillStarted chan struct{}
 }
@@ -147,7 +150,7 @@ func (s *simulation) connectHarness(t *testing.T) {
 		ReplicaCount: replicaCount, MaxShardCount: s.MaxForcedShardCount, StoreNames: listNames(s.listProcesses(roleStore)), ReadFile: s.readNodeFile,
 	}
 	s.storage = &workload.Storage{Client: s.operator.Client, Recorder: recorder}
-	s.crawl = &workload.Crawl{Gateway: gateway, Recorder: recorder, Directory: s.directory}
+	s.crawl = &workload.Crawl{Gateway: gateway, Recorder: recorder, Directory: s.directory, IntervalFactor: loadIntervalFactor}
 	s.feed = &workload.FeedConsumer{Crawl: s.crawl, Retention: retention}
 }
 
@@ -168,40 +171,44 @@ func (s *simulation) startCluster() {
 	})
 	s.requireProgress("start the gateway", s.crawl.Gateway.CheckReady)
 	s.requireProgress("start the stores", s.operator.CheckStoresRepaired)
-	forEachProcess(s.listProcesses(roleWorker, roleClient), (*process).start)
 }
 
 // runLoad injects the faults, and keeps the load on until the cluster has repaired itself.
+// The load then ends during a sustained fault, which lasts until the cluster has made progress.
 func (s *simulation) runLoad() {
-	loadContext, stopLoad := context.WithCancel(context.Background())
+	var stopLoad context.CancelFunc
+	s.loadContext, stopLoad = context.WithCancel(context.Background())
+	forEachProcess(s.listProcesses(roleWorker, roleClient), (*process).start)
 	var load sync.WaitGroup
-	load.Go(func() { s.crawl.Run(context.Background(), loadContext, s.seed) })
-	load.Go(func() { s.runBackfill(loadContext) })
+	load.Go(func() { s.crawl.Run(context.Background(), s.loadContext, s.seed) })
+	load.Go(s.runBackfill)
 	if s.FollowsFeed {
-		load.Go(func() { s.feed.Run(loadContext) })
+		load.Go(func() { s.feed.Run(s.loadContext) })
 	}
 	s.injectFaults()
 	s.logger.Info("all faults are healed")
-	healedTimestamp := s.requireRepair()
+	s.requireProgress("repair the stores", s.operator.CheckStoresRepaired)
+
+	defer s.injectSustainedFault()()
 	stopLoad()
-	timer := time.AfterFunc(progressTimeout, func() { s.abort(fmt.Errorf("the last requests to the gateway took over %s", progressTimeout)) })
-	forEachProcess(s.listProcesses(roleClient), (*process).Shutdown)
+	timer := time.AfterFunc(progressTimeout, func() { s.abort(errors.New("no progress in the last requests to the gateway")) })
 	load.Wait()
 	timer.Stop()
-	s.requireProgress("collect garbage", func(ctx context.Context) error { return s.operator.CheckCollected(ctx, uint64(healedTimestamp)) })
+	s.requireAvailability()
 }
 
 // runBackfill registers the backfilled observers during the faults, together with the workers.
-func (s *simulation) runBackfill(loadContext context.Context) {
+func (s *simulation) runBackfill() {
 	time.Sleep(drawDuration(faultPhaseDuration/4, faultPhaseDuration/2))
 	close(s.backfillStarted)
 	_ = operator.RetryUntilSuccess(context.Background(), func(ctx context.Context) error {
 		return observer.Register(ctx, s.storage.Client, s.storage.ListBackfilledObservers()...)
 	})
-	s.storage.CheckQueueUnderLoad(loadContext)
+	s.storage.CheckQueueUnderLoad(s.loadContext)
 }
 
 func (s *simulation) recordFinalState() {
+	forEachProcess(s.listProcesses(roleClient), (*process).Shutdown)
 	if s.FollowsFeed {
 		s.requireProgress("compare the feed's copy with an export", s.feed.RunSession)
 	}
