@@ -33,6 +33,8 @@ type Status struct {
 	IsLeaderNew bool `json:"leader_is_new"`
 	// SafePoint is the oldest timestamp that can still be read.
 	SafePoint Timestamp `json:"safe_point"`
+	// Pins has the oldest pinned snapshots that hold SafePoint back.
+	Pins []PinStatus `json:"pins,omitempty"`
 	// Events sums the Events of the stores.
 	Events map[string]uint64 `json:"events"`
 }
@@ -58,6 +60,8 @@ type StoreStatus struct {
 	LeaderCount  int    `json:"leader_count"`
 	// SlowCause, unless empty, is why the store gives up its leaders.
 	SlowCause string `json:"slow_cause,omitempty"`
+	// Disk is nil until the coordinators' leader has heard from the store.
+	Disk *DiskStatus `json:"disk,omitempty"`
 	// Events counts conflicts, resolved locks, splits and so on since the store started.
 	Events map[string]uint64 `json:"events,omitempty"`
 	// UptimeMilliseconds is the store's age at its last heartbeat, which had Events.
@@ -139,7 +143,7 @@ func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
 func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
 		IsLeaderNew: cluster.IsLeaderNew, SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
-		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster),
+		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
 	}
 	for _, coordinator := range cluster.Coordinators {
 		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, newProcessUsage(coordinator.Usage)})
@@ -151,7 +155,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 	for index, store := range cluster.Stores {
 		record := store.Store
 		status.Stores[index] = StoreStatus{
-			ID: formatNodeID(record.NodeId), Name: record.Name, Address: record.Address, FailureDomain: record.FailureDomain,
+			ID: formatNodeID(record.NodeId), Name: record.Name, Address: record.Address, FailureDomain: record.FailureDomain, Disk: convertDisk(store.Disk),
 			State: store.State, SlowCause: store.SlowCause, Events: store.Events, UptimeMilliseconds: store.UptimeMs, Usage: newProcessUsage(store.Usage),
 		}
 		stores[record.NodeId] = &status.Stores[index]

@@ -122,12 +122,22 @@ groups:
           runbook: docs/runbook.md#cutwaterslowfsync
 
       - alert: CutwaterDiskAlmostFull
-        expr: cutwater_disk_available_bytes / cutwater_disk_size_bytes < 0.15
+        expr: |
+          cutwater_disk_available_bytes / cutwater_disk_size_bytes
+            and (cutwater_disk_available_bytes < 0.15 * cutwater_disk_size_bytes or cutwater_disk_available_bytes < 1.5 * cutwater_disk_reserve_bytes)
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left, and stops when it is full."
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
           runbook: docs/runbook.md#cutwaterdiskalmostfull
+
+      - alert: CutwaterDisksFull
+        expr: max by (job) (cutwater_cluster_disks_full) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: New writes are refused, because the stores' disks are full.
+          runbook: docs/runbook.md#cutwaterdisksfull
 
       - alert: CutwaterGarbageCollectionStalled
         expr: |

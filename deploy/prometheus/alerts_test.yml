@@ -234,21 +234,36 @@ tests:
               summary: Log writes on c take 10m 0s.
               runbook: docs/runbook.md#cutwaterslowfsync
 
-  # a has 10% left, and b 20%.
+  # a has 10% left, b 20%, and c 40% with a reserve of 30%.
   - interval: 1m
     input_series:
       - {series: 'cutwater_disk_available_bytes{job="cutwater", instance="a"}', values: 10x5}
       - {series: 'cutwater_disk_size_bytes{job="cutwater", instance="a"}', values: 100x5}
       - {series: 'cutwater_disk_available_bytes{job="cutwater", instance="b"}', values: 20x5}
       - {series: 'cutwater_disk_size_bytes{job="cutwater", instance="b"}', values: 100x5}
+      - {series: 'cutwater_disk_available_bytes{job="cutwater", instance="c"}', values: 40x5}
+      - {series: 'cutwater_disk_size_bytes{job="cutwater", instance="c"}', values: 100x5}
+      - {series: 'cutwater_disk_reserve_bytes{job="cutwater", instance="c"}', values: 30x5}
+      - {series: 'cutwater_cluster_disks_full{job="cutwater", instance="c"}', values: 1x5}
     alert_rule_test:
       - eval_time: 5m
         alertname: CutwaterDiskAlmostFull
         exp_alerts:
           - exp_labels: {severity: critical, job: cutwater, instance: a}
             exp_annotations:
-              summary: a has 10% of its disk left, and stops when it is full.
+              summary: a has 10% of its disk left.
               runbook: docs/runbook.md#cutwaterdiskalmostfull
+          - exp_labels: {severity: critical, job: cutwater, instance: c}
+            exp_annotations:
+              summary: c has 40% of its disk left.
+              runbook: docs/runbook.md#cutwaterdiskalmostfull
+      - eval_time: 5m
+        alertname: CutwaterDisksFull
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater}
+            exp_annotations:
+              summary: New writes are refused, because the stores' disks are full.
+              runbook: docs/runbook.md#cutwaterdisksfull
 
   # With a retention of 10 minutes, the limit is 80 minutes.
   - interval: 1m

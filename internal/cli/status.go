@@ -72,8 +72,22 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 	if safePoint := status.Cluster.SafePoint; safePoint != 0 {
 		rows.addRow("safe point", formatTimestamp(safePoint))
 	}
+	addDiskRows(rows, status.Cluster)
 	rows.addRow("gateway", fmt.Sprintf("%s committed, %s rejected, %s refused since its start",
 		formatCount(status.Ingest.Committed, "change"), humanize.Comma(status.Ingest.Rejected), formatCount(status.Ingest.RefusedRequests, "request")))
+}
+
+// addDiskRows adds the pins that hold the safe point back, and the stores that lack space.
+func addDiskRows(rows table, cluster *client.Status) {
+	for _, pin := range cluster.Pins {
+		rows.addRow("pinned", fmt.Sprintf("%s by %s", formatTimestamp(pin.Snapshot), pin.Holder))
+	}
+	for _, store := range cluster.Stores {
+		if disk := store.Disk; disk != nil && disk.Level != "ok" {
+			rows.addRow("disk "+disk.Level, fmt.Sprintf("%s has %s available, and a reserve of %s",
+				store.Name, humanize.IBytes(uint64(disk.AvailableBytes)), humanize.IBytes(uint64(disk.ReserveBytes))))
+		}
+	}
 }
 
 func addNodeRows(rows table, cluster *client.Status) {

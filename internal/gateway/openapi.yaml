@@ -1141,6 +1141,14 @@ components:
         replica_count: {$ref: "#/components/schemas/Count"}
         leader_count: {$ref: "#/components/schemas/Count"}
         slow_cause: {type: string, description: Why the store gives up its leaders. Absent unless it is much slower than the others.}
+        disk:
+          type: object
+          description: Absent until the coordinators' leader has heard from the store.
+          required: [level, available_bytes, reserve_bytes]
+          properties:
+            level: {type: string, enum: [ok, low, full, exhausted]}
+            available_bytes: {$ref: "#/components/schemas/Count"}
+            reserve_bytes: {$ref: "#/components/schemas/Count", description: The available space below which the store is full.}
         events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
         uptime_ms: {$ref: "#/components/schemas/Count", description: "The store's age at its last heartbeat, which had `events`."}
         usage: {$ref: "#/components/schemas/ProcessUsage"}
@@ -1323,6 +1331,15 @@ components:
             leader_is_new: {type: boolean, description: The coordinators' leader may not have heard from every store and worker yet.}
             link_faults: {type: array, items: {$ref: "#/components/schemas/LinkFault"}}
             safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}
+            pins:
+              type: array
+              description: The ten oldest pinned snapshots that hold the safe point back. Absent if there are none.
+              items:
+                type: object
+                required: [snapshot, holder]
+                properties:
+                  snapshot: {$ref: "#/components/schemas/Timestamp"}
+                  holder: {type: string}
             events: {$ref: "#/components/schemas/CountByName", description: The sum of the stores' events.}
         index:
           description: Null, with `index_error`, if a shard of the pages does not answer in 2 s.

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"strings"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// DiskStatus describes the disk space of one store.
+type DiskStatus struct {
+	// Level is ok, low, full or exhausted. docs/storage.md has what each refuses.
+	Level          string `json:"level"`
+	AvailableBytes int64  `json:"available_bytes"`
+	ReserveBytes   int64  `json:"reserve_bytes"`
+}
+
+// PinStatus describes a pinned snapshot that is past the retention period.
+type PinStatus struct {
+	Snapshot Timestamp `json:"snapshot"`
+	// Holder names the process, and its request or the purpose given to WithPinPurpose.
+	Holder string `json:"holder"`
+}
+
+func convertDisk(disk *pb.DiskStatus) *DiskStatus {
+	if disk == nil {
+		return nil
+	}
+	return &DiskStatus{strings.ToLower(disk.Level.String()), disk.AvailableBytes, disk.ReserveBytes}
+}
+
+func convertPins(pins []*pb.PinRequest) (converted []PinStatus) {
+	for _, pin := range pins {
+		converted = append(converted, PinStatus{Timestamp(pin.Timestamp), pin.Holder})
+	}
+	return converted
+}
