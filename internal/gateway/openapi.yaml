@@ -1347,6 +1347,17 @@ components:
         observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: Those that programs have registered.}
         observers_error: {type: string, description: Why `observers` could not be read.}
         index_error: {type: string}
+        recovery_waits:
+          type: array
+          description: The restarted nodes that wait for one that does not answer. If the status cannot be read, the error's message has their descriptions.
+          items:
+            type: object
+            required: [waiting_node, missing_node, replica_count, description]
+            properties:
+              waiting_node: {type: string}
+              missing_node: {type: string, description: "A store's name, or the addresses at which a coordinator may be."}
+              replica_count: {$ref: "#/components/schemas/Count"}
+              description: {type: string, description: One line with the command that ends the wait.}
         usage: {$ref: "#/components/schemas/ProcessUsage", description: That of this gateway.}
         ingest:
           type: object
