@@ -26,6 +26,9 @@ type RowsCall struct {
 	// Handle, if set, returns how many of the rows from low on the response has
 	// dealt with. The others are requested again. It may be called concurrently.
 	Handle func(low, high int, response *pb.Response) (rowCount int, err error)
+	// HandleError, if set, is told at once that err has ended the requests for
+	// Rows[low:high], while those for other rows go on. It may be called concurrently.
+	HandleError func(low, high int, err error)
 }
 
 // rowRange is Rows[low:high] of a RowsCall, which route is expected to hold.
@@ -150,6 +153,9 @@ func (r *Router) startRetry(ctx context.Context, group *retryGroup, call RowsCal
 				low, err = call.handleResponse(low, high, response)
 			}
 			if err != nil {
+				if call.HandleError != nil {
+					call.HandleError(low, piece.high, err)
+				}
 				group.recordConflicts(err)
 				return err
 			}

@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{23, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type RestoreState_Phase int32
@@ -132,7 +132,7 @@ func (x RestoreState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreState_Phase.Descriptor instead.
 func (RestoreState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{25, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -1310,6 +1310,7 @@ type LockCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Locks    []*LockRecord          `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
 	Releases []*ReleaseCommand      `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
+	Writes   []*WriteCommand        `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
 	// The notifications that committed runs have processed.
 	ClearedNotificationKeys [][]byte `protobuf:"bytes,8,rep,name=cleared_notification_keys,json=clearedNotificationKeys,proto3" json:"cleared_notification_keys,omitempty"`
 	unknownFields           protoimpl.UnknownFields
@@ -1360,9 +1361,70 @@ func (x *LockCommand) GetReleases() []*ReleaseCommand {
 	return nil
 }
 
+func (x *LockCommand) GetWrites() []*WriteCommand {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 func (x *LockCommand) GetClearedNotificationKeys() [][]byte {
 	if x != nil {
 		return x.ClearedNotificationKeys
+	}
+	return nil
+}
+
+// WriteCommand commits cells that only the leader's memory has locked.
+type WriteCommand struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CommitTimestamp uint64                 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// An encoded mvcc.Batch.
+	Rows          []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteCommand) Reset() {
+	*x = WriteCommand{}
+	mi := &file_cutwater_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteCommand) ProtoMessage() {}
+
+func (x *WriteCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
+func (*WriteCommand) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WriteCommand) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *WriteCommand) GetRows() []byte {
+	if x != nil {
+		return x.Rows
 	}
 	return nil
 }
@@ -1383,7 +1445,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1457,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1470,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -1461,7 +1523,7 @@ type MaintenanceCommand struct {
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1535,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1548,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MaintenanceCommand) GetRollups() []*KeyValue {
@@ -1527,7 +1589,7 @@ type RemoveObserverCommand struct {
 
 func (x *RemoveObserverCommand) Reset() {
 	*x = RemoveObserverCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1601,7 @@ func (x *RemoveObserverCommand) String() string {
 func (*RemoveObserverCommand) ProtoMessage() {}
 
 func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1614,7 @@ func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveObserverCommand.ProtoReflect.Descriptor instead.
 func (*RemoveObserverCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveObserverCommand) GetObserver() string {
@@ -1576,7 +1638,7 @@ type BackfillCommand struct {
 
 func (x *BackfillCommand) Reset() {
 	*x = BackfillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1650,7 @@ func (x *BackfillCommand) String() string {
 func (*BackfillCommand) ProtoMessage() {}
 
 func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1663,7 @@ func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillCommand.ProtoReflect.Descriptor instead.
 func (*BackfillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackfillCommand) GetColumn() *ObservedColumn {
@@ -1641,7 +1703,7 @@ type SpillCommand struct {
 
 func (x *SpillCommand) Reset() {
 	*x = SpillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1715,7 @@ func (x *SpillCommand) String() string {
 func (*SpillCommand) ProtoMessage() {}
 
 func (x *SpillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1728,7 @@ func (x *SpillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillCommand.ProtoReflect.Descriptor instead.
 func (*SpillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SpillCommand) GetObserver() string {
@@ -1721,7 +1783,7 @@ type SpilledRow struct {
 
 func (x *SpilledRow) Reset() {
 	*x = SpilledRow{}
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1795,7 @@ func (x *SpilledRow) String() string {
 func (*SpilledRow) ProtoMessage() {}
 
 func (x *SpilledRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1808,7 @@ func (x *SpilledRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledRow.ProtoReflect.Descriptor instead.
 func (*SpilledRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SpilledRow) GetRow() []byte {
@@ -1794,7 +1856,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1868,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1881,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1846,7 +1908,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1920,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1933,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -1900,7 +1962,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1974,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1987,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -1959,7 +2021,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2033,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2046,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2011,7 +2073,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2085,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2098,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -2065,7 +2127,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2139,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2152,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RestoreState) GetPhase() RestoreState_Phase {
@@ -2144,7 +2206,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2218,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2231,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupChunk) GetCells() []byte {
@@ -2205,7 +2267,7 @@ type BackupNotification struct {
 
 func (x *BackupNotification) Reset() {
 	*x = BackupNotification{}
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2279,7 @@ func (x *BackupNotification) String() string {
 func (*BackupNotification) ProtoMessage() {}
 
 func (x *BackupNotification) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2292,7 @@ func (x *BackupNotification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupNotification.ProtoReflect.Descriptor instead.
 func (*BackupNotification) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupNotification) GetObserver() string {
@@ -2264,7 +2326,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2338,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2351,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ImportCommand) GetBackupId() string {
@@ -2409,11 +2471,15 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
 	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12.\n" +
 	"\x05spill\x18\x1e \x01(\v2\x16.cutwater.SpillCommandH\x00R\x05spillB\b\n" +
-	"\x06effect\"\xab\x01\n" +
+	"\x06effect\"\xdb\x01\n" +
 	"\vLockCommand\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
-	"\breleases\x18\x02 \x03(\v2\x18.cutwater.ReleaseCommandR\breleases\x12:\n" +
-	"\x19cleared_notification_keys\x18\b \x03(\fR\x17clearedNotificationKeys\"\xad\x01\n" +
+	"\breleases\x18\x02 \x03(\v2\x18.cutwater.ReleaseCommandR\breleases\x12.\n" +
+	"\x06writes\x18\t \x03(\v2\x16.cutwater.WriteCommandR\x06writes\x12:\n" +
+	"\x19cleared_notification_keys\x18\b \x03(\fR\x17clearedNotificationKeys\"M\n" +
+	"\fWriteCommand\x12)\n" +
+	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\"\xad\x01\n" +
 	"\x0eReleaseCommand\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x14\n" +
@@ -2510,7 +2576,7 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
 	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
@@ -2528,27 +2594,28 @@ var file_cutwater_shard_proto_goTypes = []any{
 	(*LockRecord)(nil),            // 13: cutwater.LockRecord
 	(*Command)(nil),               // 14: cutwater.Command
 	(*LockCommand)(nil),           // 15: cutwater.LockCommand
-	(*ReleaseCommand)(nil),        // 16: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil),    // 17: cutwater.MaintenanceCommand
-	(*RemoveObserverCommand)(nil), // 18: cutwater.RemoveObserverCommand
-	(*BackfillCommand)(nil),       // 19: cutwater.BackfillCommand
-	(*SpillCommand)(nil),          // 20: cutwater.SpillCommand
-	(*SpilledRow)(nil),            // 21: cutwater.SpilledRow
-	(*KeyValue)(nil),              // 22: cutwater.KeyValue
-	(*SafePointCommand)(nil),      // 23: cutwater.SafePointCommand
-	(*SplitCommand)(nil),          // 24: cutwater.SplitCommand
-	(*MergeCommand)(nil),          // 25: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 26: cutwater.ChecksumCommand
-	(*RestoreState)(nil),          // 27: cutwater.RestoreState
-	(*BackupChunk)(nil),           // 28: cutwater.BackupChunk
-	(*BackupNotification)(nil),    // 29: cutwater.BackupNotification
-	(*ImportCommand)(nil),         // 30: cutwater.ImportCommand
-	nil,                           // 31: cutwater.SpillState.ByObserverEntry
-	(*Membership)(nil),            // 32: cutwater.Membership
+	(*WriteCommand)(nil),          // 16: cutwater.WriteCommand
+	(*ReleaseCommand)(nil),        // 17: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 18: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 19: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 20: cutwater.BackfillCommand
+	(*SpillCommand)(nil),          // 21: cutwater.SpillCommand
+	(*SpilledRow)(nil),            // 22: cutwater.SpilledRow
+	(*KeyValue)(nil),              // 23: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 24: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 25: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 26: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 27: cutwater.ChecksumCommand
+	(*RestoreState)(nil),          // 28: cutwater.RestoreState
+	(*BackupChunk)(nil),           // 29: cutwater.BackupChunk
+	(*BackupNotification)(nil),    // 30: cutwater.BackupNotification
+	(*ImportCommand)(nil),         // 31: cutwater.ImportCommand
+	nil,                           // 32: cutwater.SpillState.ByObserverEntry
+	(*Membership)(nil),            // 33: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	32, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	31, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
+	33, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	32, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
 	6,  // 2: cutwater.Spill.current_pass:type_name -> cutwater.SpillSpan
 	6,  // 3: cutwater.Spill.next_pass:type_name -> cutwater.SpillSpan
 	2,  // 4: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
@@ -2556,42 +2623,43 @@ var file_cutwater_shard_proto_depIdxs = []int32{
 	12, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
 	12, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
 	4,  // 8: cutwater.ShardState.spills:type_name -> cutwater.SpillState
-	27, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
+	28, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
 	7,  // 10: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
 	13, // 11: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
 	10, // 12: cutwater.RunList.runs:type_name -> cutwater.Run
-	32, // 13: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	33, // 13: cutwater.Tombstone.removal:type_name -> cutwater.Membership
 	2,  // 14: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
 	2,  // 15: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
 	15, // 16: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	17, // 17: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	18, // 17: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
 	3,  // 18: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	23, // 19: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	24, // 20: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	25, // 21: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	26, // 22: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	18, // 23: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	19, // 24: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	27, // 25: cutwater.Command.restore:type_name -> cutwater.RestoreState
-	30, // 26: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	20, // 27: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	24, // 19: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	25, // 20: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	26, // 21: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	27, // 22: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	19, // 23: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	20, // 24: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	28, // 25: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	31, // 26: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	21, // 27: cutwater.Command.spill:type_name -> cutwater.SpillCommand
 	13, // 28: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	16, // 29: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	22, // 30: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	3,  // 31: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	21, // 32: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 33: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	12, // 34: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 35: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 36: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	29, // 37: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	28, // 38: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 39: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	17, // 29: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	16, // 30: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
+	23, // 31: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	3,  // 32: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	22, // 33: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 34: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	12, // 35: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 36: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 37: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	30, // 38: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	29, // 39: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 40: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -2620,7 +2688,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -89,6 +89,65 @@ func (Failure_Code) EnumDescriptor() ([]byte, []int) {
 	return file_cutwater_store_proto_rawDescGZIP(), []int{4, 0}
 }
 
+type ConditionalWriteResponse_Outcome int32
+
+const (
+	// Another write holds the cell. The row is to be sent again.
+	ConditionalWriteResponse_LOCKED  ConditionalWriteResponse_Outcome = 0
+	ConditionalWriteResponse_WRITTEN ConditionalWriteResponse_Outcome = 1
+	// The stored value has a greater version number.
+	ConditionalWriteResponse_SUPERSEDED ConditionalWriteResponse_Outcome = 2
+	// The stored value has the same bytes.
+	ConditionalWriteResponse_IDENTICAL ConditionalWriteResponse_Outcome = 3
+	// The stored value differs, and has the same version number or another format.
+	ConditionalWriteResponse_UNORDERED ConditionalWriteResponse_Outcome = 4
+)
+
+// Enum value maps for ConditionalWriteResponse_Outcome.
+var (
+	ConditionalWriteResponse_Outcome_name = map[int32]string{
+		0: "LOCKED",
+		1: "WRITTEN",
+		2: "SUPERSEDED",
+		3: "IDENTICAL",
+		4: "UNORDERED",
+	}
+	ConditionalWriteResponse_Outcome_value = map[string]int32{
+		"LOCKED":     0,
+		"WRITTEN":    1,
+		"SUPERSEDED": 2,
+		"IDENTICAL":  3,
+		"UNORDERED":  4,
+	}
+)
+
+func (x ConditionalWriteResponse_Outcome) Enum() *ConditionalWriteResponse_Outcome {
+	p := new(ConditionalWriteResponse_Outcome)
+	*p = x
+	return p
+}
+
+func (x ConditionalWriteResponse_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ConditionalWriteResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutwater_store_proto_enumTypes[1].Descriptor()
+}
+
+func (ConditionalWriteResponse_Outcome) Type() protoreflect.EnumType {
+	return &file_cutwater_store_proto_enumTypes[1]
+}
+
+func (x ConditionalWriteResponse_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ConditionalWriteResponse_Outcome.Descriptor instead.
+func (ConditionalWriteResponse_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12, 0}
+}
+
 type DecideRequest_Action int32
 
 const (
@@ -130,11 +189,11 @@ func (x DecideRequest_Action) String() string {
 }
 
 func (DecideRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_cutwater_store_proto_enumTypes[1].Descriptor()
+	return file_cutwater_store_proto_enumTypes[2].Descriptor()
 }
 
 func (DecideRequest_Action) Type() protoreflect.EnumType {
-	return &file_cutwater_store_proto_enumTypes[1]
+	return &file_cutwater_store_proto_enumTypes[2]
 }
 
 func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
@@ -143,7 +202,7 @@ func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideRequest_Action.Descriptor instead.
 func (DecideRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{11, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type DecideResponse_Outcome int32
@@ -183,11 +242,11 @@ func (x DecideResponse_Outcome) String() string {
 }
 
 func (DecideResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_cutwater_store_proto_enumTypes[2].Descriptor()
+	return file_cutwater_store_proto_enumTypes[3].Descriptor()
 }
 
 func (DecideResponse_Outcome) Type() protoreflect.EnumType {
-	return &file_cutwater_store_proto_enumTypes[2]
+	return &file_cutwater_store_proto_enumTypes[3]
 }
 
 func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
@@ -196,7 +255,7 @@ func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideResponse_Outcome.Descriptor instead.
 func (DecideResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{12, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type InspectRequest_Subject int32
@@ -232,11 +291,11 @@ func (x InspectRequest_Subject) String() string {
 }
 
 func (InspectRequest_Subject) Descriptor() protoreflect.EnumDescriptor {
-	return file_cutwater_store_proto_enumTypes[3].Descriptor()
+	return file_cutwater_store_proto_enumTypes[4].Descriptor()
 }
 
 func (InspectRequest_Subject) Type() protoreflect.EnumType {
-	return &file_cutwater_store_proto_enumTypes[3]
+	return &file_cutwater_store_proto_enumTypes[4]
 }
 
 func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
@@ -245,7 +304,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type RequestBatch struct {
@@ -375,6 +434,7 @@ type Request struct {
 	//
 	//	*Request_Read
 	//	*Request_Prewrite
+	//	*Request_ConditionalWrite
 	//	*Request_Decide
 	//	*Request_Resolve
 	//	*Request_FinishClaim
@@ -485,6 +545,15 @@ func (x *Request) GetPrewrite() *PrewriteRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Prewrite); ok {
 			return x.Prewrite
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetConditionalWrite() *ConditionalWriteRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ConditionalWrite); ok {
+			return x.ConditionalWrite
 		}
 	}
 	return nil
@@ -746,6 +815,10 @@ type Request_Prewrite struct {
 	Prewrite *PrewriteRequest `protobuf:"bytes,5,opt,name=prewrite,proto3,oneof"`
 }
 
+type Request_ConditionalWrite struct {
+	ConditionalWrite *ConditionalWriteRequest `protobuf:"bytes,95,opt,name=conditional_write,json=conditionalWrite,proto3,oneof"`
+}
+
 type Request_Decide struct {
 	Decide *DecideRequest `protobuf:"bytes,6,opt,name=decide,proto3,oneof"`
 }
@@ -860,6 +933,8 @@ func (*Request_Read) isRequest_Body() {}
 
 func (*Request_Prewrite) isRequest_Body() {}
 
+func (*Request_ConditionalWrite) isRequest_Body() {}
+
 func (*Request_Decide) isRequest_Body() {}
 
 func (*Request_Resolve) isRequest_Body() {}
@@ -915,13 +990,14 @@ func (*Request_CommitLog) isRequest_Body() {}
 func (*Request_Salvage) isRequest_Body() {}
 
 type Response struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Failure  *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	Read     *ReadResponse          `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
-	Decide   *DecideResponse        `protobuf:"bytes,4,opt,name=decide,proto3" json:"decide,omitempty"`
-	Progress *ProgressResponse      `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
-	Claim    *ClaimResponse         `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
+	state            protoimpl.MessageState    `protogen:"open.v1"`
+	Id               uint64                    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Failure          *Failure                  `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	Read             *ReadResponse             `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	ConditionalWrite *ConditionalWriteResponse `protobuf:"bytes,95,opt,name=conditional_write,json=conditionalWrite,proto3" json:"conditional_write,omitempty"`
+	Decide           *DecideResponse           `protobuf:"bytes,4,opt,name=decide,proto3" json:"decide,omitempty"`
+	Progress         *ProgressResponse         `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	Claim            *ClaimResponse            `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The shard whose replicas compute the checksum, for start_checksum.
 	Shard    *ShardDescriptor `protobuf:"bytes,7,opt,name=shard,proto3" json:"shard,omitempty"`
 	Checksum []byte           `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -983,6 +1059,13 @@ func (x *Response) GetFailure() *Failure {
 func (x *Response) GetRead() *ReadResponse {
 	if x != nil {
 		return x.Read
+	}
+	return nil
+}
+
+func (x *Response) GetConditionalWrite() *ConditionalWriteResponse {
+	if x != nil {
+		return x.ConditionalWrite
 	}
 	return nil
 }
@@ -1637,6 +1720,152 @@ func (x *PrewriteRequest) GetUsesDiskReserve() bool {
 	return false
 }
 
+// ConditionalWriteRequest commits, without a transaction, each value whose version number
+// is greater than that of the value in its cell. Each row takes effect on its own.
+type ConditionalWriteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded mvcc.Batch in which each row sets one cell.
+	Rows []byte `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// A value's version number is the big-endian int64 at this offset.
+	VersionOffset uint32 `protobuf:"varint,2,opt,name=version_offset,json=versionOffset,proto3" json:"version_offset,omitempty"`
+	// Two values are ordered only if this many leading bytes are equal.
+	FormatLength uint32 `protobuf:"varint,3,opt,name=format_length,json=formatLength,proto3" json:"format_length,omitempty"`
+	// As in PrewriteRequest.
+	UsesDiskReserve bool `protobuf:"varint,4,opt,name=uses_disk_reserve,json=usesDiskReserve,proto3" json:"uses_disk_reserve,omitempty"`
+	// The request waits until the rows' observers have spare capacity.
+	IsBulk        bool `protobuf:"varint,5,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionalWriteRequest) Reset() {
+	*x = ConditionalWriteRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionalWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionalWriteRequest) ProtoMessage() {}
+
+func (x *ConditionalWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionalWriteRequest.ProtoReflect.Descriptor instead.
+func (*ConditionalWriteRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ConditionalWriteRequest) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ConditionalWriteRequest) GetVersionOffset() uint32 {
+	if x != nil {
+		return x.VersionOffset
+	}
+	return 0
+}
+
+func (x *ConditionalWriteRequest) GetFormatLength() uint32 {
+	if x != nil {
+		return x.FormatLength
+	}
+	return 0
+}
+
+func (x *ConditionalWriteRequest) GetUsesDiskReserve() bool {
+	if x != nil {
+		return x.UsesDiskReserve
+	}
+	return false
+}
+
+func (x *ConditionalWriteRequest) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
+}
+
+type ConditionalWriteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each row: its outcome, and the commit timestamp of the stored value that it was
+	// compared with and has not replaced, or zero.
+	Outcomes       []ConditionalWriteResponse_Outcome `protobuf:"varint,1,rep,packed,name=outcomes,proto3,enum=cutwater.ConditionalWriteResponse_Outcome" json:"outcomes,omitempty"`
+	CellTimestamps []uint64                           `protobuf:"fixed64,2,rep,packed,name=cell_timestamps,json=cellTimestamps,proto3" json:"cell_timestamps,omitempty"`
+	// The commit timestamp of the WRITTEN rows. It is allocated even if there are none.
+	CommitTimestamp uint64 `protobuf:"varint,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ConditionalWriteResponse) Reset() {
+	*x = ConditionalWriteResponse{}
+	mi := &file_cutwater_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionalWriteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionalWriteResponse) ProtoMessage() {}
+
+func (x *ConditionalWriteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionalWriteResponse.ProtoReflect.Descriptor instead.
+func (*ConditionalWriteResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ConditionalWriteResponse) GetOutcomes() []ConditionalWriteResponse_Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *ConditionalWriteResponse) GetCellTimestamps() []uint64 {
+	if x != nil {
+		return x.CellTimestamps
+	}
+	return nil
+}
+
+func (x *ConditionalWriteResponse) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
 // DecideRequest acts on the primary row of a transaction, which is start.
 type DecideRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1649,7 +1878,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1890,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1903,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DecideRequest) GetAction() DecideRequest_Action {
@@ -1708,7 +1937,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1949,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1962,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
@@ -1762,7 +1991,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2003,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2016,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -1819,7 +2048,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2060,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2073,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClaimRequest) GetObserver() string {
@@ -1889,7 +2118,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2130,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2143,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClaimResponse) GetClaimId() uint64 {
@@ -1963,7 +2192,7 @@ type NotifiedRow struct {
 
 func (x *NotifiedRow) Reset() {
 	*x = NotifiedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2204,7 @@ func (x *NotifiedRow) String() string {
 func (*NotifiedRow) ProtoMessage() {}
 
 func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2217,7 @@ func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifiedRow.ProtoReflect.Descriptor instead.
 func (*NotifiedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NotifiedRow) GetRow() []byte {
@@ -2035,7 +2264,7 @@ type RenewClaimRequest struct {
 
 func (x *RenewClaimRequest) Reset() {
 	*x = RenewClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2276,7 @@ func (x *RenewClaimRequest) String() string {
 func (*RenewClaimRequest) ProtoMessage() {}
 
 func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2289,7 @@ func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewClaimRequest.ProtoReflect.Descriptor instead.
 func (*RenewClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenewClaimRequest) GetClaimId() uint64 {
@@ -2081,7 +2310,7 @@ type FinishClaimRequest struct {
 
 func (x *FinishClaimRequest) Reset() {
 	*x = FinishClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2322,7 @@ func (x *FinishClaimRequest) String() string {
 func (*FinishClaimRequest) ProtoMessage() {}
 
 func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2335,7 @@ func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishClaimRequest.ProtoReflect.Descriptor instead.
 func (*FinishClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinishClaimRequest) GetObserver() string {
@@ -2139,7 +2368,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2380,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2393,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DescribeRequest) GetListsReplicas() bool {
@@ -2186,7 +2415,7 @@ type StoreDescription struct {
 
 func (x *StoreDescription) Reset() {
 	*x = StoreDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2427,7 @@ func (x *StoreDescription) String() string {
 func (*StoreDescription) ProtoMessage() {}
 
 func (x *StoreDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2440,7 @@ func (x *StoreDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
 func (*StoreDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreDescription) GetClusterId() uint64 {
@@ -2247,7 +2476,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2488,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2501,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaDescription) GetState() *ShardState {
@@ -2313,7 +2542,7 @@ type SalvageRequest struct {
 
 func (x *SalvageRequest) Reset() {
 	*x = SalvageRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2554,7 @@ func (x *SalvageRequest) String() string {
 func (*SalvageRequest) ProtoMessage() {}
 
 func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2567,7 @@ func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageRequest.ProtoReflect.Descriptor instead.
 func (*SalvageRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SalvageRequest) GetSource() *ShardDescriptor {
@@ -2390,7 +2619,7 @@ type HandOverClaimsRequest struct {
 
 func (x *HandOverClaimsRequest) Reset() {
 	*x = HandOverClaimsRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2631,7 @@ func (x *HandOverClaimsRequest) String() string {
 func (*HandOverClaimsRequest) ProtoMessage() {}
 
 func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2644,7 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
 func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HandOverClaimsRequest) GetShardStart() []byte {
@@ -2447,7 +2676,7 @@ type AwaitRetryRequest struct {
 
 func (x *AwaitRetryRequest) Reset() {
 	*x = AwaitRetryRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2688,7 @@ func (x *AwaitRetryRequest) String() string {
 func (*AwaitRetryRequest) ProtoMessage() {}
 
 func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2701,7 @@ func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AwaitRetryRequest) GetColumn() []byte {
@@ -2506,7 +2735,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2747,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2760,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -2565,7 +2794,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2806,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2819,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -2679,7 +2908,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2920,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2933,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -2748,7 +2977,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2989,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +3002,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -2817,7 +3046,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3058,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3071,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -2914,7 +3143,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3155,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3168,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -2980,7 +3209,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3221,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3234,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -3025,7 +3254,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3266,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3279,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -3075,7 +3304,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3316,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3329,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -3140,7 +3369,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3381,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3394,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -3189,7 +3418,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3430,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3443,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -3254,7 +3483,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3495,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3508,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -3314,7 +3543,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3555,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3568,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -3367,7 +3596,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3608,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3621,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -3413,7 +3642,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3654,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3667,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -3467,14 +3696,15 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rResponseBatch\x12(\n" +
 	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
-	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xf1\r\n" +
+	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xc3\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x19\n" +
 	"\bis_paced\x18Z \x01(\bR\aisPaced\x12+\n" +
 	"\x04read\x18\x04 \x01(\v2\x15.cutwater.ReadRequestH\x00R\x04read\x127\n" +
-	"\bprewrite\x18\x05 \x01(\v2\x19.cutwater.PrewriteRequestH\x00R\bprewrite\x121\n" +
+	"\bprewrite\x18\x05 \x01(\v2\x19.cutwater.PrewriteRequestH\x00R\bprewrite\x12P\n" +
+	"\x11conditional_write\x18_ \x01(\v2!.cutwater.ConditionalWriteRequestH\x00R\x10conditionalWrite\x121\n" +
 	"\x06decide\x18\x06 \x01(\v2\x17.cutwater.DecideRequestH\x00R\x06decide\x124\n" +
 	"\aresolve\x18\a \x01(\v2\x18.cutwater.ResolveRequestH\x00R\aresolve\x12A\n" +
 	"\ffinish_claim\x18\b \x01(\v2\x1c.cutwater.FinishClaimRequestH\x00R\vfinishClaim\x127\n" +
@@ -3507,11 +3737,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
 	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvageB\x06\n" +
-	"\x04body\"\xe0\x04\n" +
+	"\x04body\"\xb1\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
-	"\x04read\x18\x03 \x01(\v2\x16.cutwater.ReadResponseR\x04read\x120\n" +
+	"\x04read\x18\x03 \x01(\v2\x16.cutwater.ReadResponseR\x04read\x12O\n" +
+	"\x11conditional_write\x18_ \x01(\v2\".cutwater.ConditionalWriteResponseR\x10conditionalWrite\x120\n" +
 	"\x06decide\x18\x04 \x01(\v2\x18.cutwater.DecideResponseR\x06decide\x126\n" +
 	"\bprogress\x18\x05 \x01(\v2\x1a.cutwater.ProgressResponseR\bprogress\x12-\n" +
 	"\x05claim\x18\x06 \x01(\v2\x17.cutwater.ClaimResponseR\x05claim\x12/\n" +
@@ -3583,7 +3814,25 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\fR\x04rows\x12*\n" +
-	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\"\xee\x01\n" +
+	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\"\xbe\x01\n" +
+	"\x17ConditionalWriteRequest\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
+	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +
+	"\rformat_length\x18\x03 \x01(\rR\fformatLength\x12*\n" +
+	"\x11uses_disk_reserve\x18\x04 \x01(\bR\x0fusesDiskReserve\x12\x17\n" +
+	"\ais_bulk\x18\x05 \x01(\bR\x06isBulk\"\x88\x02\n" +
+	"\x18ConditionalWriteResponse\x12F\n" +
+	"\boutcomes\x18\x01 \x03(\x0e2*.cutwater.ConditionalWriteResponse.OutcomeR\boutcomes\x12'\n" +
+	"\x0fcell_timestamps\x18\x02 \x03(\x06R\x0ecellTimestamps\x12)\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"P\n" +
+	"\aOutcome\x12\n" +
+	"\n" +
+	"\x06LOCKED\x10\x00\x12\v\n" +
+	"\aWRITTEN\x10\x01\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\x02\x12\r\n" +
+	"\tIDENTICAL\x10\x03\x12\r\n" +
+	"\tUNORDERED\x10\x04\"\xee\x01\n" +
 	"\rDecideRequest\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.cutwater.DecideRequest.ActionR\x06action\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12)\n" +
@@ -3751,148 +4000,154 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 	return file_cutwater_store_proto_rawDescData
 }
 
-var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_cutwater_store_proto_goTypes = []any{
-	(Failure_Code)(0),             // 0: cutwater.Failure.Code
-	(DecideRequest_Action)(0),     // 1: cutwater.DecideRequest.Action
-	(DecideResponse_Outcome)(0),   // 2: cutwater.DecideResponse.Outcome
-	(InspectRequest_Subject)(0),   // 3: cutwater.InspectRequest.Subject
-	(*RequestBatch)(nil),          // 4: cutwater.RequestBatch
-	(*ResponseBatch)(nil),         // 5: cutwater.ResponseBatch
-	(*Request)(nil),               // 6: cutwater.Request
-	(*Response)(nil),              // 7: cutwater.Response
-	(*Failure)(nil),               // 8: cutwater.Failure
-	(*ShardLocation)(nil),         // 9: cutwater.ShardLocation
-	(*Cell)(nil),                  // 10: cutwater.Cell
-	(*ColumnAddress)(nil),         // 11: cutwater.ColumnAddress
-	(*ReadRequest)(nil),           // 12: cutwater.ReadRequest
-	(*ReadResponse)(nil),          // 13: cutwater.ReadResponse
-	(*PrewriteRequest)(nil),       // 14: cutwater.PrewriteRequest
-	(*DecideRequest)(nil),         // 15: cutwater.DecideRequest
-	(*DecideResponse)(nil),        // 16: cutwater.DecideResponse
-	(*ResolveRequest)(nil),        // 17: cutwater.ResolveRequest
-	(*ClaimRequest)(nil),          // 18: cutwater.ClaimRequest
-	(*ClaimResponse)(nil),         // 19: cutwater.ClaimResponse
-	(*NotifiedRow)(nil),           // 20: cutwater.NotifiedRow
-	(*RenewClaimRequest)(nil),     // 21: cutwater.RenewClaimRequest
-	(*FinishClaimRequest)(nil),    // 22: cutwater.FinishClaimRequest
-	(*DescribeRequest)(nil),       // 23: cutwater.DescribeRequest
-	(*StoreDescription)(nil),      // 24: cutwater.StoreDescription
-	(*ReplicaDescription)(nil),    // 25: cutwater.ReplicaDescription
-	(*SalvageRequest)(nil),        // 26: cutwater.SalvageRequest
-	(*HandOverClaimsRequest)(nil), // 27: cutwater.HandOverClaimsRequest
-	(*AwaitRetryRequest)(nil),     // 28: cutwater.AwaitRetryRequest
-	(*ProgressRequest)(nil),       // 29: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),      // 30: cutwater.ProgressResponse
-	(*InspectRequest)(nil),        // 31: cutwater.InspectRequest
-	(*InspectResponse)(nil),       // 32: cutwater.InspectResponse
-	(*InspectedEntry)(nil),        // 33: cutwater.InspectedEntry
-	(*BlockedRow)(nil),            // 34: cutwater.BlockedRow
-	(*SplitRequest)(nil),          // 35: cutwater.SplitRequest
-	(*MergeRequest)(nil),          // 36: cutwater.MergeRequest
-	(*MoveRequest)(nil),           // 37: cutwater.MoveRequest
-	(*TransferLeaderRequest)(nil), // 38: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),          // 39: cutwater.BackupCursor
-	(*BackupRequest)(nil),         // 40: cutwater.BackupRequest
-	(*BackupResponse)(nil),        // 41: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),      // 42: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),     // 43: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),        // 44: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),      // 45: cutwater.SafePointCommand
-	(*MergeCommand)(nil),          // 46: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 47: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil), // 48: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),          // 49: cutwater.RestoreState
-	(*ImportCommand)(nil),         // 50: cutwater.ImportCommand
-	(*MergeIntent)(nil),           // 51: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),       // 52: cutwater.ShardDescriptor
-	(*ShardState)(nil),            // 53: cutwater.ShardState
-	(*BackupChunk)(nil),           // 54: cutwater.BackupChunk
-	(*TimestampRequest)(nil),      // 55: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),     // 56: cutwater.TimestampResponse
+	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
+	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
+	(DecideRequest_Action)(0),             // 2: cutwater.DecideRequest.Action
+	(DecideResponse_Outcome)(0),           // 3: cutwater.DecideResponse.Outcome
+	(InspectRequest_Subject)(0),           // 4: cutwater.InspectRequest.Subject
+	(*RequestBatch)(nil),                  // 5: cutwater.RequestBatch
+	(*ResponseBatch)(nil),                 // 6: cutwater.ResponseBatch
+	(*Request)(nil),                       // 7: cutwater.Request
+	(*Response)(nil),                      // 8: cutwater.Response
+	(*Failure)(nil),                       // 9: cutwater.Failure
+	(*ShardLocation)(nil),                 // 10: cutwater.ShardLocation
+	(*Cell)(nil),                          // 11: cutwater.Cell
+	(*ColumnAddress)(nil),                 // 12: cutwater.ColumnAddress
+	(*ReadRequest)(nil),                   // 13: cutwater.ReadRequest
+	(*ReadResponse)(nil),                  // 14: cutwater.ReadResponse
+	(*PrewriteRequest)(nil),               // 15: cutwater.PrewriteRequest
+	(*ConditionalWriteRequest)(nil),       // 16: cutwater.ConditionalWriteRequest
+	(*ConditionalWriteResponse)(nil),      // 17: cutwater.ConditionalWriteResponse
+	(*DecideRequest)(nil),                 // 18: cutwater.DecideRequest
+	(*DecideResponse)(nil),                // 19: cutwater.DecideResponse
+	(*ResolveRequest)(nil),                // 20: cutwater.ResolveRequest
+	(*ClaimRequest)(nil),                  // 21: cutwater.ClaimRequest
+	(*ClaimResponse)(nil),                 // 22: cutwater.ClaimResponse
+	(*NotifiedRow)(nil),                   // 23: cutwater.NotifiedRow
+	(*RenewClaimRequest)(nil),             // 24: cutwater.RenewClaimRequest
+	(*FinishClaimRequest)(nil),            // 25: cutwater.FinishClaimRequest
+	(*DescribeRequest)(nil),               // 26: cutwater.DescribeRequest
+	(*StoreDescription)(nil),              // 27: cutwater.StoreDescription
+	(*ReplicaDescription)(nil),            // 28: cutwater.ReplicaDescription
+	(*SalvageRequest)(nil),                // 29: cutwater.SalvageRequest
+	(*HandOverClaimsRequest)(nil),         // 30: cutwater.HandOverClaimsRequest
+	(*AwaitRetryRequest)(nil),             // 31: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),               // 32: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),              // 33: cutwater.ProgressResponse
+	(*InspectRequest)(nil),                // 34: cutwater.InspectRequest
+	(*InspectResponse)(nil),               // 35: cutwater.InspectResponse
+	(*InspectedEntry)(nil),                // 36: cutwater.InspectedEntry
+	(*BlockedRow)(nil),                    // 37: cutwater.BlockedRow
+	(*SplitRequest)(nil),                  // 38: cutwater.SplitRequest
+	(*MergeRequest)(nil),                  // 39: cutwater.MergeRequest
+	(*MoveRequest)(nil),                   // 40: cutwater.MoveRequest
+	(*TransferLeaderRequest)(nil),         // 41: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 42: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 43: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 44: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 45: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 46: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 47: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 48: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 49: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 50: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 51: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 52: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 53: cutwater.ImportCommand
+	(*MergeIntent)(nil),                   // 54: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),               // 55: cutwater.ShardDescriptor
+	(*ShardState)(nil),                    // 56: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 57: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 58: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 59: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
-	6,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
-	7,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
-	12, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
-	14, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
-	15, // 4: cutwater.Request.decide:type_name -> cutwater.DecideRequest
-	17, // 5: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	22, // 6: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	29, // 7: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	44, // 8: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	45, // 9: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	35, // 10: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	36, // 11: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	46, // 12: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	37, // 13: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	38, // 14: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	47, // 15: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	28, // 16: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	48, // 17: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	31, // 18: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	40, // 19: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	42, // 20: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	49, // 21: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	50, // 22: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	18, // 23: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	21, // 24: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	51, // 25: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	47, // 26: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	27, // 27: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	23, // 28: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	52, // 29: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	26, // 30: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
-	8,  // 31: cutwater.Response.failure:type_name -> cutwater.Failure
-	13, // 32: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	16, // 33: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	30, // 34: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	19, // 35: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	52, // 36: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	32, // 37: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	41, // 38: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	43, // 39: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	24, // 40: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	0,  // 41: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	9,  // 42: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	10, // 43: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	52, // 44: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	10, // 45: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	11, // 46: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
-	10, // 47: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	11, // 48: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
-	10, // 49: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 50: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	2,  // 51: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	20, // 52: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	10, // 53: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	20, // 54: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	25, // 55: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	53, // 56: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	52, // 57: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	52, // 58: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	44, // 59: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	22, // 60: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	34, // 61: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	3,  // 62: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	33, // 63: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	44, // 64: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	33, // 65: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	33, // 66: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	52, // 67: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	54, // 68: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	39, // 69: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	49, // 70: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	4,  // 71: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	55, // 72: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	5,  // 73: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	56, // 74: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	73, // [73:75] is the sub-list for method output_type
-	71, // [71:73] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
+	8,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
+	13, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
+	15, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
+	16, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
+	18, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
+	20, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
+	25, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	32, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	47, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	48, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	38, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	39, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	49, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	40, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	41, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	50, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	31, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	51, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	34, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	43, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	45, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	52, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	53, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	21, // 24: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	24, // 25: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	54, // 26: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	50, // 27: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	30, // 28: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	26, // 29: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	55, // 30: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	29, // 31: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	9,  // 32: cutwater.Response.failure:type_name -> cutwater.Failure
+	14, // 33: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	17, // 34: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
+	19, // 35: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	33, // 36: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	22, // 37: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	55, // 38: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	35, // 39: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	44, // 40: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	46, // 41: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	27, // 42: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	0,  // 43: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	10, // 44: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	11, // 45: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	55, // 46: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	11, // 47: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	12, // 48: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
+	11, // 49: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	12, // 50: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
+	11, // 51: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 52: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
+	2,  // 53: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 54: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	23, // 55: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	11, // 56: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	23, // 57: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	28, // 58: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	56, // 59: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	55, // 60: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	55, // 61: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	47, // 62: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	25, // 63: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	37, // 64: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 65: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	36, // 66: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	47, // 67: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	36, // 68: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	36, // 69: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	55, // 70: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	57, // 71: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	42, // 72: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	52, // 73: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 74: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	58, // 75: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 76: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	59, // 77: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	76, // [76:78] is the sub-list for method output_type
+	74, // [74:76] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -3905,6 +4160,7 @@ func file_cutwater_store_proto_init() {
 	file_cutwater_store_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Prewrite)(nil),
+		(*Request_ConditionalWrite)(nil),
 		(*Request_Decide)(nil),
 		(*Request_Resolve)(nil),
 		(*Request_FinishClaim)(nil),
@@ -3938,8 +4194,8 @@ func file_cutwater_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   40,
+			NumEnums:      5,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
