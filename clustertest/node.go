@@ -132,7 +132,9 @@ func (n *Node) stop(cause error) {
 		return
 	}
 	n.cancel(cause)
-	if err := n.WaitForExit(); err != nil && !errors.Is(err, errKilled) {
+	err := n.WaitForExit()
+	// A killed node can notice its disk or its listener before the end of its context.
+	if isCausedByKill := n.isKilled.Load() && (errors.Is(err, errKilled) || errors.Is(err, net.ErrClosed)); err != nil && !isCausedByKill {
 		n.cluster.t.Errorf("%s failed: %v", n.Name, err)
 	}
 }
