@@ -164,9 +164,7 @@ func writePages(ctx context.Context, versions []Version, runTransaction func(con
 	if err != nil {
 		return WriteResult{}, err
 	}
-	if !slices.ContainsFunc(versions, func(version Version) bool { return !version.IsDeletion() }) {
-		ctx = client.WithDiskReserve(ctx)
-	}
+	ctx = withReserveForDeletions(ctx, versions)
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
 	commitTimestamp, err := runTransaction(ctx, func(transaction client.ReadWriter) error {
 		cells, err := readComparableCells(ctx, transaction, keys, func(keyIndex int) []byte { return versions[winners[keyIndex]].value })
@@ -195,6 +193,14 @@ func writePages(ctx context.Context, versions []Version, runTransaction func(con
 	}
 	result.Timestamp = max(result.Timestamp, commitTimestamp)
 	return result, nil
+}
+
+// withReserveForDeletions lets versions use the disk reserve if they are all deletions.
+func withReserveForDeletions(ctx context.Context, versions []Version) context.Context {
+	if slices.ContainsFunc(versions, func(version Version) bool { return !version.IsDeletion() }) {
+		return ctx
+	}
+	return client.WithDiskReserve(ctx)
 }
 
 // readComparableCells returns enough of each stored version to order it against the

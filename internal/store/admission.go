@@ -29,8 +29,7 @@ func (l *leader) checkBacklogs(rows mvcc.Batch) error {
 		l.mutex.Lock()
 		isFull := column.ThrottlesWrites && l.notifications.IsFull(column.Observer)
 		l.mutex.Unlock()
-		isObserved := func(row []byte, mutation mvcc.Mutation) bool { return mvcc.IsObserved(column, row, mutation) }
-		if (!isFull && !l.store.isCompactionLagging.Load()) || !hasMutation(rows, isObserved) {
+		if (!isFull && !l.store.isCompactionLagging.Load()) || !notifiesObserver(rows, column) {
 			continue
 		}
 		if isFull {
@@ -53,6 +52,10 @@ func (s *store) admitBulkWork() error {
 		return s.newCompactionLagFailure()
 	}
 	return s.checkDisks(pb.DiskStatus_FULL)
+}
+
+func notifiesObserver(rows mvcc.Batch, column *pb.ObservedColumn) bool {
+	return hasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool { return mvcc.IsObserved(column, row, mutation) })
 }
 
 func addsData(_ []byte, mutation mvcc.Mutation) bool {

@@ -182,6 +182,7 @@ func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) 
 	for _, release := range command.Releases {
 		a.applyRelease(release)
 	}
+	a.applyWrites(command.Writes, proposed)
 }
 
 func (a *applier) applyRelease(command *pb.ReleaseCommand) {
@@ -193,10 +194,7 @@ func (a *applier) applyRelease(command *pb.ReleaseCommand) {
 	a.updateLeader(func(l *leader) {
 		l.concurrency.ApplyRelease(command, releases, time.Now())
 		for _, release := range releases {
-			l.addNotifications(release.Notifications)
-			for _, notification := range release.Notifications {
-				l.store.events.recordForObserver(pb.EventNotifiedChanges, notification.Observer, 1)
-			}
+			l.addCommitNotifications(release.Notifications)
 		}
 	})
 }

@@ -67,7 +67,7 @@ func (l *leader) listLockEntries(c call) (entries []*pb.InspectedEntry) {
 	l.mutex.Unlock()
 	for _, held := range locks {
 		inside, _ := held.Partition(c.Start, c.End)
-		if inside == nil {
+		if inside == nil || held.IsConditionalWrite() {
 			continue
 		}
 		for row, mutations := range inside.Rows.All() {

@@ -64,6 +64,8 @@ type leader struct {
 	// isExpiringAdmissions is set while expireAdmissions runs.
 	isExpiringAdmissions bool
 	notifications        *notification.Queues
+	// bulkWindows is by observer.
+	bulkWindows map[string]*notification.BulkWindow
 }
 
 func newLeader(r *replica, term uint64) *leader {
@@ -75,6 +77,7 @@ func newLeader(r *replica, term uint64) *leader {
 		stableSums:    map[counterAddress]*pb.Cell{},
 		concurrency:   concurrency.NewManager(state, r.writer.Locks, time.Now()),
 		notifications: r.loadQueues(),
+		bulkWindows:   map[string]*notification.BulkWindow{},
 		rollups:       map[counterAddress]struct{}{},
 		load:          newLoadMeter(),
 	}

@@ -18,13 +18,13 @@ const latencySampleInterval = 32
 // requestDurations has a histogram for each type of request that does not wait by design.
 type requestDurations struct {
 	*prometheus.HistogramVec
-	read, prewrite, decide, resolve prometheus.Observer
+	read, prewrite, decide, resolve, conditionalWrite prometheus.Observer
 }
 
 func newRequestDurations() requestDurations {
 	help := fmt.Sprintf("Time from the arrival of a request to its response, for a random 1 in %d.", latencySampleInterval)
 	all := prometheus.NewHistogramVec(monitor.NewLatencyOptions("store_sampled_request_duration_seconds", help), []string{"type"})
-	return requestDurations{all, all.WithLabelValues("read"), all.WithLabelValues("prewrite"), all.WithLabelValues("decide"), all.WithLabelValues("resolve")}
+	return requestDurations{all, all.WithLabelValues("read"), all.WithLabelValues("prewrite"), all.WithLabelValues("decide"), all.WithLabelValues("resolve"), all.WithLabelValues("conditional_write")}
 }
 
 // sampleLatency is called as c is answered.
@@ -42,6 +42,8 @@ func (c *call) sampleLatency() {
 		histogram = durations.decide
 	case *pb.Request_Resolve:
 		histogram = durations.resolve
+	case *pb.Request_ConditionalWrite:
+		histogram = durations.conditionalWrite
 	default:
 		return
 	}

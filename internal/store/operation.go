@@ -77,6 +77,9 @@ func (l *leader) runOperation(c call, operation concurrency.Operation, onDone fu
 				step.Err = err
 				onDone(step)
 			}})
+		case step.Action == concurrency.ActionConfirm:
+			step.Err = l.confirm()
+			onDone(step)
 		case c.isInline:
 			l.continueInBackground(c, operation, step, onDone)
 		case l.runStep(c, operation, step, onDone):
@@ -102,6 +105,8 @@ func (l *leader) runStep(c call, operation concurrency.Operation, step concurren
 		step.Err = l.await(c, step.Signal)
 	case concurrency.ActionRead:
 		step.Err = l.readEngine(step.Start, step.End, 0, func(reader *mvcc.Reader) { step.Read(reader) })
+	case concurrency.ActionReadAndAllocate:
+		step.Err = l.readAndAllocate(c, step)
 	case concurrency.ActionCheckHolder:
 		ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 		defer cancel()

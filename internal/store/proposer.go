@@ -23,7 +23,7 @@ const (
 	maxSharedEntryBytes = 1 << 20
 )
 
-// lockChange is a change on its way into the log. With neither a lock nor a release, it
+// lockChange is a change on its way into the log. If Change is zero, it
 // only waits for its entry.
 type lockChange struct {
 	concurrency.Change
@@ -34,10 +34,14 @@ type lockChange struct {
 }
 
 func (c *lockChange) countBytes() int {
-	if c.Lock == nil {
+	switch {
+	case c.Lock != nil:
+		return len(c.Lock.Rows)
+	case c.Write != nil:
+		return len(c.Write.Command.Rows)
+	default:
 		return 0
 	}
-	return len(c.Lock.Rows)
 }
 
 // proposer packs the lock changes of concurrent requests into shared log entries. It
@@ -162,15 +166,18 @@ func (l *leader) submitChange(c call, change *lockChange) {
 // proposeChanges replicates one entry, and calls onDone of each change.
 func (l *leader) proposeChanges(changes []*lockChange) {
 	command := &pb.LockCommand{}
-	var lockChanges []*lockChange
+	var lockChanges, writeChanges []*lockChange
 	for _, change := range changes {
-		if change.Lock != nil {
+		switch {
+		case change.Lock != nil:
 			lockChanges, command.Locks = append(lockChanges, change), append(command.Locks, change.Lock.GetRecord())
-		} else if change.Release != nil {
+		case change.Release != nil:
 			command.Releases = append(command.Releases, change.Release)
+		case change.Write != nil:
+			writeChanges, command.Writes = append(writeChanges, change), append(command.Writes, change.Write.Command)
 		}
 	}
-	err := l.propose(&pb.Command{Effect: &pb.Command_Locking{Locking: command}}, lockChanges)
+	err := l.propose(&pb.Command{Effect: &pb.Command_Locking{Locking: command}}, append(lockChanges, writeChanges...))
 	l.mutex.Lock()
 	for _, change := range changes {
 		l.concurrency.FinishChange(change.Change, cmp.Or(err, change.refusal))

@@ -113,7 +113,7 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 		if c.deferLargePrewrite() {
 			continue
 		}
-		if byteCount := int64(len(c.GetPrewrite().GetRows())); byteCount > 0 && s.store.prewriteBytes.Add(byteCount)-byteCount >= s.store.MemoryBudget.Scale(maxPrewriteBytes) {
+		if byteCount := c.countWriteBytes(); byteCount > 0 && s.store.prewriteBytes.Add(byteCount)-byteCount >= s.store.MemoryBudget.Scale(maxPrewriteBytes) {
 			c.respond(nil, errPending)
 			continue
 		}
@@ -207,13 +207,21 @@ func (c call) run(l *leader) {
 		l.serveOperation(c)
 		return
 	}
+	if l != nil && c.GetConditionalWrite() != nil {
+		l.serveConditionalWrite(c)
+		return
+	}
 	response := &pb.Response{}
 	c.respond(response, c.store.serve(c, l, response))
 }
 
+func (c call) countWriteBytes() int64 {
+	return int64(len(c.GetPrewrite().GetRows()) + len(c.GetConditionalWrite().GetRows()))
+}
+
 // respond answers the call, with a failure if err is not nil. It is called once.
 func (c call) respond(response *pb.Response, err error) {
-	if byteCount := int64(len(c.GetPrewrite().GetRows())); byteCount > 0 {
+	if byteCount := c.countWriteBytes(); byteCount > 0 {
 		c.store.prewriteBytes.Add(-byteCount)
 	}
 	if err != nil {

@@ -25,12 +25,13 @@ type fixture struct {
 	appliedLocks  mvcc.LockTable
 	outcomes      map[uint64]uint64
 	latestCommits map[string]uint64
+	latestValues  map[string][]byte
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{
 		t: t, Inputs: Inputs{Now: time.Unix(1, 0)}, state: &pb.ShardState{},
-		appliedLocks: mvcc.LockTable{}, outcomes: map[uint64]uint64{}, latestCommits: map[string]uint64{},
+		appliedLocks: mvcc.LockTable{}, outcomes: map[uint64]uint64{}, latestCommits: map[string]uint64{}, latestValues: map[string][]byte{},
 	}
 	f.changeLeader()
 	return f
@@ -46,6 +47,11 @@ func (f *fixture) GetOutcome(_ []byte, startTimestamp uint64) (commitTimestamp u
 
 func (f *fixture) GetLatestCommit(family mvcc.Family, row, _ []byte) uint64 {
 	return f.latestCommits[fmt.Sprint(family, row)]
+}
+
+func (f *fixture) GetLatestValue(row, column []byte, maxBytes int) (value []byte, timestamp uint64) {
+	value = f.latestValues[string(row)]
+	return value[:min(len(value), maxBytes)], f.GetLatestCommit(mvcc.FamilyCell, row, column)
 }
 
 func (f *fixture) releaseLocks(command *pb.ReleaseCommand) (releases []mvcc.Release) {
@@ -73,6 +79,8 @@ func (f *fixture) writeVersions(lock *mvcc.Lock, timestamp uint64) {
 		family := mvcc.FamilyCell
 		if !mutation.WritesCell() {
 			family, f.state.MaxReadLockTimestamp = mvcc.FamilyReadLock, max(f.state.MaxReadLockTimestamp, timestamp)
+		} else {
+			f.latestValues[string(row)] = mutation.Value
 		}
 		f.latestCommits[fmt.Sprint(family, row)] = max(f.GetLatestCommit(family, row, nil), timestamp)
 	}
@@ -114,7 +122,7 @@ func (r *request) expectSteps(descriptions ...string) *request {
 		require.False(r.t, r.step.Action == ActionWait && !isClosed(r.step.Signal), "the operation is still waiting")
 		r.step = r.operation.Advance(r.Manager, r.Inputs)
 		require.Equal(r.t, expected, describeStep(r.step))
-		if r.step.Action == ActionRead {
+		if r.step.Read != nil {
 			r.step.Read(r.fixture)
 		}
 	}
@@ -125,9 +133,13 @@ func (r *request) expectSteps(descriptions ...string) *request {
 // applyChange commits the proposal of the last step to the log.
 func (r *request) applyChange() {
 	change := r.step.Change
-	if change.Release != nil {
+	switch {
+	case change.Release != nil:
 		r.ApplyRelease(change.Release, r.releaseLocks(change.Release), r.Now)
-	} else {
+	case change.Write != nil:
+		r.writeVersions(&mvcc.Lock{Rows: change.Write.Command.Rows}, change.Write.Command.CommitTimestamp)
+		r.ApplyWrite(change.Write, false, r.Now)
+	default:
 		r.appliedLocks.Add(change.Lock.Lock)
 		r.ApplyLock(change.Lock, r.Now)
 	}
@@ -146,12 +158,14 @@ func describeStep(step Step) string {
 		return "reply " + step.Outcome.Outcome.String()
 	case step.Change.Lock != nil:
 		return fmt.Sprintf("lock %s-%s", step.Change.Lock.FirstRow, step.Change.Lock.LastRow)
+	case step.Change.Write != nil:
+		return fmt.Sprintf("write %s-%s", step.Change.Write.lock.FirstRow, step.Change.Write.lock.LastRow)
 	case step.Change.Release.GetCommitTimestamp() != 0:
 		return "commit"
 	case step.Action == ActionCheckHolder:
 		return fmt.Sprint("check ", step.Holder.StartTimestamp)
 	default:
-		return map[Action]string{ActionReply: "reply", ActionPropose: "roll back", ActionWait: "wait", ActionRead: "read"}[step.Action]
+		return map[Action]string{ActionReply: "reply", ActionPropose: "roll back", ActionWait: "wait", ActionRead: "read", ActionReadAndAllocate: "compare", ActionConfirm: "confirm"}[step.Action]
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // Operation is a request that changes locks. It ends with a step whose action is
-// ActionReply or ActionPropose, or with Abort.
+// ActionReply, ActionPropose or ActionConfirm, or with Abort.
 type Operation interface {
 	// Advance returns the next step. The caller must have carried out the last.
 	Advance(m *Manager, inputs Inputs) Step
@@ -43,6 +43,11 @@ const (
 	// ActionCheckHolder sends Manager.BuildCheck to the primary row of Holder, and applies
 	// a final outcome with NewResolve. It may give up at any point.
 	ActionCheckHolder
+	// ActionReadAndAllocate is ActionRead, and meanwhile sets *Timestamp to a timestamp
+	// whose allocation begins after this step.
+	ActionReadAndAllocate
+	// ActionConfirm confirms the leadership, and then answers the request.
+	ActionConfirm
 )
 
 // Step is the result of Operation.Advance. Only the fields that Action names are set.
@@ -54,21 +59,24 @@ type Step struct {
 	Signal     <-chan struct{}
 	Start, End []byte
 	// Read may run concurrently with the manager.
-	Read   func(Versions)
-	Holder *Lock
+	Read      func(Versions)
+	Holder    *Lock
+	Timestamp *uint64
 }
 
 // Versions is a view of the engine. *mvcc.Reader implements it.
 type Versions interface {
 	GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTimestamp uint64, found bool)
 	GetLatestCommit(family mvcc.Family, row, column []byte) uint64
+	GetLatestValue(row, column []byte, maxBytes int) (value []byte, timestamp uint64)
 }
 
-// Change is a new lock or a release that is to be replicated. Changes that are in flight
-// together may be applied in any order.
+// Change is a new lock, a release or a write that is to be replicated. Changes that are in
+// flight together may be applied in any order.
 type Change struct {
 	Lock    *Lock
 	Release *pb.ReleaseCommand
+	Write   *Write
 }
 
 // FinishChange reports that a change has been applied, or has failed with err.

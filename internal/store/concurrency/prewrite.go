@@ -117,11 +117,11 @@ func (p *prewrite) admit(m *Manager, inputs Inputs) Step {
 	return Step{Action: ActionPropose, Change: Change{Lock: lock}}
 }
 
-// yieldToHolder waits for a lock that is younger or already decided, and otherwise
-// fails. As only older transactions wait for younger ones, they cannot deadlock.
+// yieldToHolder waits for a lock that is younger, decided or of a conditional write, and
+// otherwise fails. As only older transactions wait for younger ones, they cannot deadlock.
 func (p *prewrite) yieldToHolder(m *Manager, holder *Lock) Step {
 	switch {
-	case holder.StartTimestamp > p.startTimestamp || holder.isDecided:
+	case holder.StartTimestamp > p.startTimestamp || holder.isDecided || holder.IsConditionalWrite():
 		return newWaitStep(holder.released)
 	case !holder.IsPrimary() && holder != p.checkedHolder:
 		p.checkedHolder = holder

@@ -19,10 +19,10 @@ type Read struct {
 
 // ListCandidateLocks returns the locks that may block read. A lock that is applied later
 // commits above the read's timestamp, so a reader waits for these alone, and a hot row
-// cannot starve it.
+// cannot starve it. A conditional write takes its timestamp without an applied lock.
 func (m *Manager) ListCandidateLocks(read Read) (candidates []*Lock) {
 	consider := func(lock *Lock) {
-		if lock != nil && lock.isApplied && lock.Bound < read.Timestamp {
+		if lock != nil && (lock.isApplied || lock.IsConditionalWrite()) && lock.Bound < read.Timestamp {
 			candidates = append(candidates, lock)
 		}
 	}

@@ -1,0 +1,249 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	versionNumberLength = 8
+	// maxConditionalRowCount bounds a request. A store reads its cells one after another,
+	// from disk at worst, while they are locked.
+	maxConditionalRowCount = 256
+	// maxConditionalFramingBytes covers the lengths and the operation of a row with one mutation.
+	maxConditionalFramingBytes = 20
+)
+
+// VersionedColumn is a column whose values carry a version number, such as the time of
+// an event.
+type VersionedColumn struct {
+	Table, Column string
+	// VersionOffset is the offset in each value of its version number, a big-endian int64.
+	VersionOffset uint8
+	// FormatLength is the number of leading bytes that name a value's encoding, at most
+	// VersionOffset. Values that differ in them have no order.
+	FormatLength uint8
+}
+
+// RowValue is a value for one row of a VersionedColumn.
+type RowValue struct {
+	Row   string
+	Value []byte
+}
+
+// SetOutcome is what SetIfNewer did with a value.
+type SetOutcome int
+
+const (
+	// SetWritten means that the cell was absent or older, and that the value is committed.
+	SetWritten = SetOutcome(pb.ConditionalWriteResponse_WRITTEN)
+	// SetSuperseded means that the cell has a greater version number.
+	SetSuperseded = SetOutcome(pb.ConditionalWriteResponse_SUPERSEDED)
+	// SetIdentical means that the cell had the value already.
+	SetIdentical = SetOutcome(pb.ConditionalWriteResponse_IDENTICAL)
+	// SetUnordered means that the cell keeps a different value, which has the same version
+	// number or another format. A transaction can decide between the two.
+	SetUnordered = SetOutcome(pb.ConditionalWriteResponse_UNORDERED)
+)
+
+// SetResult is the result of SetIfNewer for one value.
+type SetResult struct {
+	// Index is that of the value in the call.
+	Index int
+	// Unless Err is set, Outcome is valid, and Timestamp is the commit timestamp of the cell.
+	Outcome   SetOutcome
+	Timestamp Timestamp
+	// After any error, the value may have been written. It is safe to send again.
+	Err error
+}
+
+// SetIfNewer commits each value whose version number is greater than that of its cell.
+// It takes one round trip where a transaction takes six, and it waits for locks and never
+// conflicts. Transactions, observers and snapshots see each value as a transaction of
+// its own. The rows must be distinct.
+//
+// report gets one result for each value, as soon as its shard has answered, and is
+// called concurrently. SetIfNewer keeps no value that it has reported, and returns after
+// the last. It retries a shard that has no leader until ctx ends.
+func (c *Client) SetIfNewer(ctx context.Context, column VersionedColumn, values []RowValue, report func([]SetResult)) {
+	s := &conditionalSet{router: c.router, column: column, report: report, startTime: time.Now()}
+	sorted := make([]conditionalRow, len(values))
+	for index, value := range values {
+		sorted[index] = conditionalRow{RowValue: value, index: index}
+	}
+	slices.SortFunc(sorted, func(first, second conditionalRow) int {
+		return cmp.Or(strings.Compare(first.Row, second.Row), first.index-second.index)
+	})
+	rows := sorted[:0]
+	for _, row := range sorted {
+		if err := column.validateValue(row.RowValue, len(rows) > 0 && rows[len(rows)-1].Row == row.Row); err != nil {
+			s.failRows([]conditionalRow{row}, err)
+		} else {
+			rows = append(rows, row)
+		}
+	}
+	s.writeRows(ctx, rows)
+	s.retries.Wait()
+}
+
+func (c VersionedColumn) validateValue(value RowValue, isRepeated bool) error {
+	key, minLength := Key{Table: c.Table, Row: value.Row, Column: c.Column}, int(c.VersionOffset)+versionNumberLength
+	switch {
+	case isRepeated:
+		return fmt.Errorf("%w: %s has more than one value", ErrInvalidKey, key)
+	case len(value.Value) > MaxRowWriteBytes:
+		return fmt.Errorf("%w: value of %s has %d bytes; the limit is %d", ErrTooLarge, key, len(value.Value), MaxRowWriteBytes)
+	case len(value.Value) < minLength:
+		return fmt.Errorf("value of %s has %d bytes; VersionOffset %d requires at least %d", key, len(value.Value), c.VersionOffset, minLength)
+	default:
+		return key.validate()
+	}
+}
+
+type bulkPriorityKey struct{}
+
+// WithBulkPriority returns a context whose SetIfNewer calls use only the capacity of
+// observers that other writes leave. A value that has waited a second for that fails with
+// ErrOverloaded.
+func WithBulkPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, bulkPriorityKey{}, true)
+}
+
+// conditionalSet is one call of SetIfNewer.
+type conditionalSet struct {
+	router    *routing.Router
+	column    VersionedColumn
+	report    func([]SetResult)
+	startTime time.Time
+	retries   sync.WaitGroup
+}
+
+// conditionalRow has a nil Value once it is reported, or has passed to a retry.
+type conditionalRow struct {
+	RowValue
+	index int
+	// unansweredCount is the number of requests that may have written the value.
+	unansweredCount int
+}
+
+// writeRows reports each of rows, which are sorted, or passes it to a retry.
+func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
+	call := routing.RowsCall{
+		Rows:  make([][]byte, len(rows)),
+		Build: func(low, high int) *pb.Request { return s.buildRequest(ctx, rows[low:high]) },
+		Handle: func(low, high int, response *pb.Response) (int, error) {
+			s.reportOutcomes(rows[low:high], response.ConditionalWrite)
+			// The store holds a request of which every row is locked.
+			s.startRetry(ctx, rows[low:high], 0, errors.New("another write holds the lock"))
+			return high - low, nil
+		},
+		HandleError: func(low, high int, err error) { s.handleError(ctx, rows[low:high], err) },
+	}
+	for index, row := range rows {
+		call.Rows[index] = encodeRowKey(s.column.Table, row.Row)
+	}
+	for low := 0; low < len(rows); call.Cuts = append(call.Cuts, low) {
+		low += queue.CountPrefix(rows[low:min(low+maxConditionalRowCount, len(rows))], rpc.MaxBatchBytes, s.countBytes)
+	}
+	if err := s.router.CallRows(ctx, call); err != nil {
+		s.handleError(ctx, rows, cmp.Or(context.Cause(ctx), err))
+	}
+}
+
+// countBytes returns at least the size of row in a batch.
+func (s *conditionalSet) countBytes(row conditionalRow) int {
+	return len(s.column.Table) + len(row.Row) + len(s.column.Column) + len(row.Value) + maxConditionalFramingBytes
+}
+
+func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow) *pb.Request {
+	byteCount := 0
+	for index := range rows {
+		rows[index].unansweredCount++
+		byteCount += s.countBytes(rows[index])
+	}
+	var key, previousKey []byte
+	var mutations mvcc.Mutations
+	batch, column := make(mvcc.Batch, 0, byteCount), []byte(s.column.Column)
+	for _, row := range rows {
+		key, previousKey = appendRowKey(previousKey[:0], s.column.Table, row.Row), key
+		mutations = mutations[:0].Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: column, Value: row.Value})
+		batch = batch.Append(previousKey, key, mutations)
+	}
+	return &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{
+		Rows: batch, VersionOffset: uint32(s.column.VersionOffset), FormatLength: uint32(s.column.FormatLength),
+		UsesDiskReserve: usesDiskReserve(ctx), IsBulk: ctx.Value(bulkPriorityKey{}) != nil,
+	}}}
+}
+
+// reportOutcomes reports the rows that were not locked.
+func (s *conditionalSet) reportOutcomes(rows []conditionalRow, response *pb.ConditionalWriteResponse) {
+	// This is the start of the call on the oracle's clock, which counts milliseconds.
+	startTime := pb.GetTimestampTime(response.CommitTimestamp).Add(-time.Since(s.startTime) - time.Millisecond)
+	results := make([]SetResult, 0, len(rows))
+	for index, outcome := range response.Outcomes {
+		row := &rows[index]
+		if row.unansweredCount--; outcome == pb.ConditionalWriteResponse_LOCKED {
+			continue
+		}
+		result := SetResult{Index: row.index, Outcome: SetOutcome(outcome), Timestamp: Timestamp(cmp.Or(response.CellTimestamps[index], response.CommitTimestamp))}
+		if result.Outcome == SetIdentical && row.unansweredCount > 0 && !result.Timestamp.Time().Before(startTime) {
+			// The response to the request that wrote it was lost.
+			result.Outcome = SetWritten
+		}
+		results, *row = append(results, result), conditionalRow{}
+	}
+	s.report(results)
+}
+
+// handleError deals with those of rows that are not reported.
+func (s *conditionalSet) handleError(ctx context.Context, rows []conditionalRow, err error) {
+	if errors.Is(err, ErrUnavailable) {
+		s.startRetry(ctx, rows, pb.RenewalInterval, err)
+	} else if failed := takeUnreported(rows); len(failed) > 0 {
+		s.failRows(failed, convertError(err))
+	}
+}
+
+// startRetry writes the unreported ones of rows after delay. If ctx has ended, they fail
+// with its cause and with reason.
+func (s *conditionalSet) startRetry(ctx context.Context, rows []conditionalRow, delay time.Duration, reason error) {
+	if rows = takeUnreported(rows); len(rows) == 0 {
+		return
+	}
+	s.retries.Go(func() {
+		if rpc.Sleep(ctx, delay) == nil && ctx.Err() == nil {
+			s.writeRows(ctx, rows)
+		} else {
+			s.failRows(rows, fmt.Errorf("%w: %w", context.Cause(ctx), reason))
+		}
+	})
+}
+
+func takeUnreported(rows []conditionalRow) (taken []conditionalRow) {
+	for index, row := range rows {
+		if row.Value != nil {
+			taken, rows[index] = append(taken, row), conditionalRow{}
+		}
+	}
+	return taken
+}
+
+func (s *conditionalSet) failRows(rows []conditionalRow, err error) {
+	results := make([]SetResult, len(rows))
+	for index, row := range rows {
+		results[index] = SetResult{Index: row.index, Err: err}
+	}
+	s.report(results)
+}

@@ -1,0 +1,190 @@
+package concurrency
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// versionNumberLength is the size of the int64 that orders the values of a cell.
+const versionNumberLength = 8
+
+// ConditionalWrite is the Operation that commits, in one log entry, each value that is
+// newer than that of its cell:
+//
+//  1. It locks the cells that are free, in the manager's memory only.
+//  2. It compares their values, and meanwhile gets its commit timestamp.
+//  3. It unlocks the cells whose values stay, and proposes the others.
+//
+// The timestamp follows the lock, so a reader or a stable timestamp that has missed the
+// lock is below it. The operation never waits for a lock while it holds one.
+// test/model/model_conditional.pml checks these rules.
+type ConditionalWrite struct {
+	// Response is complete once the operation has succeeded.
+	Response *pb.ConditionalWriteResponse
+
+	request   *pb.ConditionalWriteRequest
+	requested *Lock
+	// admitted has the rows of requested that were free, and is in the index.
+	// admittedIndexes has their indexes in the request.
+	admitted        *Lock
+	admittedIndexes []int
+	// newer has the rows of admitted that are to be written, or is nil.
+	newer *Lock
+}
+
+// Write is the change of a ConditionalWrite.
+type Write struct {
+	Command *pb.WriteCommand
+	lock    *Lock
+}
+
+// NewConditionalWrite returns the operation for request, whose rows must be a valid batch
+// with the given span. It hashes every cell, and needs no manager.
+func NewConditionalWrite(request *pb.ConditionalWriteRequest, span mvcc.RowSpan) (*ConditionalWrite, error) {
+	if request.FormatLength > request.VersionOffset {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: format length %d exceeds version offset %d", request.FormatLength, request.VersionOffset)
+	}
+	w := &ConditionalWrite{request: request, Response: &pb.ConditionalWriteResponse{
+		Outcomes: make([]pb.ConditionalWriteResponse_Outcome, span.RowCount), CellTimestamps: make([]uint64, span.RowCount),
+	}}
+	for row, mutations := range mvcc.Batch(request.Rows).All() {
+		mutationCount := 0
+		for mutation := range mutations.All() {
+			if mutationCount++; mutationCount > 1 || mutation.Operation != mvcc.OperationSet || len(mutation.Value) < w.getHeaderLength() {
+				return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: row %q must set one cell to at least %d bytes", row, w.getHeaderLength())
+			}
+		}
+	}
+	w.requested = newLock(&mvcc.Lock{Rows: request.Rows, RowSpan: span})
+	return w, nil
+}
+
+// IsConditionalWrite reports whether the lock belongs to no transaction. Such a lock is
+// never applied, and whoever meets it waits.
+func (l *Lock) IsConditionalWrite() bool { return l.StartTimestamp == 0 }
+
+func (w *ConditionalWrite) getHeaderLength() int {
+	return int(w.request.VersionOffset) + versionNumberLength
+}
+
+// Advance implements Operation.
+func (w *ConditionalWrite) Advance(m *Manager, inputs Inputs) Step {
+	if w.admitted == nil {
+		return w.admit(m, inputs)
+	}
+	if w.newer != w.admitted {
+		w.admitted.remainder = w.newer
+		if m.locks.remove(w.admitted); w.newer == nil {
+			// The outcomes are a read, and no entry shows that this leader is current.
+			return Step{Action: ActionConfirm}
+		}
+		m.locks.add(w.newer)
+	}
+	command := &pb.WriteCommand{CommitTimestamp: w.Response.CommitTimestamp, Rows: w.newer.Rows}
+	return Step{Action: ActionPropose, Change: Change{Write: &Write{Command: command, lock: w.newer}}}
+}
+
+// Abort implements Operation.
+func (w *ConditionalWrite) Abort(m *Manager) {
+	if w.admitted != nil {
+		m.locks.remove(w.admitted)
+	}
+}
+
+// admit locks the rows that are free. It waits only if there are none.
+func (w *ConditionalWrite) admit(m *Manager, inputs Inputs) Step {
+	var awaited *Lock
+	cells := w.requested.writtenCells
+	w.admittedIndexes = make([]int, 0, len(cells))
+	for index := range cells {
+		switch holder := m.locks.findHolder(lockedCells{writtenCells: cells[index : index+1]}); {
+		case holder == nil:
+			w.admittedIndexes = append(w.admittedIndexes, index)
+		case awaited == nil || holder.isDecided || holder.IsConditionalWrite():
+			// An undecided transaction may keep its lock for seconds.
+			awaited = holder
+		}
+	}
+	if w.admitted = selectRows(w.requested, w.admittedIndexes); w.admitted == nil {
+		return newWaitStep(awaited.released)
+	}
+	w.admitted.Bound = max(m.stableTimestamp, inputs.LastTimestamp)
+	m.locks.add(w.admitted)
+	return Step{
+		Action: ActionReadAndAllocate, Start: w.admitted.FirstRow, End: mvcc.GetSuccessor(w.admitted.LastRow),
+		Read: w.compareRows, Timestamp: &w.Response.CommitTimestamp,
+	}
+}
+
+func (w *ConditionalWrite) compareRows(versions Versions) {
+	newerIndexes, index := make([]int, 0, len(w.admittedIndexes)), 0
+	for row, mutation := range listLockedCells(w.admitted.Lock) {
+		outcome, timestamp := w.compareCell(versions, row, mutation)
+		if outcome == pb.ConditionalWriteResponse_WRITTEN {
+			newerIndexes = append(newerIndexes, index)
+		}
+		w.Response.Outcomes[w.admittedIndexes[index]], w.Response.CellTimestamps[w.admittedIndexes[index]] = outcome, timestamp
+		index++
+	}
+	w.newer = selectRows(w.admitted, newerIndexes)
+}
+
+// compareCell returns the commit timestamp of the stored value too, if that value stays.
+// It reads past the value's header only for an equal version number.
+func (w *ConditionalWrite) compareCell(versions Versions, row []byte, mutation mvcc.Mutation) (pb.ConditionalWriteResponse_Outcome, uint64) {
+	getVersionNumber := func(value []byte) uint64 {
+		// Inverting the sign bit makes the unsigned order that of int64.
+		return binary.BigEndian.Uint64(value[w.request.VersionOffset:]) ^ (math.MaxInt64 + 1)
+	}
+	header, timestamp := versions.GetLatestValue(row, mutation.Column, w.getHeaderLength())
+	switch {
+	case timestamp == 0:
+		return pb.ConditionalWriteResponse_WRITTEN, 0
+	case len(header) < w.getHeaderLength() || !bytes.HasPrefix(header, mutation.Value[:w.request.FormatLength]):
+		return pb.ConditionalWriteResponse_UNORDERED, timestamp
+	case getVersionNumber(header) < getVersionNumber(mutation.Value):
+		return pb.ConditionalWriteResponse_WRITTEN, 0
+	case getVersionNumber(header) > getVersionNumber(mutation.Value):
+		return pb.ConditionalWriteResponse_SUPERSEDED, timestamp
+	}
+	if stored, _ := versions.GetLatestValue(row, mutation.Column, len(mutation.Value)+1); bytes.Equal(stored, mutation.Value) {
+		return pb.ConditionalWriteResponse_IDENTICAL, timestamp
+	}
+	return pb.ConditionalWriteResponse_UNORDERED, timestamp
+}
+
+// selectRows returns a lock of the rows of lock at the ascending indexes: lock itself if
+// those are all, and nil if there are none.
+func selectRows(lock *Lock, indexes []int) *Lock {
+	switch len(indexes) {
+	case 0:
+		return nil
+	case lock.RowCount:
+		return lock
+	}
+	index := -1
+	return newLock(lock.WithRows(lock.Rows.Select(func([]byte) bool {
+		if index++; len(indexes) == 0 || indexes[0] != index {
+			return false
+		}
+		indexes = indexes[1:]
+		return true
+	})))
+}
+
+// ApplyWrite reports that the log has applied the entry of write, and unlocks its cells.
+// Unless isRefused is set, its versions must be readable already.
+//
+// A write whose entry is not applied here keeps its lock for the life of the manager: the
+// next leader may commit the entry, so no reader and no stable timestamp may pass it.
+func (m *Manager) ApplyWrite(write *Write, isRefused bool, now time.Time) {
+	m.admitRetries(write.lock, now)
+	if m.locks.remove(write.lock); !isRefused {
+		m.recordCommit(write.Command.CommitTimestamp, write.lock.lockedCells)
+	}
+}

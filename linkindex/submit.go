@@ -1,0 +1,122 @@
+package linkindex
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// maxParallelTies bounds the transactions of one SubmitPages call.
+const maxParallelTies = 256
+
+// versionedSource orders the source versions of a page by fetch time.
+var versionedSource = client.VersionedColumn{Table: pageTable, Column: sourceColumn, VersionOffset: fetchTimeOffset, FormatLength: 1}
+
+// PageResult is the outcome of SubmitPages for one version.
+type PageResult struct {
+	// Index is that of the version in the call.
+	Index int
+	// Timestamp is one at which the version, or one that wins over it, is committed.
+	Timestamp client.Timestamp
+	// IsWritten reports whether the version became the page's source version.
+	IsWritten bool
+	// After any error, the version may have been written. It is safe to send again.
+	Err error
+}
+
+// SubmitPages is WritePages without a transaction: each page is committed on its own, in
+// one round trip, so a shard that is slow or fails affects only its own pages.
+//
+// report gets one result for each version as soon as it is known, and is called
+// concurrently. SubmitPages keeps no version that it has reported, and returns after the
+// last. It retries a shard that has no leader until ctx ends.
+func (x *Index) SubmitPages(ctx context.Context, versions []Version, report func([]PageResult)) {
+	keys, winners, err := selectWinners(versions)
+	if err != nil {
+		results := make([]PageResult, len(versions))
+		for index := range results {
+			results[index] = PageResult{Index: index, Err: err}
+		}
+		report(results)
+		return
+	}
+	ctx = withReserveForDeletions(ctx, versions)
+	s := &pageSubmission{index: x, report: report, pages: groupVersions(versions, winners), tieSlots: make(chan struct{}, maxParallelTies)}
+	values := make([]client.RowValue, len(keys))
+	for index, page := range s.pages {
+		values[index] = client.RowValue{Row: page.winner.row, Value: page.winner.value}
+	}
+	x.cluster.SetIfNewer(ctx, versionedSource, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
+	s.transactions.Wait()
+}
+
+// pageSubmission is one call of SubmitPages.
+type pageSubmission struct {
+	index        *Index
+	report       func([]PageResult)
+	pages        []submittedPage
+	tieSlots     chan struct{}
+	transactions sync.WaitGroup
+}
+
+// submittedPage is the versions of one page in a call.
+type submittedPage struct {
+	winner       Version
+	winnerIndex  int
+	loserIndexes []int
+}
+
+// groupVersions returns a page for each of winners, which is a result of selectWinners.
+func groupVersions(versions []Version, winners []int) []submittedPage {
+	pages := make([]submittedPage, len(winners))
+	for index, winnerIndex := range winners {
+		pages[index] = submittedPage{winner: versions[winnerIndex], winnerIndex: winnerIndex}
+	}
+	if len(winners) == len(versions) {
+		return pages
+	}
+	pageByRow := make(map[string]*submittedPage, len(pages))
+	for index := range pages {
+		pageByRow[pages[index].winner.row] = &pages[index]
+	}
+	for index, version := range versions {
+		if page := pageByRow[version.row]; page.winnerIndex != index {
+			page.loserIndexes = append(page.loserIndexes, index)
+		}
+	}
+	return pages
+}
+
+// appendResults appends the result of each version, given the winner's, and clears p.
+func (p *submittedPage) appendResults(results []PageResult, winner PageResult) []PageResult {
+	for _, index := range p.loserIndexes {
+		results = append(results, PageResult{Index: index, Timestamp: winner.Timestamp, Err: winner.Err})
+	}
+	winner.Index, *p = p.winnerIndex, submittedPage{}
+	return append(results, winner)
+}
+
+func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.SetResult) {
+	results := make([]PageResult, 0, len(setResults))
+	for _, result := range setResults {
+		page := &s.pages[result.Index]
+		// A deletion may use the disk reserve only apart from the other pages.
+		if result.Outcome == client.SetUnordered || (page.winner.IsDeletion() && errors.Is(result.Err, client.ErrDiskFull)) {
+			s.transactions.Go(func() { s.writeInTransaction(ctx, page) })
+		} else {
+			results = page.appendResults(results, PageResult{Timestamp: result.Timestamp, IsWritten: result.Outcome == client.SetWritten, Err: result.Err})
+		}
+	}
+	s.report(results)
+}
+
+// writeInTransaction compares whole versions. Each page has its own transaction, so
+// that a conflict or a corrupt stored version affects no other.
+func (s *pageSubmission) writeInTransaction(ctx context.Context, page *submittedPage) {
+	s.tieSlots <- struct{}{}
+	defer func() { <-s.tieSlots }()
+	result, err := s.index.WritePages(ctx, []Version{page.winner})
+	s.report(page.appendResults(nil, PageResult{Timestamp: result.Timestamp, IsWritten: err == nil && result.IsWritten[0], Err: err}))
+}

@@ -1,0 +1,146 @@
+package protocol_test
+
+import (
+	"encoding/binary"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func encodeVersioned(versionNumber int) string {
+	return string(binary.BigEndian.AppendUint64(nil, uint64(versionNumber)))
+}
+
+// startSetIfNewer writes value to rows of the table "t".
+func (f *fixture) startSetIfNewer(c *client.Client, value string, rows ...string) <-chan client.SetResult {
+	values, results := make([]client.RowValue, len(rows)), make(chan client.SetResult, len(rows))
+	for index, row := range rows {
+		values[index] = client.RowValue{Row: parseKey(row).Row, Value: []byte(value)}
+	}
+	go c.SetIfNewer(f.ctx, client.VersionedColumn{Table: "t", Column: column}, values, func(reported []client.SetResult) {
+		for _, result := range reported {
+			results <- result
+		}
+	})
+	return results
+}
+
+func (f *fixture) requireSetOutcome(expected client.SetOutcome, results <-chan client.SetResult) client.SetResult {
+	f.t.Helper()
+	result := <-results
+	require.NoError(f.t, result.Err)
+	require.Equal(f.t, expected, result.Outcome)
+	return result
+}
+
+func TestConditionalWriteKeepsItsValueConflictAndNotificationAcrossLeaders(t *testing.T) {
+	forEachLeaderChange(t, func(t *testing.T, f *fixture, changeLeader func()) {
+		f.startWorker(f.client, newRunCounter())
+		older, err := f.client.Begin(f.ctx)
+		require.NoError(t, err)
+		written := f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(f.client, encodeVersioned(2), "t:m"))
+		changeLeader()
+
+		older.Set(parseKey("t:m"), []byte("lost update"))
+		_, err = older.Commit(f.ctx)
+		require.ErrorIs(t, err, client.ErrConflict)
+		require.Equal(t, written.Timestamp, f.requireSetOutcome(client.SetSuperseded, f.startSetIfNewer(f.client, encodeVersioned(1), "t:m")).Timestamp)
+		f.requireSetOutcome(client.SetUnordered, f.startSetIfNewer(f.client, encodeVersioned(2)+"x", "t:m"))
+		require.Empty(t, f.getValueAt("t:m", uint64(written.Timestamp)-1))
+		require.Equal(t, encodeVersioned(2), f.getValueAt("t:m", uint64(written.Timestamp)))
+		f.waitForObserver(newRunCounter())
+		require.EqualValues(t, 1, f.getSum("runs:m"))
+	})
+}
+
+func TestConditionalWriteIsDelayedOnlyForALockedRowOrAnUnavailableShard(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("t:m")
+		rows := mvcc.Batch{}.Append(nil, []byte("t:a"), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationDelete, Column: []byte(column)}))
+		f.callRow("t:a", &pb.Request{Body: &pb.Request_Prewrite{Prewrite: &pb.PrewriteRequest{StartTimestamp: f.allocateTimestamp(), PrimaryRow: []byte("t:a"), Rows: rows}}})
+		var isAvailable atomic.Bool
+		writer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if string(request.Start) >= "t:m" && !isAvailable.Load() {
+				return refuseRequest(request)
+			}
+			return nil
+		}))
+		results := f.startSetIfNewer(writer, encodeVersioned(1), "t:z", "t:b", "t:a")
+		require.Equal(t, 1, f.requireSetOutcome(client.SetWritten, results).Index)
+		time.Sleep(10 * time.Second)
+		require.Empty(t, results)
+		f.enableResolvers()
+		require.Equal(t, 2, f.requireSetOutcome(client.SetWritten, results).Index)
+		isAvailable.Store(true)
+		require.Equal(t, 0, f.requireSetOutcome(client.SetWritten, results).Index)
+	})
+}
+
+func TestConditionalWriteWithALostResponseIsToldFromAReplay(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.waitForStable("t:a")
+		var requestCount atomic.Int64
+		writer := f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
+			if requestCount.Add(1)%2 == 1 {
+				return dropResponse
+			}
+			return nil
+		}))
+		f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(writer, encodeVersioned(1), "t:a"))
+		time.Sleep(5 * time.Second)
+		f.requireSetOutcome(client.SetIdentical, f.startSetIfNewer(writer, encodeVersioned(1), "t:a"))
+	})
+}
+
+func TestConcurrentConditionalWritesLeaveSnapshotsRepeatable(t *testing.T) {
+	forEachLeaderChange(t, func(t *testing.T, f *fixture, changeLeader func()) {
+		const writerCount, writeCount = 4, 30
+		var writers sync.WaitGroup
+		var valuesByTimestamp sync.Map
+		for writerIndex := range writerCount {
+			writers.Go(func() {
+				for index := range writeCount {
+					value := encodeVersioned(index*writerCount + writerIndex)
+					assert.NoError(t, (<-f.startSetIfNewer(f.client, value, "t:m")).Err)
+					timestamp := f.allocateTimestamp()
+					stored := f.getValueAt("t:m", timestamp)
+					assert.GreaterOrEqual(t, stored, value)
+					valuesByTimestamp.Store(timestamp, stored)
+				}
+			})
+		}
+		changeLeader()
+		writers.Wait()
+		for timestamp, expected := range valuesByTimestamp.Range {
+			require.Equal(t, expected, f.getValueAt("t:m", timestamp.(uint64)))
+		}
+		require.Equal(t, encodeVersioned(writerCount*writeCount-1), f.getValue("t:m"))
+	})
+}
+
+func TestInvalidConditionalWriteFailsAlone(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		require.ErrorContains(t, (<-f.startSetIfNewer(f.client, "short", "t:a")).Err, "has 5 bytes; VersionOffset 0 requires at least 8")
+		results := f.startSetIfNewer(f.client, encodeVersioned(1), "t:a", "t:a", "t:"+strings.Repeat("b", client.MaxRowLength+1))
+		require.ErrorContains(t, (<-results).Err, "more than one value")
+		require.ErrorIs(t, (<-results).Err, client.ErrInvalidKey)
+		f.requireSetOutcome(client.SetWritten, results)
+
+		rows := mvcc.Batch{}.Append(nil, []byte("t:a"), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(column)}))
+		_, err := f.router.CallRow(f.ctx, []byte("t:a"), &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{Rows: rows}}})
+		requireFailure(t, pb.Failure_INVALID, err)
+	})
+}
