@@ -77,15 +77,20 @@ type conditions struct {
 	StallPoint  network.StallPoint
 	// BytesPerSecond limits the process's link, unless it is zero.
 	BytesPerSecond int64
+	// AvailableBytes, unless nil, is the free space of a node's disk.
+	AvailableBytes *int64
+	// MaxBacklog applies from a store's next start.
+	MaxBacklog int
 }
 
 // child is this executable in the role of one process of the cluster.
 type child struct {
 	childConfig
-	logger      *slog.Logger
-	injector    *network.Injector
-	staller     network.Staller
-	clockOffset atomic.Int64
+	logger                  *slog.Logger
+	injector                *network.Injector
+	staller                 network.Staller
+	clockOffset, maxBacklog atomic.Int64
+	availableBytes          atomic.Pointer[int64]
 }
 
 // runChildIfRequested does not return in a process that the harness started.
@@ -119,6 +124,8 @@ func (c *child) receiveConditions(decoder *json.Decoder) {
 	c.injector.SetBandwidth(next.BytesPerSecond)
 	c.staller.SetPoint(next.StallPoint)
 	c.clockOffset.Store(int64(next.ClockOffset))
+	c.availableBytes.Store(next.AvailableBytes)
+	c.maxBacklog.Store(int64(next.MaxBacklog))
 }
 
 func (c *child) runRole(ctx context.Context) error {
@@ -146,13 +153,13 @@ func (c *child) runNode(ctx context.Context) error {
 		return err
 	}
 	config := node.Config{
-		Name: c.Name, DataDirectory: c.DataDirectory, LogRetentionBytes: logRetentionBytes, Logger: c.logger,
+		Name: c.Name, DataDirectory: c.DataDirectory, FS: newLimitedFS(&c.availableBytes), LogRetentionBytes: logRetentionBytes, Logger: c.logger,
 		// The gateway of takeBackup is the one peer without a name.
 		Listener: c.injector.WrapListener(listener, gatewayName), ServerOptions: c.injector.GetServerOptions(),
 		DialOptions: []grpc.DialOption{c.injector.GetDialOption(), grpc.WithChainUnaryInterceptor(c.saveEventCounts)},
 	}
 	if c.Role == roleStore {
-		return store.Run(ctx, store.Config{Node: config, Coordinators: c.Coordinators, MemoryBytes: memoryBytes, SplitBytes: splitBytes, MergeDelay: mergeDelay})
+		return store.Run(ctx, store.Config{Node: config, Coordinators: c.Coordinators, MemoryBytes: memoryBytes, SplitBytes: splitBytes, MergeDelay: mergeDelay, MaxBacklog: int(c.maxBacklog.Load())})
 	}
 	// The coordinator's log grows slowly, and must be truncated too.
 	config.LogRetentionBytes /= 64

@@ -32,7 +32,7 @@ type sustainedFault struct {
 }
 
 func listSustainedFaults() []sustainedFault {
-	return slices.Concat(listLinkCuts(), listRestartsWhileDown(), []sustainedFault{{"slow_link/store", (*run).checkSlowLink}})
+	return slices.Concat(listLinkCuts(), listOverloadFaults(), listRestartsWhileDown(), []sustainedFault{{"slow_link/store", (*run).checkSlowLink}})
 }
 
 // selectSustainedFaults returns the faults whose names match pattern or, if that is

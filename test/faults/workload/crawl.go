@@ -47,6 +47,8 @@ type Crawl struct {
 	Recorder *history.Recorder
 	// Directory receives the acknowledged input, and each export that is wrong.
 	Directory string
+	// LastRefusal has the message of the last response with status 429.
+	LastRefusal atomic.Value
 	// IntervalFactor, unless zero, multiplies the interval between the batches of Run.
 	IntervalFactor int
 
@@ -109,6 +111,9 @@ func (c *Crawl) tryRequest(ctx context.Context, call string, request func(contex
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	err := request(ctx)
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Code == api.CodeOverloaded {
+		c.LastRefusal.Store(refusal.Message)
+	}
 	if err != nil {
 		c.Recorder.Record(history.Event{Failure: &history.Failure{Call: call, Error: err.Error(), IsExpected: isExpectedGatewayError(err)}})
 	}
@@ -169,10 +174,7 @@ func (c *Crawl) runProbe(ctx context.Context, sendRequest requestSender) error {
 	if err := c.ingestBatch(ctx, sendRequest, body); err != nil {
 		return err
 	}
-	if err := sendRequest(ctx, "wait", func(ctx context.Context) error {
-		_, err := c.Gateway.Wait(ctx, 0)
-		return err
-	}); err != nil {
+	if err := sendRequest(ctx, "wait", c.waitForIndex); err != nil {
 		return err
 	}
 	return sendRequest(ctx, "count", func(ctx context.Context) error {
@@ -188,6 +190,16 @@ func (c *Crawl) runProbe(ctx context.Context, sendRequest requestSender) error {
 // TryProbe is a probe that repeats no request. After an error its pages may have been
 // committed without being recorded as acknowledged, so the run must end.
 func (c *Crawl) TryProbe(ctx context.Context) error { return c.runProbe(ctx, c.tryRequest) }
+
+// TryReads waits for the index and verifies it, and repeats neither request.
+func (c *Crawl) TryReads(ctx context.Context) error {
+	return errors.Join(c.tryRequest(ctx, "wait", c.waitForIndex), c.tryRequest(ctx, "verify", c.verifyViews))
+}
+
+func (c *Crawl) waitForIndex(ctx context.Context) error {
+	_, err := c.Gateway.Wait(ctx, 0)
+	return err
+}
 
 func (c *Crawl) verifyViews(ctx context.Context) error { return c.recordVerification(ctx, CheckVerify) }
 

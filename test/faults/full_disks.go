@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// A store of a run has little data, and so the least reserve, 128 MiB.
+const (
+	// fullDiskBytes refuses new work only, and exhaustedDiskBytes all but flushes and elections.
+	fullDiskBytes      = 100 << 20
+	exhaustedDiskBytes = 20 << 20
+)
+
+func listOverloadFaults() []sustainedFault {
+	return []sustainedFault{
+		{"full_disk/one_store", (*run).checkOneFullDisk},
+		{"full_disk/failing_writes", (*run).checkFailingWrites},
+		{"full_disk/all_stores", (*run).checkAllDisksFull},
+		{"backpressure", (*run).checkBackpressure},
+	}
+}
+
+// limitedFS reports availableBytes, unless that is nil. At zero, every write fails.
+type limitedFS struct {
+	vfs.FS
+	availableBytes *atomic.Pointer[int64]
+}
+
+func newLimitedFS(availableBytes *atomic.Pointer[int64]) vfs.FS {
+	return limitedFS{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		needsSpace := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt
+		if limit := availableBytes.Load(); needsSpace && limit != nil && *limit == 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), availableBytes}
+}
+
+func (f limitedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if limit := f.availableBytes.Load(); limit != nil {
+		usage.AvailBytes = uint64(*limit)
+	}
+	return usage, err
+}
+
+func limitDisks(availableBytes int64, processes ...*process) (removeLimits func()) {
+	setLimits := func(limit *int64) {
+		for _, p := range processes {
+			p.updateConditions(func(next *conditions) { next.AvailableBytes = limit })
+		}
+	}
+	setLimits(&availableBytes)
+	return func() { setLimits(nil) }
+}
+
+// checkOneFullDisk expects a store to start on a full disk, and to lose its replicas.
+func (r *run) checkOneFullDisk() error {
+	name, err := r.findBusiestProcess(roleStore, "")
+	if err != nil {
+		return err
+	}
+	store := r.cluster.processes[name]
+	defer limitDisks(exhaustedDiskBytes, store)()
+	return runSteps(
+		func() error { return r.restartStores(store) },
+		r.checkProgress,
+		func() error {
+			return r.waitForProgress("move the replicas off "+name, func(ctx context.Context) error { return r.checkEvacuated(ctx, name) })
+		},
+	)
+}
+
+func (r *run) checkEvacuated(ctx context.Context, storeName string) error {
+	status, err := r.client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, store := range status.Stores {
+		if store.Name == storeName && store.ReplicaCount > 0 {
+			return fmt.Errorf("%s has %d replicas", storeName, store.ReplicaCount)
+		}
+	}
+	return nil
+}
+
+// checkFailingWrites stands for a program that takes every byte that one store frees.
+func (r *run) checkFailingWrites() error {
+	name, err := r.findBusiestProcess(roleStore, "")
+	if err != nil {
+		return err
+	}
+	defer limitDisks(0, r.cluster.processes[name])()
+	return r.checkProgress()
+}
+
+// checkAllDisksFull expects refused ingest while all else goes on, and no need for an operator afterwards.
+func (r *run) checkAllDisksFull() error {
+	removeLimits := limitDisks(fullDiskBytes, r.cluster.listProcesses(roleStore)...)
+	if err := r.waitForRefusal("disks are full"); err != nil {
+		return err
+	}
+	timestamp, err := r.client.AllocateTimestamp(r.ctx)
+	if err = errors.Join(err, r.crawl.TryReads(r.ctx)); err != nil {
+		return err
+	}
+	if err := r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.checkCollected(ctx, uint64(timestamp)) }); err != nil {
+		return err
+	}
+	removeLimits()
+	return r.checkProgress()
+}
