@@ -24,6 +24,18 @@ func (s *store) handOverShards(ctx context.Context) {
 	}
 }
 
+// handOverWhileExhausted runs until the store stops. It does not wait for the coordinator to
+// plan transfers, since the log of an exhausted store may already be unable to append.
+func (s *store) handOverWhileExhausted() {
+	rpc.Repeat(s.ctx, idleMaintenanceInterval, func() {
+		if s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED {
+			ctx, cancel := context.WithTimeout(s.ctx, idleMaintenanceInterval)
+			defer cancel()
+			s.handOverShards(ctx)
+		}
+	})
+}
+
 // handOverLeadership repeats the offers for as long as a peer refuses only because it is catching up.
 func (r *replica) handOverLeadership(ctx context.Context) {
 	for {
@@ -49,11 +61,14 @@ func (l *leader) offerLeadership(nodeID uint64) bool {
 	return !isRefused
 }
 
-// checkLeadershipOffer refuses to lead the shard of row while the store is stopping, or
-// with OVERLOADED while it is starting and the shard's requests would wait for its replica.
+// checkLeadershipOffer refuses to lead the shard of row while the store is stopping or out of
+// space, or with OVERLOADED while it is starting and the shard's requests would wait for its replica.
 func (s *store) checkLeadershipOffer(row []byte) error {
 	if s.IsStopping() {
 		return pb.NewFailure(pb.Failure_INVALID, "store %q is stopping", s.Name)
+	}
+	if s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED {
+		return pb.NewFailure(pb.Failure_INVALID, "the disk of store %q is exhausted", s.Name)
 	}
 	if r := s.findReplica(row); s.CheckReadiness() != nil && r != nil && !r.group.HasKeptUp() {
 		return pb.NewFailure(pb.Failure_OVERLOADED, "store %q is catching up on shard %d", s.Name, r.id.Group)
