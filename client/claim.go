@@ -37,7 +37,12 @@ type Claim struct {
 // ClaimRows waits up to about a second for notified rows on one store, and returns
 // nil if there are none. The claim is renewed while ctx lasts.
 func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription Subscription, maxRowCount int) (*Claim, error) {
-	request := &pb.ClaimRequest{Observer: subscription.Observer, MaxRowCount: uint32(maxRowCount)}
+	return c.requestClaim(ctx, storeID, subscription, &pb.ClaimRequest{MaxRowCount: uint32(maxRowCount)}, nil)
+}
+
+// requestClaim calls keepCells for each row that comes with cells.
+func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription Subscription, request *pb.ClaimRequest, keepCells func(row string, cells []*pb.Cell)) (*Claim, error) {
+	request.Observer = subscription.Observer
 	response, err := c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_Claim{Claim: request}})
 	if err != nil || len(response.Claim.GetRows()) == 0 {
 		return nil, convertError(err)
@@ -51,6 +56,9 @@ func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription Su
 		// Shards of another table can have an observer of the same name.
 		if rowName, isInTable := bytes.CutPrefix(row.Row, tablePrefix); isInTable {
 			claim.Rows = append(claim.Rows, NotifiedRow{Row: string(rowName), Timestamp: Timestamp(row.Timestamp)})
+			if len(row.Cells) > 0 {
+				keepCells(claim.Rows[len(claim.Rows)-1].Row, row.Cells)
+			}
 		}
 	}
 	if len(claim.Rows) == 0 {

@@ -51,7 +51,7 @@ func (c *commit) run(ctx context.Context) (Timestamp, error) {
 	}
 	if err != nil {
 		if code, _ := routing.GetFailureCode(err); len(c.rows) > 1 || code != pb.Failure_CONFLICT {
-			c.startCleanup(c.rollBack)
+			c.startCleanup(ctx, c.rollBack)
 		}
 		return 0, convertError(err)
 	}
@@ -59,7 +59,7 @@ func (c *commit) run(ctx context.Context) (Timestamp, error) {
 	if errors.Is(err, ErrUndetermined) && ctx.Err() != nil {
 		// Settle needs the rows at any later time, so the buffer is never released.
 		c.ownsBuffer.Store(false)
-		c.startCleanup(c.finishUndetermined)
+		c.startCleanup(ctx, c.finishUndetermined)
 	}
 	return timestamp, err
 }
@@ -116,11 +116,11 @@ func (c *commit) decide(ctx context.Context) (Timestamp, error) {
 	switch response.GetOutcome() {
 	case pb.DecideResponse_COMMITTED:
 		if len(c.rows) > 1 {
-			c.startCleanup(func(ctx context.Context) { c.resolveSecondaries(ctx, c.commitTimestamp) })
+			c.startCleanup(ctx, func(ctx context.Context) { c.resolveSecondaries(ctx, c.commitTimestamp) })
 		}
 		return Timestamp(c.commitTimestamp), nil
 	case pb.DecideResponse_ROLLED_BACK:
-		c.startCleanup(func(ctx context.Context) { c.resolveSecondaries(ctx, 0) })
+		c.startCleanup(ctx, func(ctx context.Context) { c.resolveSecondaries(ctx, 0) })
 		return 0, &ConflictError{Reason: "its locks expired before it committed"}
 	default:
 		if err == nil {
@@ -153,13 +153,13 @@ func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64)
 	_ = c.client.router.CallRows(ctx, call)
 }
 
-// startCleanup unlocks rows in the background, whatever becomes of the caller's context.
-func (c *commit) startCleanup(cleanUp func(context.Context)) {
+// startCleanup unlocks rows in the background, also if ctx ends.
+func (c *commit) startCleanup(ctx context.Context, cleanUp func(context.Context)) {
 	ownsBuffer := c.ownsBuffer.Swap(false)
 	_ = c.client.cleanups.Acquire(context.Background(), 1)
 	go func() {
 		defer c.client.cleanups.Release(1)
-		ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 		defer cancel()
 		cleanUp(ctx)
 		if ownsBuffer {

@@ -27,6 +27,8 @@ type reader struct {
 	clock  *readClock
 	// writes, if set, are laid over what the stores return.
 	writes *writeBuffer
+	// round, if set, has cells that need no request.
+	round *Round
 }
 
 // Get returns a cell.
@@ -135,45 +137,54 @@ func getFirst[T any](results []T, err error) (first T, _ error) {
 
 func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Family, maxValueBytes uint32, convert func(Key, *pb.Cell) T) ([]T, error) {
 	addresses := make([]pb.Cell, len(keys))
-	order := make([]int, len(keys))
+	stored := make([]*pb.Cell, len(keys))
+	if r.round != nil && family == mvcc.FamilyCell {
+		r.round.takeCells(keys, stored)
+	}
+	// order has the indexes of the keys to request.
+	order := make([]int, 0, len(keys))
 	for index, key := range keys {
 		if err := key.validate(); err != nil {
 			return nil, err
 		}
 		addresses[index].Row, addresses[index].Column = encodeRowKey(key.Table, key.Row), []byte(key.Column)
-		order[index] = index
+		if stored[index] == nil {
+			order = append(order, index)
+		}
 	}
 	slices.SortFunc(order, func(first, second int) int { return addresses[first].CompareAddress(&addresses[second]) })
-	sorted := make([]*pb.Cell, len(keys))
-	call := routing.RowsCall{Rows: make([][]byte, len(keys))}
+	sorted := make([]*pb.Cell, len(order))
+	call := routing.RowsCall{Rows: make([][]byte, len(order))}
 	for position, index := range order {
 		sorted[position], call.Rows[position] = &addresses[index], addresses[index].Row
 		if position > 0 && position%maxKeysPerRequest == 0 {
 			call.Cuts = append(call.Cuts, position)
 		}
 	}
-	stored := make([]*pb.Cell, len(keys))
 	call.Build = func(low, high int) *pb.Request {
 		request := r.clock.newRequest(family == mvcc.FamilyCounter)
 		request.Keys, request.MaxValueBytes = sorted[low:high], maxValueBytes
 		return &pb.Request{Body: &pb.Request_Read{Read: request}}
 	}
 	var byteCount atomic.Int64
-	call.Handle = func(low, high int, response *pb.Response) (int, error) {
+	call.Handle = func(low, _ int, response *pb.Response) (int, error) {
 		if isAccepted, err := r.clock.acceptResponse(response.Read); !isAccepted {
 			return 0, err
 		}
 		if byteCount.Add(int64(response.Read.SizeVT())) > MaxBatchReadBytes {
 			return 0, fmt.Errorf("%w: the values of %d keys exceed the limit of %d bytes", ErrTooLarge, len(keys), MaxBatchReadBytes)
 		}
-		return copy(stored[low:high], response.Read.Cells), nil
+		for offset, cell := range response.Read.Cells {
+			stored[order[low+offset]] = cell
+		}
+		return len(response.Read.Cells), nil
 	}
 	if err := r.router.CallRows(ctx, call); err != nil {
 		return nil, convertError(err)
 	}
 	results := make([]T, len(keys))
-	for position, index := range order {
-		results[index] = convert(keys[index], r.writes.overlayCell(family, sorted[position], stored[position]))
+	for index, key := range keys {
+		results[index] = convert(key, r.writes.overlayCell(family, &addresses[index], stored[index]))
 	}
 	return results, nil
 }

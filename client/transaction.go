@@ -49,7 +49,11 @@ func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Transaction{client: c, reader: reader{router: c.router, clock: newFixedClock(timestamp), writes: writeBufferPool.Get().(*writeBuffer)}}, nil
+	return c.newTransaction(timestamp), nil
+}
+
+func (c *Client) newTransaction(timestamp uint64) *Transaction {
+	return &Transaction{client: c, reader: reader{router: c.router, clock: newFixedClock(timestamp), writes: writeBufferPool.Get().(*writeBuffer)}}
 }
 
 // StartTimestamp returns the timestamp of the snapshot that is read.

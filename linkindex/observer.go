@@ -31,7 +31,7 @@ const maxBatchPages = 1536
 // effect on a page writes that cell, so of two concurrent runs one aborts, and a
 // later run finds nothing to do. A source version never returns once replaced.
 func (x *Index) Observer() observer.Observer {
-	return observer.Observer{Name: ObserverName, Table: pageTable, Column: sourceColumn, Weak: true, ThrottlesWrites: true, MaxBatchRows: maxBatchPages, Observe: x.indexPages}
+	return observer.Observer{Name: ObserverName, Table: pageTable, Column: sourceColumn, ReadColumns: []string{sourceColumn, indexedColumn}, Weak: true, ThrottlesWrites: true, MaxBatchRows: maxBatchPages, Observe: x.indexPages}
 }
 
 // indexPages brings the views from the indexed version of each page in rows to

@@ -30,6 +30,9 @@ type claimedRow struct {
 	claim *storeClaim
 }
 
+// beginFunc starts a transaction.
+type beginFunc func(context.Context) (*client.Transaction, error)
+
 // batchRunner processes batches of one observer's rows.
 type batchRunner struct {
 	*worker
@@ -44,20 +47,20 @@ type batchRunner struct {
 
 // process reports a result for each row, bisecting until the rows that fail are
 // alone. Rows that a conflict names run after the others. Rows that succeed are
-// reported at once.
-func (r *batchRunner) process(ctx context.Context, rows []claimedRow) {
+// reported at once. The first transaction comes from begin.
+func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claimedRow) {
 	startTime := time.Now()
-	results, err := r.runTransaction(ctx, rows)
+	results, err := r.runTransaction(ctx, begin, rows)
 	for retryCount := 0; retryCount < maxConflictRetries && isRetryable(err); retryCount++ {
 		r.repeatedRowCount.Add(uint64(len(rows)))
 		if conflicting, others := r.partitionByConflict(rows, err); len(conflicting) > 0 && len(others) > 0 {
-			defer r.process(ctx, conflicting)
+			defer r.process(ctx, r.client.Begin, conflicting)
 			rows = others
 		} else {
 			// The other transaction needs about as long as this one to release its locks.
 			_ = rpc.Sleep(ctx, min(time.Since(startTime), maxConflictDelay))
 		}
-		results, err = r.runTransaction(ctx, rows)
+		results, err = r.runTransaction(ctx, r.client.Begin, rows)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -65,8 +68,8 @@ func (r *batchRunner) process(ctx context.Context, rows []claimedRow) {
 	case err == nil:
 	case len(rows) > 1 && !errors.Is(err, client.ErrOverloaded):
 		r.repeatedRowCount.Add(uint64(len(rows)))
-		r.process(ctx, rows[:len(rows)/2])
-		r.process(ctx, rows[len(rows)/2:])
+		r.process(ctx, r.client.Begin, rows[:len(rows)/2])
+		r.process(ctx, r.client.Begin, rows[len(rows)/2:])
 		return
 	default:
 		if !client.IsTransient(err) {
@@ -127,11 +130,11 @@ func isRetryable(err error) bool {
 	return errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrUndetermined)
 }
 
-func (r *batchRunner) runTransaction(ctx context.Context, rows []claimedRow) (_ []client.RowResult, err error) {
+func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows []claimedRow) (_ []client.RowResult, err error) {
 	defer func(startTime time.Time) { r.metrics.recordRun(startTime, len(rows), err) }(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
-	transaction, err := r.client.Begin(ctx)
+	transaction, err := begin(ctx)
 	if err != nil {
 		return nil, classifyClusterError(err)
 	}

@@ -8,14 +8,17 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 const (
 	// gatherTimeout is how long a round waits for a store that had rows in the last
-	// one. Rows that arrive later join the next round.
-	gatherTimeout = 25 * time.Millisecond
+	// one. Rows that arrive later join the next round, and their cells are read again.
+	gatherTimeout = 500 * time.Millisecond
+	// maxRoundBatchCount bounds the rows and cells that one round claims.
+	maxRoundBatchCount = 4
 	// claimRetryDelay separates the claims from a store that does not answer.
 	claimRetryDelay = 100 * time.Millisecond
 )
@@ -34,7 +37,10 @@ type gatherer struct {
 	// claims wait for the next batch. The current round waits for the stores in awaited.
 	claims  []*storeClaim
 	awaited map[*source]struct{}
-	pacer   pacer
+	// lastRoundTime is when the last round with rows had gathered them.
+	lastRoundTime time.Time
+	// slotWaitStart is zero unless the gatherer is waiting for a slot.
+	slotWaitStart time.Time
 	// pollCount counts the requests in flight, also to stores that are no longer assigned.
 	pollCount int
 }
@@ -74,19 +80,58 @@ func (g *gatherer) setStores(storeIDs []client.StoreID) {
 func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 	defer g.tasks.Wait()
 	defer g.finishPolls(workContext)
-	for {
+	for ctx.Err() == nil {
 		// Rows stay in the stores, where other workers can claim them, until a slot is free.
 		if !g.acquireSlot(ctx) {
 			return
 		}
 		<-g.slots
-		claims := g.gatherClaims(ctx, workContext)
-		startTime := time.Now()
-		g.startRound(workContext, claims)
-		if rpc.Sleep(ctx, g.getRoundInterval(startTime)-time.Since(startTime)) != nil {
-			return
+		transactionContext := workContext
+		if isPaced := g.awaitRound(ctx, workContext); isPaced {
+			transactionContext = pacing.WithPacing(workContext)
+		}
+		round, err := g.client.BeginRound(ctx)
+		if err != nil {
+			_ = rpc.Sleep(ctx, claimRetryDelay)
+			continue
+		}
+		g.startRound(transactionContext, round, g.gatherClaims(ctx, workContext, round))
+	}
+}
+
+// awaitRound returns when a store may have rows and the next round is due, or when ctx
+// ends. It reports whether that round follows another, and so is paced.
+func (g *gatherer) awaitRound(ctx, workContext context.Context) (isPaced bool) {
+	for !g.pollIdleSources(workContext) {
+		select {
+		case <-g.signal:
+		case <-ctx.Done():
+			return false
 		}
 	}
+	delay, isPaced := g.getRoundDelay(time.Now())
+	_ = rpc.Sleep(ctx, delay)
+	return isPaced
+}
+
+// pollIdleSources keeps a request waiting in each store whose last claim was empty. It
+// reports whether there are other stores, or claims to run.
+func (g *gatherer) pollIdleSources(ctx context.Context) (hasWork bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, s := range g.sources {
+		switch {
+		case s.isPolling:
+		case s.claimedCount > 0:
+			hasWork = true
+		default:
+			maxRowCount := (g.maxBatchRows-1)/len(g.sources) + 1
+			g.startClaim(ctx, s, func() (*client.Claim, error) {
+				return g.client.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount)
+			})
+		}
+	}
+	return hasWork || len(g.claims) > 0
 }
 
 // finishPolls runs the rows that the requests in flight return, which would otherwise
@@ -97,7 +142,7 @@ func (g *gatherer) finishPolls(ctx context.Context) {
 		claims, pollCount := g.claims, g.pollCount
 		g.claims = nil
 		g.mutex.Unlock()
-		g.startRound(ctx, claims)
+		g.startRound(ctx, nil, claims)
 		if pollCount == 0 {
 			return
 		}
@@ -105,115 +150,122 @@ func (g *gatherer) finishPolls(ctx context.Context) {
 	}
 }
 
-// startRound runs each claim of rows that have failed before apart from the others.
-func (g *gatherer) startRound(ctx context.Context, claims []*storeClaim) {
-	var freshClaims []*storeClaim
-	for _, claim := range claims {
-		if claim.IsRetry {
-			g.startBatches(ctx, []*storeClaim{claim})
-		} else {
-			freshClaims = append(freshClaims, claim)
-		}
-	}
-	g.startBatches(ctx, freshClaims)
-}
-
-// gatherClaims returns at least one claim, unless ctx ends.
-func (g *gatherer) gatherClaims(ctx, workContext context.Context) (claims []*storeClaim) {
-	timer := time.NewTimer(gatherTimeout)
-	defer timer.Stop()
-	defer g.stopAwaiting()
-	for isOverdue, isFirst := false, true; ; isFirst = false {
-		g.mutex.Lock()
-		// After the first pass, only a round without rows renews the polls that have ended.
-		if isFirst || len(g.claims) == 0 {
-			g.startClaims(workContext)
-		}
-		if isOverdue || len(g.awaited) == 0 {
-			claims, g.claims = g.claims, nil
-		}
-		g.mutex.Unlock()
-		if len(claims) > 0 {
-			return claims
-		}
-		select {
-		case <-g.signal:
-		case <-timer.C:
-			isOverdue = true
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-// stopAwaiting keeps a store that missed this round from delaying the next.
-func (g *gatherer) stopAwaiting() {
+// gatherClaims claims from each store that had rows in the last round, and returns all
+// claims that have arrived.
+func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *client.Round) (claims []*storeClaim) {
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
+	defer cancel()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	for g.startRoundClaims(workContext, round); len(g.awaited) > 0 && ctx.Err() == nil; {
+		g.mutex.Unlock()
+		select {
+		case <-g.signal:
+		case <-ctx.Done():
+		}
+		g.mutex.Lock()
+	}
+	// A store that missed this round must not delay the next.
 	clear(g.awaited)
+	if claims, g.claims = g.claims, nil; len(claims) > 0 {
+		g.lastRoundTime = time.Now()
+	}
+	return claims
 }
 
-// startClaims polls each store that has no request in flight. The caller holds the mutex.
-func (g *gatherer) startClaims(ctx context.Context) {
-	var totalDemand int
+// startRoundClaims divides a batch for each free slot among the stores by their demand, and
+// half as much again evenly, since a store's rate varies. The caller holds the mutex.
+func (g *gatherer) startRoundClaims(ctx context.Context, round *client.Round) {
+	roundRowCount, totalDemand := g.maxBatchRows*min(max(cap(g.slots)-len(g.slots), 1), maxRoundBatchCount), 0
 	for _, s := range g.sources {
 		totalDemand += s.claimedCount + s.remainingCount
 	}
 	for _, s := range g.sources {
-		if s.isPolling {
+		if s.isPolling || s.claimedCount == 0 {
 			continue
 		}
-		// Twice a store's share of a batch leaves room for its rate to vary, and bounds
-		// a round at about three batches however large the backlog is.
-		limit := 2*g.maxBatchRows*(s.claimedCount+s.remainingCount)/max(totalDemand, 1) + g.maxBatchRows/len(g.sources) + 1
-		s.isPolling = true
-		if s.claimedCount > 0 {
-			g.awaited[s] = struct{}{}
-		}
-		g.pollCount++
-		g.tasks.Go(func() { g.claimRows(ctx, s, min(limit, g.maxBatchRows)) })
+		maxRowCount := min(roundRowCount*(s.claimedCount+s.remainingCount)/totalDemand+roundRowCount/(2*len(g.sources))+1, roundRowCount)
+		g.awaited[s] = struct{}{}
+		g.startClaim(ctx, s, func() (*client.Claim, error) {
+			return round.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount, g.observer.listClaimedColumns())
+		})
 	}
 }
 
-func (g *gatherer) claimRows(ctx context.Context, s *source, maxRowCount int) {
-	claim, err := g.client.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount)
-	if err != nil {
-		s.recordFailure()
-		_ = rpc.Sleep(ctx, claimRetryDelay)
-	}
+// startClaim runs claimRows in the background. The caller holds the mutex.
+func (g *gatherer) startClaim(ctx context.Context, s *source, claimRows func() (*client.Claim, error)) {
+	s.isPolling = true
+	g.pollCount++
+	g.tasks.Go(func() {
+		claim, err := claimRows()
+		if err != nil {
+			s.recordFailure()
+			g.stopAwaiting(s)
+			_ = rpc.Sleep(ctx, claimRetryDelay)
+		}
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		s.isPolling, s.claimedCount, s.remainingCount = false, 0, 0
+		g.pollCount--
+		delete(g.awaited, s)
+		if claim != nil {
+			s.recordClaim(claim, time.Now())
+			g.claims = append(g.claims, &storeClaim{claim, s})
+		}
+		queue.Signal(g.signal)
+	})
+}
+
+func (g *gatherer) stopAwaiting(s *source) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	s.isPolling, s.claimedCount, s.remainingCount = false, 0, 0
-	g.pollCount--
 	delete(g.awaited, s)
-	if claim != nil {
-		s.recordClaim(claim, time.Now())
-		g.claims = append(g.claims, &storeClaim{claim, s})
-	}
 	queue.Signal(g.signal)
 }
 
-// startBatches runs the rows of claims in as few equal batches as maxBatchRows
-// allows, and returns once each has a slot.
-func (g *gatherer) startBatches(ctx context.Context, claims []*storeClaim) {
-	rows := mergeRows(claims)
-	if len(rows) == 0 {
-		return
+// startRound runs each claim of rows that have failed before apart from the others. round
+// may be nil.
+func (g *gatherer) startRound(ctx context.Context, round *client.Round, claims []*storeClaim) {
+	var freshClaims []*storeClaim
+	for _, claim := range claims {
+		if claim.IsRetry {
+			g.startBatches(ctx, nil, []*storeClaim{claim})
+		} else {
+			freshClaims = append(freshClaims, claim)
+		}
+	}
+	g.startBatches(ctx, round, freshClaims)
+}
+
+// startBatches runs the rows of claims in equal batches, and returns once each has a slot.
+// Rows that have changed since the snapshot of round need a later one.
+func (g *gatherer) startBatches(ctx context.Context, round *client.Round, claims []*storeClaim) {
+	var roundRows, laterRows []claimedRow
+	for _, row := range mergeRows(claims) {
+		if round != nil && row.Timestamp <= round.GetTimestamp() {
+			roundRows = append(roundRows, row)
+		} else {
+			laterRows = append(laterRows, row)
+		}
 	}
 	var batches sync.WaitGroup
-	batchCount := (len(rows)-1)/g.maxBatchRows + 1
-	for batch := range slices.Chunk(rows, (len(rows)-1)/batchCount+1) {
-		if !g.acquireSlot(ctx) {
-			break
-		}
-		batches.Go(func() {
-			defer func() { <-g.slots }()
-			startTime := time.Now()
-			g.process(ctx, batch)
-			if !claims[0].IsRetry {
-				g.recordDuration(time.Since(startTime))
+	startEach := func(rows []claimedRow, begin beginFunc) {
+		batchCount := (len(rows)-1)/g.getTargetBatchRows() + 1
+		for batch := range slices.Chunk(rows, (len(rows)-1)/batchCount+1) {
+			if !g.acquireSlot(ctx) {
+				return
 			}
-		})
+			batches.Go(func() {
+				defer func() { <-g.slots }()
+				g.process(ctx, begin, batch)
+			})
+		}
+	}
+	if len(roundRows) > 0 {
+		startEach(roundRows, round.Begin)
+	}
+	if len(laterRows) > 0 {
+		startEach(laterRows, g.client.Begin)
 	}
 	g.tasks.Go(func() {
 		batches.Wait()

@@ -39,6 +39,9 @@ type Observer struct {
 	// Upstream has the observers whose transactions write or notify the observed column.
 	// Wait follows a change through them.
 	Upstream []Observer
+	// ReadColumns has the columns that Observe gets in each of its rows. Those cells arrive
+	// with the rows, which saves a round trip. Observe may read any others too.
+	ReadColumns []string
 	// MaxBatchRows limits the rows of one call of Observe. The default is 512.
 	MaxBatchRows int
 	// Observe is given rows in ascending order. Its writes commit together, unless
@@ -56,6 +59,13 @@ func (o Observer) getSubscription() client.Subscription {
 // committed for a row.
 func (o Observer) getAckKey(row string) client.Key {
 	return client.Key{Table: o.Table, Row: row, Column: "\xff" + o.Name}
+}
+
+func (o Observer) listClaimedColumns() []string {
+	if o.Weak {
+		return o.ReadColumns
+	}
+	return append([]string{o.getAckKey("").Column}, o.ReadColumns...)
 }
 
 // Register makes every later commit to the observers' columns notify them,

@@ -6,24 +6,17 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/pacing"
 )
 
 const (
-	// Rounds are intervalDurationRatio times the duration of a batch apart, within
-	// these bounds, so they slow down as the cluster gets busy. The first change after
-	// a pause is not delayed.
-	intervalDurationRatio              = 1.5
-	minRoundInterval, maxRoundInterval = 80 * time.Millisecond, 400 * time.Millisecond
-	// A batch costs messages in each store that it touches, while its size costs
-	// freshness. So the longest interval, and the size above which another worker is
-	// activated, grow with the number of stores, from those of smallClusterStoreCount.
-	intervalPerStore       = 10 * time.Millisecond
-	batchRowsPerStore      = 32
-	smallClusterStoreCount = 16
-	// durationWindow is the number of recent batches that dominate their mean duration.
-	durationWindow = 4
-	// targetBatchFill is the share of the batch limit at which a round starts early.
-	targetBatchFill = 0.8
+	// A batch costs messages in each store that it touches, while its size costs freshness.
+	// So it has a row for each tickTimePerRow of a tick, which the link observer processes
+	// in under two ticks.
+	tickTimePerRow = 30 * time.Microsecond
+	// Another worker is activated above batchesPerWorker batches in a round. With two, a
+	// worker's batches are at least half full.
+	batchesPerWorker = 2
 	// failureMemory is how long a store counts as failing. It exceeds the delay with
 	// which a store offers failed rows again.
 	failureMemory = 3 * time.Second
@@ -60,33 +53,14 @@ func (s *source) getRate(now time.Time) float64 {
 	return s.rowsPerSecond * math.Exp(-now.Sub(s.rateTime).Seconds()/rateWindow.Seconds())
 }
 
-// pacer holds what a gatherer has measured of itself.
-type pacer struct {
-	meanDuration time.Duration
-	storeCount   int
-	// slotWaitStart is zero unless the gatherer is waiting for a slot.
-	slotWaitStart time.Time
-}
-
-func (p *pacer) getFanOut() int { return max(p.storeCount, smallClusterStoreCount) }
-
-// getTargetInterval returns the time between rounds whose batches are not full.
-func (p *pacer) getTargetInterval() time.Duration {
-	return min(max(time.Duration(intervalDurationRatio*float64(p.meanDuration)), minRoundInterval), maxRoundInterval, time.Duration(p.getFanOut())*intervalPerStore)
-}
-
-func (g *gatherer) recordDuration(duration time.Duration) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	// The bounds keep a failover, or a burst that has ended, from slowing many later rounds.
-	mean := g.pacer.meanDuration
-	g.pacer.meanDuration = min(mean+(min(duration, maxRoundInterval)-mean)/durationWindow, 2*duration)
+func (g *gatherer) getTargetBatchRows() int {
+	return min(int(g.client.GetSchedule().GetTick()/tickTimePerRow), g.maxBatchRows)
 }
 
 func (g *gatherer) setSlotWaitStart(startTime time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.pacer.slotWaitStart = startTime
+	g.slotWaitStart = startTime
 }
 
 // sumSources returns the rate of all stores and the rows that they have left. The
@@ -98,30 +72,34 @@ func (g *gatherer) sumSources(now time.Time) (rowsPerSecond float64, remainingCo
 	return rowsPerSecond, remainingCount
 }
 
-// getRoundInterval returns the time from the last round to the next.
-func (g *gatherer) getRoundInterval(now time.Time) time.Duration {
+// getRoundDelay returns the time until the next round. Neither the first change after a
+// pause nor a backlog waits for the schedule.
+func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	rowsPerSecond, remainingCount := g.sumSources(now)
-	interval, missingCount := g.pacer.getTargetInterval(), targetBatchFill*float64(g.maxBatchRows)-float64(remainingCount)
-	if rowsPerSecond*interval.Seconds() > missingCount {
-		interval = time.Duration(max(missingCount, 0) / max(rowsPerSecond, 1) * float64(time.Second))
+	schedule := g.client.GetSchedule()
+	if now.Sub(g.lastRoundTime) > schedule.GetPeriod() {
+		return 0, false
 	}
-	return interval
+	if _, remainingCount := g.sumSources(now); 2*remainingCount >= g.getTargetBatchRows() {
+		// Ticks would limit the throughput of small batches.
+		return 0, g.maxBatchRows >= defaultMaxBatchRows && cap(g.slots) > maxRoundBatchCount
+	}
+	return schedule.GetPhaseDelay(now, pacing.PhaseClaim), true
 }
 
-// measureLoads returns the load of each store: 1 is one batch of the target size per target interval.
+// measureLoads returns the load of each store: 1 is batchesPerWorker batches of the target
+// size in each round.
 func (g *gatherer) measureLoads(now time.Time) (loads []client.StoreLoad) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.pacer.storeCount = g.client.CountStores()
-	targetRows := min(g.pacer.getFanOut()*batchRowsPerStore, g.maxBatchRows)
+	fullRate := float64(batchesPerWorker*g.getTargetBatchRows()) / g.client.GetSchedule().GetPeriod().Seconds()
 	_, remainingCount := g.sumSources(now)
-	waitStart := g.pacer.slotWaitStart
+	waitStart := g.slotWaitStart
 	isStalled := now.Sub(waitStart) > stallTimeout && int(g.observingCount.Load()) == cap(g.slots)
 	isSaturated := !waitStart.IsZero() && (remainingCount > 0 && g.isObserverBound.Load() || isStalled)
 	for _, s := range g.sources {
-		load := s.getRate(now) * g.pacer.getTargetInterval().Seconds() / float64(targetRows)
+		load := s.getRate(now) / fullRate
 		if isSaturated {
 			load = max(load, saturatedLoad/float64(len(g.sources)))
 		}

@@ -69,7 +69,7 @@ type applyTask struct {
 
 func (t applyTask) failProposals() {
 	for _, p := range t.proposals {
-		p.result <- ErrNotLeader
+		p.done(ErrNotLeader)
 	}
 }
 
@@ -185,7 +185,7 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 		g.advanceApplied(committed[len(committed)-1].GetIndex())
 	})
 	for index, p := range task.proposals {
-		p.result <- entries[firstProposed+index].Result
+		p.done(entries[firstProposed+index].Result)
 	}
 	return membership, nil
 }

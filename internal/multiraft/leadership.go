@@ -28,7 +28,7 @@ type leadership struct {
 type proposal struct {
 	entry      *raftpb.Entry
 	attachment any
-	result     chan error
+	done       func(error)
 	isLazy     bool
 }
 
@@ -52,16 +52,40 @@ func (g *Group) ProposeLazily(term uint64, command []byte, attachment any) error
 }
 
 func (g *Group) submitProposal(term uint64, p *proposal) error {
-	p.result = make(chan error, 1)
-	g.host.events.Push(func() {
-		if g.leadership == nil || g.leadership.term != term {
-			p.result <- ErrNotLeader
-			return
+	result := make(chan error, 1)
+	p.done = func(err error) { result <- err }
+	g.host.events.Push(func() { g.enqueueProposal(term, p) })
+	return <-result
+}
+
+// Proposal has the arguments of Group.ProposeLazily.
+type Proposal struct {
+	Group      *Group
+	Term       uint64
+	Command    []byte
+	Attachment any
+	// Done gets the result. With nil it runs on the group's apply goroutine. With an
+	// error it may run on the event loop, and must not block.
+	Done func(error)
+}
+
+// ProposeAll starts the proposals together, so that they share one write of the log and
+// one message to each peer.
+func (h *Host) ProposeAll(proposals []Proposal) {
+	h.events.Push(func() {
+		for _, p := range proposals {
+			p.Group.enqueueProposal(p.Term, &proposal{entry: &raftpb.Entry{Data: p.Command}, attachment: p.Attachment, done: p.Done, isLazy: true})
 		}
-		g.leadership.queued = append(g.leadership.queued, p)
-		g.markChanged()
 	})
-	return <-p.result
+}
+
+func (g *Group) enqueueProposal(term uint64, p *proposal) {
+	if g.leadership == nil || g.leadership.term != term {
+		p.done(ErrNotLeader)
+		return
+	}
+	g.leadership.queued = append(g.leadership.queued, p)
+	g.markChanged()
 }
 
 // hasUrgentEntry reports whether followers must learn at once that an entry commits.
@@ -156,7 +180,7 @@ func (g *Group) endLeadership() {
 	g.leadership = nil
 	g.probe.StepDown()
 	for _, p := range append(l.appended, l.queued...) {
-		p.result <- ErrNotLeader
+		p.done(ErrNotLeader)
 	}
 	callAll(l.queuedReads, ErrNotLeader)
 	callAll(l.confirmingReads, ErrNotLeader)

@@ -74,8 +74,11 @@ func (r *Router) AllocateTimestamps(ctx context.Context, count int) (uint64, err
 	}
 }
 
-// GetLastTimestamp returns the greatest timestamp that this router has allocated.
+// GetLastTimestamp returns the greatest timestamp that this router has allocated or recorded.
 func (r *Router) GetLastTimestamp() uint64 { return r.lastTimestamp.Load() }
+
+// RecordTimestamp tells the router of a timestamp that another process has allocated.
+func (r *Router) RecordTimestamp(timestamp uint64) { raiseTimestamp(&r.lastTimestamp, timestamp) }
 
 func (r *Router) runTimestampBatcher() {
 	batcher := timestampBatcher[timestampWaiter]{waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay}

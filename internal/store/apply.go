@@ -83,6 +83,8 @@ func (a *applier) publish() {
 		for _, update := range a.leaderUpdates {
 			update(l)
 		}
+		l.concurrency.RefreshStableTimestamp()
+		l.publishTimestamps()
 		l.mutex.Unlock()
 	}
 	a.leaderUpdates = nil
@@ -182,6 +184,7 @@ func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) 
 	for _, release := range command.Releases {
 		a.applyRelease(release)
 	}
+	a.writer.Maintain(&pb.MaintenanceCommand{ClearedNotificationKeys: command.ClearedNotificationKeys})
 	a.applyWrites(command.Writes, proposed)
 }
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -35,6 +37,9 @@ func (s *store) getDispatcher(observer string) *dispatcher {
 
 // claimRows waits for a batch until the call's deadline.
 func (s *store) claimRows(c call, request *pb.ClaimRequest) *pb.ClaimResponse {
+	if request.Timestamp != 0 {
+		return s.claimRowsWithCells(c, request)
+	}
 	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
 	defer cancel()
 	d := s.getDispatcher(request.Observer)
@@ -44,7 +49,6 @@ func (s *store) claimRows(c call, request *pb.ClaimRequest) *pb.ClaimResponse {
 	defer func() { <-d.turn }()
 	for ctx.Err() == nil {
 		if response := s.takeBatch(request); response != nil {
-			s.events.record(eventClaimedRow, len(response.Rows))
 			return response
 		}
 		select {
@@ -78,35 +82,44 @@ func (s *store) takeBatch(request *pb.ClaimRequest) *pb.ClaimResponse {
 	slices.SortFunc(sources, func(first, second source) int { return first.oldest.Compare(second.oldest) })
 	for _, l := range sources {
 		l.mutex.Lock()
-		l.notifications.TakeReady(claim)
+		l.notifications.TakeReady(claim, cmp.Or(request.Timestamp, math.MaxUint64))
 		l.mutex.Unlock()
 	}
 	response := claim.GetResponse()
 	if response != nil {
 		s.claims.Add(claim)
+		s.events.record(eventClaimedRow, len(response.Rows))
 	}
 	return response
 }
 
 // finishClaim deletes the notifications that a worker has processed, and no newer ones.
-func (l *leader) finishClaim(request *pb.FinishClaimRequest) error {
+// That shares a log entry with the commit of their rows, which arrives at the same time.
+func (l *leader) finishClaim(c call, request *pb.FinishClaimRequest) error {
 	fence := l.replica.state.Load().Fence
 	l.mutex.Lock()
 	processed := l.notifications.ListProcessed(request, fence)
 	l.mutex.Unlock()
-	command, processedRowCount := &pb.MaintenanceCommand{}, 0
+	result := make(chan error, 1)
+	change, processedRowCount := &lockChange{onDone: func(err error) { result <- err }}, 0
 	for index, timestamps := range processed {
 		processedRowCount += min(len(timestamps), 1)
 		for _, timestamp := range timestamps {
 			key := mvcc.EncodeNotificationKey(mvcc.Notification{Observer: request.Observer, Row: request.Rows[index].Row, Timestamp: timestamp})
-			command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, key)
+			change.clearedNotificationKeys = append(change.clearedNotificationKeys, key)
 		}
 	}
 	if processedRowCount > 0 {
-		if err := l.proposeMaintenance(command); err != nil {
-			return err
+		l.submitChange(c, change)
+		select {
+		case err := <-result:
+			if err != nil {
+				return err
+			}
+		case <-l.store.ctx.Done():
+			return errWrongStore
 		}
-		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(command.ClearedNotificationKeys))
+		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(change.clearedNotificationKeys))
 		l.store.events.record(eventProcessedRow, processedRowCount)
 	}
 	l.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// Heartbeats coincide with stable rounds, so that both ends wake once for them.
-	heartbeatInterval = 2 * idleStableInterval
+	heartbeatInterval = 2 * idleRoundInterval
 	// leaderlessTimeout is how long a replica has no leader before the store asks
 	// whether it still belongs to its shard.
 	leaderlessTimeout = 2 * time.Second
@@ -70,7 +71,7 @@ func (h *heartbeater) run() {
 			}
 		}
 		select {
-		case <-time.After(getAlignedDelay(heartbeatInterval)):
+		case <-time.After(pacing.GetAlignedDelay(time.Now(), heartbeatInterval)):
 		case <-h.heartbeatSignal:
 		case <-h.ctx.Done():
 			return

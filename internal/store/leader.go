@@ -51,8 +51,8 @@ type leader struct {
 	// readMutex is all that a read at the stable timestamp needs, so it does not wait
 	// while the locks of a large transaction are added or released. It is taken after mutex.
 	readMutex sync.Mutex
-	// stableTimestamp is a copy of that of concurrency, written with both mutexes held.
-	stableTimestamp uint64
+	// These are copies of the concurrency.Timestamps, written with both mutexes held.
+	stableTimestamp, confirmedTimestamp uint64
 	// stableSums has long sums at stableTimestamp, where they cannot change. A hot
 	// counter has thousands of deltas above its last rollup.
 	stableSums map[counterAddress]*pb.Cell

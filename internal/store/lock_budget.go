@@ -61,7 +61,7 @@ func (b *lockBudget) admit(startTimestamp uint64, byteCount, limitBytes int64, n
 func (b *lockBudget) forgetFinished(isLocking map[uint64]bool, now time.Time) {
 	maps.DeleteFunc(b.holders, func(startTimestamp uint64, holder lockHolder) bool {
 		age := now.Sub(holder.admissionTime)
-		isFinished := age >= lockBudgetTimeout || (age >= stableInterval && !isLocking[startTimestamp])
+		isFinished := age >= lockBudgetTimeout || (age >= maintenanceInterval && !isLocking[startTimestamp])
 		if isFinished {
 			b.byteCount -= holder.byteCount
 		}

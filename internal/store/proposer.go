@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -23,34 +24,48 @@ const (
 	maxSharedEntryBytes = 1 << 20
 )
 
-// lockChange is a change on its way into the log. If Change is zero, it
+// lockChange is a change on its way into the log. One without any effect
 // only waits for its entry.
 type lockChange struct {
 	concurrency.Change
+	clearedNotificationKeys [][]byte
 	// refusal is set by apply if the lock had no effect.
 	refusal error
 	// onDone is called once the change is applied or has failed, and must not block.
 	onDone func(error)
 }
 
-func (c *lockChange) countBytes() int {
-	switch {
-	case c.Lock != nil:
+func (c *lockChange) countBytes() (byteCount int) {
+	if c.Lock != nil {
 		return len(c.Lock.Rows)
-	case c.Write != nil:
-		return len(c.Write.Command.Rows)
-	default:
-		return 0
 	}
+	if c.Write != nil {
+		return len(c.Write.Command.Rows)
+	}
+	for _, key := range c.clearedNotificationKeys {
+		byteCount += len(key)
+	}
+	return byteCount
+}
+
+// changeSet has the changes that are proposed together. Its zero value is empty.
+type changeSet map[*leader][]*lockChange
+
+func (s *changeSet) add(l *leader, change *lockChange) {
+	if *s == nil {
+		*s = changeSet{}
+	}
+	(*s)[l] = append((*s)[l], change)
 }
 
 // proposer packs the lock changes of concurrent requests into shared log entries. It
 // proposes in rounds, so that the entries of all the store's shards share messages and
 // fsyncs, and grow with the load. Changes in flight together are applied in any order.
 type proposer struct {
-	mutex     sync.Mutex
-	queued    map[*leader][]*lockChange
-	isRunning bool
+	mutex sync.Mutex
+	// queued waits for the next round, and paced for the next tick of the schedule.
+	queued, paced changeSet
+	isRunning     bool
 	// usualLatency is a moving average, and belongs to the running goroutine.
 	usualLatency time.Duration
 }
@@ -58,10 +73,7 @@ type proposer struct {
 func (p *proposer) enqueue(l *leader, change *lockChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.queued == nil {
-		p.queued = map[*leader][]*lockChange{}
-	}
-	p.queued[l] = append(p.queued[l], change)
+	p.queued.add(l, change)
 }
 
 // joinEntry calls onDone once the next entry of l is applied. If none is queued, it
@@ -77,7 +89,7 @@ func (p *proposer) joinEntry(l *leader, onDone func(error)) bool {
 }
 
 // takeRound returns the changes of the next round. If there are none, the caller must stop.
-func (p *proposer) takeRound() (round map[*leader][]*lockChange) {
+func (p *proposer) takeRound() (round changeSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	round, p.queued, p.isRunning = p.queued, nil, p.queued != nil
@@ -106,30 +118,17 @@ func (s *store) runProposalRounds() {
 
 // runProposalRound waits until all entries are done or timeout has passed. It returns
 // the latency of the first that was done, or timeout.
-func (s *store) runProposalRound(round map[*leader][]*lockChange, timeout time.Duration) time.Duration {
+func (s *store) runProposalRound(round changeSet, timeout time.Duration) time.Duration {
 	startTime, firstLatency := time.Now(), new(atomic.Int64)
-	// This goroutine counts as one, until every entry has been started.
 	pendingCount, done := new(atomic.Int64), make(chan struct{})
-	pendingCount.Store(1)
-	finishOne := func() {
+	proposals := round.buildProposals(func() {
+		firstLatency.CompareAndSwap(0, int64(time.Since(startTime)))
 		if pendingCount.Add(-1) == 0 {
 			close(done)
 		}
-	}
-	for l, changes := range round {
-		for len(changes) > 0 {
-			count := queue.CountPrefix(changes[:min(len(changes), maxChangesPerEntry)], maxSharedEntryBytes, (*lockChange).countBytes)
-			entry := changes[:count]
-			changes = changes[count:]
-			pendingCount.Add(1)
-			s.tasks.Go(func() {
-				defer finishOne()
-				l.proposeChanges(entry)
-				firstLatency.CompareAndSwap(0, int64(time.Since(startTime)))
-			})
-		}
-	}
-	finishOne()
+	})
+	pendingCount.Store(int64(len(proposals)))
+	s.host.ProposeAll(proposals)
 	select {
 	case <-done:
 	case <-time.After(timeout):
@@ -153,18 +152,48 @@ func (l *leader) confirmWithWrites() error {
 // submitChange replicates the change of a call. The changes of inline calls wait for the
 // startProposals that follows their batch.
 func (l *leader) submitChange(c call, change *lockChange) {
-	if !c.isInline && change.countBytes() > maxSharedLockBytes {
-		l.proposeChanges([]*lockChange{change})
-		return
-	}
-	l.store.proposer.enqueue(l, change)
-	if !c.isInline {
-		l.store.startProposals()
+	switch s := l.store; {
+	// A decision involves one shard, and all the others wait for it.
+	case c.GetIsPaced() && !change.Release.GetIsDecision():
+		s.proposeAtNextTick(l, change)
+	case c.isInline:
+		s.proposer.enqueue(l, change)
+	case change.countBytes() > maxSharedLockBytes:
+		s.host.ProposeAll(changeSet{l: {change}}.buildProposals(func() {}))
+	default:
+		s.proposer.enqueue(l, change)
+		s.startProposals()
 	}
 }
 
-// proposeChanges replicates one entry, and calls onDone of each change.
-func (l *leader) proposeChanges(changes []*lockChange) {
+func (s *store) proposeAtNextTick(l *leader, change *lockChange) {
+	p := &s.proposer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.paced == nil {
+		time.AfterFunc(s.router.GetSchedule().GetTickDelay(time.Now()), func() {
+			p.mutex.Lock()
+			paced := p.paced
+			p.paced = nil
+			p.mutex.Unlock()
+			s.host.ProposeAll(paced.buildProposals(func() {}))
+		})
+	}
+	p.paced.add(l, change)
+}
+
+// buildProposals packs the changes into entries. onEntryDone follows the onDone calls of each.
+func (s changeSet) buildProposals(onEntryDone func()) (proposals []multiraft.Proposal) {
+	for l, changes := range s {
+		for len(changes) > 0 {
+			count := queue.CountPrefix(changes[:min(len(changes), maxChangesPerEntry)], maxSharedEntryBytes, (*lockChange).countBytes)
+			proposals, changes = append(proposals, l.buildProposal(changes[:count], onEntryDone)), changes[count:]
+		}
+	}
+	return proposals
+}
+
+func (l *leader) buildProposal(changes []*lockChange, onEntryDone func()) multiraft.Proposal {
 	command := &pb.LockCommand{}
 	var lockChanges, writeChanges []*lockChange
 	for _, change := range changes {
@@ -176,8 +205,26 @@ func (l *leader) proposeChanges(changes []*lockChange) {
 		case change.Write != nil:
 			writeChanges, command.Writes = append(writeChanges, change), append(command.Writes, change.Write.Command)
 		}
+		command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, change.clearedNotificationKeys...)
 	}
-	err := l.propose(&pb.Command{Effect: &pb.Command_Locking{Locking: command}}, append(lockChanges, writeChanges...))
+	finish := func(err error) {
+		l.finishChanges(changes, convertRaftError(err))
+		onEntryDone()
+	}
+	return multiraft.Proposal{
+		Group: l.replica.group, Term: l.term, Attachment: append(lockChanges, writeChanges...),
+		Command: pb.MustMarshal(&pb.Command{Epoch: l.shard.Epoch, Effect: &pb.Command_Locking{Locking: command}}),
+		Done: func(err error) {
+			if err == nil {
+				finish(nil)
+			} else {
+				go finish(err)
+			}
+		},
+	}
+}
+
+func (l *leader) finishChanges(changes []*lockChange, err error) {
 	l.mutex.Lock()
 	for _, change := range changes {
 		l.concurrency.FinishChange(change.Change, cmp.Or(err, change.refusal))

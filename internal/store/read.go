@@ -25,7 +25,7 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 		return nil, err
 	}
 	l.readMutex.Lock()
-	stable := l.stableTimestamp
+	stable, confirmed := l.stableTimestamp, l.confirmedTimestamp
 	l.load.record(requestLoad+len(request.Keys), func(index int) []byte {
 		if len(request.Keys) == 0 {
 			return c.Start
@@ -38,10 +38,12 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 	if response.Timestamp == 0 {
 		response.Timestamp = lockFreeTimestamp
 	}
-	if response.Timestamp > stable {
+	if response.Timestamp > confirmed {
 		if err := c.confirm(); err != nil {
 			return nil, err
 		}
+	}
+	if response.Timestamp > stable {
 		read := concurrency.Read{Request: request, Start: c.Start, End: c.End, Timestamp: response.Timestamp}
 		l.mutex.Lock()
 		candidates := l.concurrency.ListCandidateLocks(read)

@@ -56,7 +56,7 @@ func TestReadAdmittedBeforeRestoreIsRepeated(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
 	l, admitted := newLeader(r, 1), r.state.Load().Restore
-	l.stableTimestamp = f.lastTimestamp + 2
+	l.advanceStable(f.lastTimestamp+2, true)
 	f.applyRestorePhases(pb.RestoreState_CLOSED, pb.RestoreState_IMPORTING)
 	f.importRow("a")
 	_, err := l.readWithinBudget(call{Request: &pb.Request{End: mvcc.MaxRow}}, &pb.ReadRequest{}, admitted)

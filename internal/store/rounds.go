@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
@@ -11,12 +12,11 @@ import (
 // A store's periodic work comes in rounds. What an idle store pays for is each
 // wake-up and each message, so the rounds are few, and all begin at the same instants.
 const (
-	// stableInterval is how often stable timestamps advance and active shards are
-	// maintained. Default queries lag commits by up to this much.
-	stableInterval = 100 * time.Millisecond
-	// idleStableInterval applies while no shard of the store is active. Such rounds
-	// are Raft's heartbeats, and so cost no further message to a peer.
-	idleStableInterval = multiraft.HeartbeatInterval
+	// maintenanceInterval is how often active shards are maintained.
+	maintenanceInterval = 100 * time.Millisecond
+	// idleRoundInterval applies while no shard of the store is active. Its stable rounds
+	// are then Raft's heartbeats, and so cost no further message to a peer.
+	idleRoundInterval = multiraft.HeartbeatInterval
 	// A shard is active for activeRoundCount rounds after a request, which outlasts
 	// the lock or claim of a client that died then.
 	activeRoundCount = 30
@@ -35,24 +35,25 @@ func (l *leader) recordRequest() {
 	}
 }
 
-func (s *store) getRoundDelay() time.Duration {
+func (s *store) getMaintenanceDelay() time.Duration {
 	if s.activeRoundsLeft.Load() > 0 {
-		return getAlignedDelay(stableInterval)
+		return pacing.GetAlignedDelay(time.Now(), maintenanceInterval)
 	}
-	return getAlignedDelay(idleStableInterval)
+	return pacing.GetAlignedDelay(time.Now(), idleRoundInterval)
 }
 
-// getAlignedDelay returns the time until the wall clock's next multiple of interval.
-// That aligns the rounds of all stores: a query of many shards finds them equally
-// fresh, and the oracle confirms its leadership once for many stores. Clocks that
-// differ only lose that gain.
-func getAlignedDelay(interval time.Duration) time.Duration {
-	return interval - time.Duration(time.Now().UnixNano())%interval
+// getStableRoundDelay aligns the rounds of all stores: a query of many shards finds them
+// equally fresh, and the oracle confirms its leadership once for many stores.
+func (s *store) getStableRoundDelay() time.Duration {
+	if s.activeRoundsLeft.Load() > 0 {
+		return s.router.GetSchedule().GetPhaseDelay(time.Now(), pacing.PhaseStable)
+	}
+	return pacing.GetAlignedDelay(time.Now(), idleRoundInterval)
 }
 
 // runMaintenance does the periodic work of the shards that the store leads.
 func (s *store) runMaintenance() {
-	for lastFullRound := time.Now(); rpc.Sleep(s.ctx, s.getRoundDelay()) == nil; {
+	for lastFullRound := time.Now(); rpc.Sleep(s.ctx, s.getMaintenanceDelay()) == nil; {
 		now := time.Now()
 		isFullRound := now.Sub(lastFullRound) >= idleMaintenanceInterval
 		if isFullRound {

@@ -129,7 +129,7 @@ func (l *leader) serve(c call, response *pb.Response) error {
 	case *pb.Request_AwaitRetry:
 		err = l.awaitRetry(c, body.AwaitRetry)
 	case *pb.Request_FinishClaim:
-		err = l.finishClaim(body.FinishClaim)
+		err = l.finishClaim(c, body.FinishClaim)
 	case *pb.Request_Progress:
 		response.Progress, err = l.getProgress(c, body.Progress)
 	case *pb.Request_Observe:

@@ -4,66 +4,60 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/queue"
 )
 
-// runStableRounds advances the stable timestamp of every shard that the store
-// leads, with one timestamp for the store and at most one probe to each peer.
-//
-// The timestamp is allocated first, then leadership is confirmed, and only then are the
-// locks read: see concurrency.Manager.AdvanceStableTimestamp.
+// runStableRounds keeps the stable timestamps moving in the shards where neither a commit
+// nor a claim does.
 func (s *store) runStableRounds() {
-	// The Raft event loop must not wait for a leader's mutex.
-	advances := queue.New[stableAdvance]()
-	s.tasks.Go(func() { s.runStableAdvances(advances) })
 	for {
 		select {
-		case <-time.After(s.getRoundDelay()):
+		case <-time.After(s.getStableRoundDelay()):
+			if s.hasClaimStartedStableRound.Swap(false) {
+				continue
+			}
 		case <-s.stableSignal:
 		case <-s.ctx.Done():
 			return
 		}
-		leaders := s.listLeaders()
-		if len(leaders) == 0 {
+		if len(s.listLeaders()) == 0 {
 			continue
 		}
-		timestamp, err := s.router.AllocateTimestamp(s.ctx)
-		if err != nil {
-			// If the coordinators go on refusing the store, its heartbeat stops it.
-			continue
+		// If the coordinators go on refusing the store, its heartbeat stops it.
+		if timestamp, err := s.router.AllocateTimestamp(s.ctx); err == nil {
+			s.startStableRound(timestamp)
 		}
-		confirmations := make([]multiraft.Confirmation, 0, len(leaders))
-		for _, l := range leaders {
-			// A frozen shard's rows may already be written through its left neighbor.
-			if l.isFrozen || !l.isAdvancingStable.CompareAndSwap(false, true) {
-				continue
-			}
-			confirmations = append(confirmations, multiraft.Confirmation{Group: l.replica.group, Term: l.term, Done: func(err error) {
-				advances.Push(stableAdvance{leader: l, timestamp: timestamp, isConfirmed: err == nil})
-			}})
-		}
-		s.host.ConfirmAll(confirmations)
 	}
 }
 
-// stableAdvance is the result of one shard's confirmation.
-type stableAdvance struct {
-	leader      *leader
-	timestamp   uint64
-	isConfirmed bool
-}
-
-func (s *store) runStableAdvances(advances *queue.Queue[stableAdvance]) {
-	for {
-		select {
-		case <-advances.Ready():
-		case <-s.ctx.Done():
-			return
-		}
-		for _, advance := range advances.Take() {
-			advance.leader.advanceStable(advance.timestamp, advance.isConfirmed)
+// startStableRound advances the stable timestamp of every shard that the store leads
+// toward timestamp, which must have been allocated, with at most one probe to each peer.
+// Leadership is confirmed first, and only then are the locks read: see
+// concurrency.Timestamps. The result is closed once all confirmations have ended.
+func (s *store) startStableRound(timestamp uint64) <-chan struct{} {
+	type result struct {
+		leader *leader
+		err    error
+	}
+	s.router.RecordTimestamp(timestamp)
+	leaders := s.listLeaders()
+	// The Raft event loop must not wait for a leader's mutex.
+	results, done := make(chan result, len(leaders)), make(chan struct{})
+	confirmations := make([]multiraft.Confirmation, 0, len(leaders))
+	for _, l := range leaders {
+		// A frozen shard's rows may already be written through its left neighbor.
+		if !l.isFrozen && l.isAdvancingStable.CompareAndSwap(false, true) {
+			confirmations = append(confirmations, multiraft.Confirmation{Group: l.replica.group, Term: l.term, Done: func(err error) { results <- result{l, err} }})
 		}
 	}
+	s.host.ConfirmAll(confirmations)
+	s.tasks.Go(func() {
+		defer close(done)
+		for range confirmations {
+			r := <-results
+			r.leader.advanceStable(timestamp, r.err == nil)
+		}
+	})
+	return done
 }
 
 func (l *leader) getStableTimestamp() uint64 {
@@ -80,12 +74,19 @@ func (l *leader) advanceStable(timestamp uint64, isConfirmed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.stableTimestamp == 0 {
-		close(l.hasStable)
+		defer close(l.hasStable)
 	}
-	if timestamp = l.concurrency.AdvanceStableTimestamp(timestamp); timestamp > l.stableTimestamp {
-		l.readMutex.Lock()
-		defer l.readMutex.Unlock()
-		l.stableTimestamp = timestamp
+	l.concurrency.AdvanceStableTimestamp(timestamp)
+	l.publishTimestamps()
+}
+
+// publishTimestamps shows readers the timestamps of l.concurrency. The caller holds the mutex.
+func (l *leader) publishTimestamps() {
+	timestamps := l.concurrency.GetTimestamps()
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
+	if timestamps.Stable != l.stableTimestamp {
 		clear(l.stableSums)
 	}
+	l.stableTimestamp, l.confirmedTimestamp = timestamps.Stable, timestamps.Confirmed
 }

@@ -92,12 +92,14 @@ type store struct {
 	leaderList        atomic.Pointer[leaderList]
 	leaderChangeCount atomic.Uint64
 	// activeRoundsLeft is the greatest of the leaders' counts.
-	activeRoundsLeft    atomic.Int32
-	unsentBytes         atomic.Int64
-	lockBudget          lockBudget
-	prewriteBytes       atomic.Int64
-	isCompactionLagging atomic.Bool
-	requestDurations    requestDurations
+	activeRoundsLeft atomic.Int32
+	unsentBytes      atomic.Int64
+	lockBudget       lockBudget
+	prewriteBytes    atomic.Int64
+	// hasClaimStartedStableRound makes the next periodic stable round needless.
+	hasClaimStartedStableRound atomic.Bool
+	isCompactionLagging        atomic.Bool
+	requestDurations           requestDurations
 }
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.

@@ -46,7 +46,7 @@ func (f *fixture) GetOutcome(_ []byte, startTimestamp uint64) (commitTimestamp u
 }
 
 func (f *fixture) GetLatestCommit(family mvcc.Family, row, _ []byte) uint64 {
-	return f.latestCommits[fmt.Sprint(family, row)]
+	return f.latestCommits[fmt.Sprintf("%c%s", family, row)]
 }
 
 func (f *fixture) GetLatestValue(row, column []byte, maxBytes int) (value []byte, timestamp uint64) {
@@ -82,7 +82,7 @@ func (f *fixture) writeVersions(lock *mvcc.Lock, timestamp uint64) {
 		} else {
 			f.latestValues[string(row)] = mutation.Value
 		}
-		f.latestCommits[fmt.Sprint(family, row)] = max(f.GetLatestCommit(family, row, nil), timestamp)
+		f.latestCommits[fmt.Sprintf("%c%s", family, row)] = max(f.GetLatestCommit(family, row, nil), timestamp)
 	}
 }
 

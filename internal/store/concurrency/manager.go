@@ -37,7 +37,7 @@ type Manager struct {
 	retryQueues map[cellHash]*retryQueue
 	// A writer that started above maxReadLockTimestamp looks for no committed read lock.
 	maxReadLockTimestamp uint64
-	stableTimestamp      uint64
+	timestamps           Timestamps
 }
 
 // NewManager returns the manager of a shard whose applied state and locks are given.
@@ -100,27 +100,14 @@ func (m *Manager) recordCommit(timestamp uint64, cells lockedCells) {
 	// A late duplicate of a prewrite that writes no cell is admitted. Its release writes
 	// the same keys again, possibly below the stable timestamp.
 	if invariants.Enabled && len(cells.writtenCells) > 0 {
-		invariants.Check(timestamp > m.stableTimestamp, "commit timestamp %d is not above the stable timestamp %d", timestamp, m.stableTimestamp)
+		invariants.Check(timestamp > m.timestamps.Stable, "commit timestamp %d is not above the stable timestamp %d", timestamp, m.timestamps.Stable)
 	}
 	m.history.record(timestamp, cells.writtenCells...)
+	m.timestamps.Confirmed = max(m.timestamps.Confirmed, timestamp)
 	if len(cells.readCells) > 0 {
 		m.history.recordReadLocks(timestamp, cells.readCells)
 		m.maxReadLockTimestamp = max(m.maxReadLockTimestamp, timestamp)
 	}
-}
-
-// AdvanceStableTimestamp raises the stable timestamp toward timestamp, as far as the
-// locks allow, and returns it. The result is at least 1.
-//
-// The caller must have confirmed its leadership after timestamp was allocated. A
-// transaction that commits at or below timestamp had all its locks applied before that,
-// so each of them is in the index or has been released.
-func (m *Manager) AdvanceStableTimestamp(timestamp uint64) uint64 {
-	for lock := range m.locks.listAll() {
-		timestamp = min(timestamp, lock.Bound)
-	}
-	m.stableTimestamp = max(m.stableTimestamp, timestamp, 1)
-	return m.stableTimestamp
 }
 
 // ListLocks yields all locks, applied or not, in no particular order.

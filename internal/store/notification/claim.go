@@ -2,6 +2,7 @@ package notification
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,16 +55,17 @@ func (c *Claim) isExpired(now time.Time) bool { return now.After(*c.expiry.Load(
 // TakeRetries adds the blocked rows that are due to c, if that has no rows yet.
 func (s *Queues) TakeRetries(c *Claim) {
 	if q := s.byObserver[c.observer]; q != nil && len(q.due) > 0 && q.retryClaim == nil && len(c.rows) == 0 {
-		q.due, q.retryClaim = q.take(q.due, c), c
+		q.due, q.retryClaim = q.take(q.due, c, math.MaxUint64), c
 		c.isRetry = len(c.rows) > 0
 	}
 }
 
-// TakeReady adds the rows that have waited longest to c, unless that has retries.
-func (s *Queues) TakeReady(c *Claim) {
+// TakeReady adds the rows that have waited longest to c, unless that has retries. It stops
+// at a row whose notifications are all above maxTimestamp.
+func (s *Queues) TakeReady(c *Claim, maxTimestamp uint64) {
 	if q := s.byObserver[c.observer]; q != nil {
 		if !c.isRetry {
-			q.ready = q.take(q.ready, c)
+			q.ready = q.take(q.ready, c, maxTimestamp)
 		}
 		c.remainingRowCount += len(q.ready)
 	}
