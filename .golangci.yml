@@ -78,7 +78,7 @@ linters:
     #   internal/routing, internal/node, internal/security
     #   internal/mvcc, internal/multiraft, internal/link
     #   internal/rpc
-    #   internal/queue, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
+    #   internal/queue, internal/pacing, internal/invariants, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
     #   internal/diskspace
     #   proto
     depguard:
@@ -139,6 +139,8 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/pacing
+            - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
@@ -162,6 +164,8 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/pacing
+            - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
@@ -184,6 +188,8 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/pacing
+            - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
@@ -206,6 +212,8 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/pacing
+            - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
@@ -225,6 +233,8 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/pacing
+            - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
@@ -248,6 +258,8 @@ linters:
             - github.com/cutwater/cutwater/internal/multiraft
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/pacing
+            - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
@@ -262,6 +274,8 @@ linters:
           allow:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/pacing
+            - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
             - github.com/cutwater/cutwater/internal/lsm
             - github.com/cutwater/cutwater/internal/monitor
