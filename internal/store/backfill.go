@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"math"
-	"sync"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -64,7 +64,7 @@ type registrationID struct {
 // registrationCache has, for each registration, a timestamp that was allocated after
 // every shard of its table had it. The leaders of a store share it.
 type registrationCache struct {
-	mutex      sync.Mutex
+	mutex      queue.LongMutex
 	timestamps map[registrationID]uint64
 }
 

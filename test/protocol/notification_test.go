@@ -97,19 +97,20 @@ func TestClearingKeepsNewerNotification(t *testing.T) {
 
 // A claim that never expired would stall its rows after its worker died.
 func TestAbandonedClaimExpires(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.subscribe()
-	committed := f.setCells("x", "t:m")
-	abandoned := f.claimRows(10)
-	abandoned.Finish()
-	claim := f.claimRows(10)
-	require.Equal(t, abandoned.Rows, claim.Rows)
-	// The failure of an expired claim does not block the row of the current one.
-	f.reportResult(abandoned, client.RowResult{Row: "m", Err: errors.New("stale result")})
-	require.Empty(t, f.getObserverProgress().BlockedRows)
-	f.reportResult(claim, client.RowResult{Row: "m", ProcessedThrough: committed})
-	require.Zero(t, f.getObserverProgress().Backlog)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.subscribe()
+		committed := f.setCells("x", "t:m")
+		abandoned := f.claimRows(10)
+		abandoned.Finish()
+		claim := f.claimRows(10)
+		require.Equal(t, abandoned.Rows, claim.Rows)
+		// The failure of an expired claim does not block the row of the current one.
+		f.reportResult(abandoned, client.RowResult{Row: "m", Err: errors.New("stale result")})
+		require.Empty(t, f.getObserverProgress().BlockedRows)
+		f.reportResult(claim, client.RowResult{Row: "m", ProcessedThrough: committed})
+		require.Zero(t, f.getObserverProgress().Backlog)
+	})
 }
 
 // No commit follows the change of leader, so only that change can wake the
@@ -141,20 +142,21 @@ func TestRunningClaimSurvivesPlannedLeaderChange(t *testing.T) {
 		"move":     {1, func(f *fixture) { f.moveOnlyReplica("t:m") }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFixture(t, clustertest.Options{StoreCount: 3, ReplicaCount: test.replicaCount})
-			f.subscribe()
-			// A queue that forgets the claim always offers row m first. One that keeps it
-			// does so only if a stall lets the claim expire during the change.
-			f.waitUntil("the new leader skips the claimed row", func() bool {
-				f.setCells("x", "t:m")
-				running := f.claimRows(10)
-				committed := f.setCells("x", "t:n")
-				test.changeLeader(f)
-				next := f.claimRows(1)
-				f.reportResult(running, client.RowResult{Row: "m", ProcessedThrough: committed})
-				f.reportResult(next, client.RowResult{Row: "n", ProcessedThrough: committed})
-				return next.Rows[0].Row == "n"
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 3, ReplicaCount: test.replicaCount})
+				f.subscribe()
+				// A queue that forgets the claim always offers row m first. One that keeps it
+				// does so only if a stall lets the claim expire during the change.
+				f.waitUntil("the new leader skips the claimed row", func() bool {
+					f.setCells("x", "t:m")
+					running := f.claimRows(10)
+					committed := f.setCells("x", "t:n")
+					test.changeLeader(f)
+					next := f.claimRows(1)
+					f.reportResult(running, client.RowResult{Row: "m", ProcessedThrough: committed})
+					f.reportResult(next, client.RowResult{Row: "n", ProcessedThrough: committed})
+					return next.Rows[0].Row == "n"
+				})
 			})
 		})
 	}
@@ -181,92 +183,95 @@ func TestClearedNotificationsAreDeleted(t *testing.T) {
 // The observer's run has committed and cleared the notification, but its write to
 // a view is still locked. A wait that returned now would be followed by a stale read.
 func TestWaitCoversLockedSecondariesOfTheRun(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	f.splitAt("t:")
-	f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		if request.GetResolve() != nil {
-			return dropRequest(request)
-		}
-		return nil
-	})), newRunCounter())
-	committed := f.setCells("x", "t:m")
-	var watermark observer.Watermark
-	f.waitUntil("the change is processed", func() bool {
-		watermark, _ = observer.GetWatermark(f.ctx, f.client, newRunCounter())
-		return watermark.Processed >= committed
-	})
-	require.EqualValues(t, 1, f.getProgress("runs:m").LockedRowCount)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("t:")
+		f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if request.GetResolve() != nil {
+				return dropRequest(request)
+			}
+			return nil
+		})), newRunCounter())
+		committed := f.setCells("x", "t:m")
+		var watermark observer.Watermark
+		f.waitUntil("the change is processed", func() bool {
+			watermark, _ = observer.GetWatermark(f.ctx, f.client, newRunCounter())
+			return watermark.Processed >= committed
+		})
+		require.EqualValues(t, 1, f.getProgress("runs:m").LockedRowCount)
 
-	// The lock can be resolved only once Wait has asked its shard twice.
-	var pollCount atomic.Int64
-	waitingClient := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		if request.GetProgress() != nil && len(request.Start) == 0 && pollCount.Add(1) == 2 {
-			f.enableResolvers()
-		}
-		return nil
-	}))
-	_, err := observer.Wait(f.ctx, waitingClient, newRunCounter(), committed)
-	require.NoError(t, err)
-	var counter client.Counter
-	_, err = f.client.View(f.ctx, 0, func(reader client.Reader) (err error) {
-		counter, err = reader.Sum(f.ctx, parseKey("runs:m"))
-		return err
+		// The lock can be resolved only once Wait has asked its shard twice.
+		var pollCount atomic.Int64
+		waitingClient := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if request.GetProgress() != nil && len(request.Start) == 0 && pollCount.Add(1) == 2 {
+				f.enableResolvers()
+			}
+			return nil
+		}))
+		_, err := observer.Wait(f.ctx, waitingClient, newRunCounter(), committed)
+		require.NoError(t, err)
+		var counter client.Counter
+		_, err = f.client.View(f.ctx, 0, func(reader client.Reader) (err error) {
+			counter, err = reader.Sum(f.ctx, parseKey("runs:m"))
+			return err
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, counter.GetValue(0))
+		require.EqualValues(t, 1, f.getSumAt("runs:m", uint64(watermark.Visible)))
 	})
-	require.NoError(t, err)
-	require.EqualValues(t, 1, counter.GetValue(0))
-	require.EqualValues(t, 1, f.getSumAt("runs:m", uint64(watermark.Visible)))
 }
 
 // A worker stalls in a run, its claim expires, and another worker processes the
 // same change. The ack cell lets only one of the runs commit.
 func TestConcurrentRunsOfOneChangeCommitOnce(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	var runCount, reportCount atomic.Int64
-	resume := make(chan struct{})
-	stalling := newRunCounter()
-	stalling.Observe = func(ctx context.Context, transaction client.ReadWriter, rows []string) error {
-		if runCount.Add(1) == 1 {
-			select {
-			case <-resume:
-			case <-ctx.Done():
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		var runCount, reportCount atomic.Int64
+		resume := make(chan struct{})
+		stalling := newRunCounter()
+		stalling.Observe = func(ctx context.Context, transaction client.ReadWriter, rows []string) error {
+			if runCount.Add(1) == 1 {
+				select {
+				case <-resume:
+				case <-ctx.Done():
+				}
 			}
+			return newRunCounter().Observe(ctx, transaction, rows)
 		}
-		return newRunCounter().Observe(ctx, transaction, rows)
-	}
-	f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		if request.GetRenewClaim() != nil {
-			return dropRequest(request)
-		} else if request.GetFinishClaim() != nil {
-			reportCount.Add(1)
-		}
-		return nil
-	})), stalling)
-	f.setCells("x", "t:m")
-	f.waitForObserver(stalling)
-	previousCount := reportCount.Load()
-	close(resume)
-	f.waitUntil("the stalled run has reported", func() bool { return reportCount.Load() > previousCount })
-	require.EqualValues(t, 1, f.getSum("runs:m"))
+		f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if request.GetRenewClaim() != nil {
+				return dropRequest(request)
+			} else if request.GetFinishClaim() != nil {
+				reportCount.Add(1)
+			}
+			return nil
+		})), stalling)
+		f.setCells("x", "t:m")
+		f.waitForObserver(stalling)
+		previousCount := reportCount.Load()
+		close(resume)
+		f.waitUntil("the stalled run has reported", func() bool { return reportCount.Load() > previousCount })
+		require.EqualValues(t, 1, f.getSum("runs:m"))
+	})
 }
 
 // The result of a committed run is lost, so the row is claimed again. The ack cell
 // makes the second run skip it.
 func TestChangeIsSkippedAfterLostResult(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	var reportCount atomic.Int64
-	f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		if request.GetFinishClaim() != nil && reportCount.Add(1) == 1 {
-			request.Body = nil
-		}
-		return nil
-	})), newRunCounter())
-	f.setCells("x", "t:m")
-	f.waitForObserver(newRunCounter())
-	require.GreaterOrEqual(t, reportCount.Load(), int64(2))
-	require.EqualValues(t, 1, f.getSum("runs:m"))
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		var reportCount atomic.Int64
+		f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if request.GetFinishClaim() != nil && reportCount.Add(1) == 1 {
+				request.Body = nil
+			}
+			return nil
+		})), newRunCounter())
+		f.setCells("x", "t:m")
+		f.waitForObserver(newRunCounter())
+		require.GreaterOrEqual(t, reportCount.Load(), int64(2))
+		require.EqualValues(t, 1, f.getSum("runs:m"))
+	})
 }
 
 func newThrottlingCounter() observer.Observer {
@@ -277,79 +282,82 @@ func newThrottlingCounter() observer.Observer {
 
 // A backlog without a limit would exhaust the leader's memory.
 func TestBackpressureCountsBacklogAndIgnoresBlockedRows(t *testing.T) {
-	t.Parallel()
-	const maxBacklog = 4
-	f := startFixture(t, clustertest.Options{MaxBacklog: maxBacklog})
-	require.NoError(t, observer.Register(f.ctx, f.client, newThrottlingCounter()))
-	rowCount, isBlocked := 0, map[string]bool{}
-	fillBacklog := func() {
-		for range maxBacklog {
-			rowCount++
-			f.setCells("x", fmt.Sprintf("t:%d", rowCount))
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const maxBacklog = 4
+		f := startFixture(t, clustertest.Options{MaxBacklog: maxBacklog})
+		require.NoError(t, observer.Register(f.ctx, f.client, newThrottlingCounter()))
+		rowCount, isBlocked := 0, map[string]bool{}
+		fillBacklog := func() {
+			for range maxBacklog {
+				rowCount++
+				f.setCells("x", fmt.Sprintf("t:%d", rowCount))
+			}
+			_, err := f.trySetCells(f.client, "x", "other:a", "t:refused")
+			require.ErrorIs(t, err, client.ErrOverloaded)
+			require.ErrorContains(t, err, `observer "count"`)
+			require.Empty(t, f.getValue("other:a")+f.getValue("t:refused"))
+			// Writes that notify nobody are accepted.
+			f.setCells("x", "other:b")
+			f.addToCounter("t:1", 1)
 		}
-		_, err := f.trySetCells(f.client, "x", "other:a", "t:refused")
-		require.ErrorIs(t, err, client.ErrOverloaded)
-		require.ErrorContains(t, err, `observer "count"`)
-		require.Empty(t, f.getValue("other:a")+f.getValue("t:refused"))
-		// Writes that notify nobody are accepted.
-		f.setCells("x", "other:b")
-		f.addToCounter("t:1", 1)
-	}
-	for _, failure := range []error{errors.New("row is malformed"), client.ErrUnavailable} {
-		fillBacklog()
-		for f.getObserverProgress().Backlog > 0 {
-			claim := f.claimRows(1)
-			require.Len(t, claim.Rows, 1)
-			// Retries of blocked rows stay claimed, so that they are not offered again.
-			if row := claim.Rows[0].Row; !isBlocked[row] {
-				isBlocked[row] = true
-				f.reportResult(claim, client.RowResult{Row: row, Err: failure})
+		for _, failure := range []error{errors.New("row is malformed"), client.ErrUnavailable} {
+			fillBacklog()
+			for f.getObserverProgress().Backlog > 0 {
+				claim := f.claimRows(1)
+				require.Len(t, claim.Rows, 1)
+				// Retries of blocked rows stay claimed, so that they are not offered again.
+				if row := claim.Rows[0].Row; !isBlocked[row] {
+					isBlocked[row] = true
+					f.reportResult(claim, client.RowResult{Row: row, Err: failure})
+				}
 			}
 		}
-	}
-	fillBacklog()
-	require.Len(t, f.getObserverProgress().BlockedRows, 2*maxBacklog)
+		fillBacklog()
+		require.Len(t, f.getObserverProgress().BlockedRows, 2*maxBacklog)
+	})
 }
 
 // Blocked rows have a limit of their own, or an observer that fails on every row
 // would let them exhaust the leader's memory.
 func TestBlockedRowsAreBounded(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{MaxBacklog: 1})
-	failing := newThrottlingCounter()
-	failing.Observe = func(context.Context, client.ReadWriter, []string) error { return errors.New("row is malformed") }
-	f.startWorker(f.client, failing)
-	var err error
-	for index := 0; err == nil && index < 20; index++ {
-		f.waitUntil("every row is blocked", func() bool { return f.getObserverProgress().Backlog == 0 })
-		_, err = f.trySetCells(f.client, "x", fmt.Sprintf("t:%d", index))
-	}
-	require.ErrorIs(t, err, client.ErrOverloaded)
-	require.Regexp(t, "blocked on 10 rows.*row is malformed", err.Error())
-	require.Len(t, f.getObserverProgress().BlockedRows, 10)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{MaxBacklog: 1})
+		failing := newThrottlingCounter()
+		failing.Observe = func(context.Context, client.ReadWriter, []string) error { return errors.New("row is malformed") }
+		f.startWorker(f.client, failing)
+		var err error
+		for index := 0; err == nil && index < 20; index++ {
+			f.waitUntil("every row is blocked", func() bool { return f.getObserverProgress().Backlog == 0 })
+			_, err = f.trySetCells(f.client, "x", fmt.Sprintf("t:%d", index))
+		}
+		require.ErrorIs(t, err, client.ErrOverloaded)
+		require.Regexp(t, "blocked on 10 rows.*row is malformed", err.Error())
+		require.Len(t, f.getObserverProgress().BlockedRows, 10)
+	})
 }
 
 // A row is claimed for a change that is already acknowledged, and changes again
 // before the run starts. The run skips it, and so must not clear the new change.
 func TestSkippedRunKeepsChangeAfterItsClaim(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, clustertest.Options{})
-	var reportCount, claimCount atomic.Int64
-	secondChange := make(chan error, 1)
-	f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
-		if request.GetFinishClaim() != nil && reportCount.Add(1) == 1 {
-			request.Body = nil
-		}
-		return func(response *pb.Response) {
-			if len(response.GetClaim().GetRows()) > 0 && claimCount.Add(1) == 2 {
-				_, err := f.trySetCells(f.client, "2", "t:m")
-				secondChange <- err
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		var reportCount, claimCount atomic.Int64
+		secondChange := make(chan error, 1)
+		f.startWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if request.GetFinishClaim() != nil && reportCount.Add(1) == 1 {
+				request.Body = nil
 			}
-		}
-	})), newRunCounter())
-	f.setCells("1", "t:m")
-	f.waitUntil("the row is claimed again", func() bool { return len(secondChange) > 0 })
-	require.NoError(t, <-secondChange)
-	f.waitForObserver(newRunCounter())
-	require.EqualValues(t, 2, f.getSum("runs:m"))
+			return func(response *pb.Response) {
+				if len(response.GetClaim().GetRows()) > 0 && claimCount.Add(1) == 2 {
+					_, err := f.trySetCells(f.client, "2", "t:m")
+					secondChange <- err
+				}
+			}
+		})), newRunCounter())
+		f.setCells("1", "t:m")
+		f.waitUntil("the row is claimed again", func() bool { return len(secondChange) > 0 })
+		require.NoError(t, <-secondChange)
+		f.waitForObserver(newRunCounter())
+		require.EqualValues(t, 2, f.getSum("runs:m"))
+	})
 }
