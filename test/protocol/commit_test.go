@@ -28,7 +28,8 @@ func (f *fixture) runUndeterminedUpdate(loseMessage requestInterceptor) *client.
 	defer f.waitUntil("the client repeats the commit", isRepetitionRefused.Load)
 	c := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
 		if isCommit(request) && ctx.Err() != nil && !isRepetitionRefused.Swap(true) {
-			return refuseRequest(request)
+			// The store refuses a request without a body for good.
+			request.Body = nil
 		}
 		if !isCommit(request) || ctx.Err() != nil {
 			return nil
