@@ -11,8 +11,11 @@ import (
 	"github.com/cutwater/cutwater/test/faults/network"
 )
 
-// slowLinkBytesPerSecond is about a third of what the load sends to a store.
+// slowLinkBytesPerSecond is less than a store needs to lead shards under the light load.
 const slowLinkBytesPerSecond = 64 << 10
+
+// reverseLinkRow is a row key of the link index, in a shard that most observer runs write.
+const reverseLinkRow = "ln:com.site1"
 
 // cutMode is how the link between two processes fails.
 type cutMode string
@@ -63,6 +66,9 @@ func (r *run) checkLinkCut(roles [2]role, mode cutMode) error {
 	if err != nil {
 		return err
 	}
+	if err := r.waitForProgress("heal the links", func(ctx context.Context) error { return r.checkLinksDirect(ctx, first) }); err != nil {
+		return err
+	}
 	second, err := r.findBusiestProcess(roles[1], first)
 	if err != nil {
 		return err
@@ -71,7 +77,26 @@ func (r *run) checkLinkCut(roles [2]role, mode cutMode) error {
 	for _, rule := range buildCutRules(mode, first, second) {
 		defer r.cluster.addRule(rule)()
 	}
-	return r.checkProgress()
+	if err := r.checkProgress(); err != nil {
+		return err
+	}
+	address := r.cluster.processes[second].config.Address
+	return r.waitForProgress("report the link", func(ctx context.Context) error {
+		status, err := r.client.GetStatus(ctx)
+		if err == nil && !slices.ContainsFunc(status.LinkFaults, func(f client.LinkFault) bool { return f.From == first && (f.To == second || f.To == address) }) {
+			return fmt.Errorf("expected a link fault from %s to %s, actual %+v", first, second, status.LinkFaults)
+		}
+		return err
+	})
+}
+
+// checkLinksDirect keeps the reroute of one cut from hiding the next.
+func (r *run) checkLinksDirect(ctx context.Context, name string) error {
+	status, err := r.client.GetStatus(ctx)
+	if err == nil && slices.ContainsFunc(status.LinkFaults, func(f client.LinkFault) bool { return f.From == name }) {
+		return fmt.Errorf("expected no link fault from %s, actual %+v", name, status.LinkFaults)
+	}
+	return err
 }
 
 func (r *run) checkSlowLink() error {
@@ -117,9 +142,10 @@ func (r *run) rankProcesses(ctx context.Context, processRole role) (names []stri
 		_, err = r.getClusterStatus(ctx)
 		names = append([]string{r.getCoordinatorLeader()}, r.cluster.layout.listNames(roleCoordinator)...)
 	case roleStore:
-		slices.SortFunc(status.Stores, func(first, second client.StoreStatus) int { return second.LeaderCount - first.LeaderCount })
-		for _, store := range status.Stores {
-			names = append(names, store.Name)
+		for _, shard := range status.Shards {
+			if shard.Start <= reverseLinkRow && shard.Leader != "" {
+				names = append([]string{shard.Leader}, shard.Replicas...)
+			}
 		}
 	case roleWorker:
 		for _, worker := range status.Workers {
