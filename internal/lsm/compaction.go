@@ -1,123 +1,219 @@
 package lsm
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 )
 
-const (
-	// These are how many runs on disk a tree collects before it merges some. A point read
-	// probes one Bloom filter in each. A tree that is not read mostly reaches its next
-	// collection without a merge.
-	maxReadRunCount   = 16
-	maxUnreadRunCount = 48
-	// minMergeGrowth is how many times larger than each of its inputs a merged run is.
-	minMergeGrowth = 4
-	// A run is rewritten once splits have left it this fraction of its file.
-	minFileShareDivisor = 4
-)
+// A compaction's runs share a file until it has maxSharedFileBytes, or a quarter of a
+// partition. A larger run has its own, which is deleted as soon as the run is replaced.
+const maxSharedFileBytes = 8 << 20
 
-// Filter passes to emit the entries that are to stay of those in a view.
-type Filter func(view *View, emit Visitor) error
-
-func (v *View) writeRun(writer *FileWriter, lower, upper []byte, filter Filter) (_ Runs, err error) {
-	if filter == nil {
-		err = v.Visit(IteratorOptions{}, writer.Add)
-	} else {
-		err = filter(v, writer.Add)
-	}
-	if err != nil {
-		writer.Abort()
-		return nil, err
-	}
-	return writer.Finish(lower, upper)
-}
-
-// Compaction rewrites some runs of a tree as one. It must be closed.
+// Compaction changes some partitions of a tree. Call Write, Install and Close. Between
+// its planning and its installation, only flushes may change the tree's partitions.
 type Compaction struct {
-	tree   *Tree
-	inputs View
-	output Runs
-	// filter is nil for a merge.
-	filter             Filter
-	collectedTimestamp uint64
+	tree        *Tree
+	version     *version
+	maxRunCount int
+	// collector has no filter in a merge.
+	collector Collector
+	// tasks are in key order.
+	tasks []task
+
+	// writer is nil between two files.
+	writer  *runWriter
+	outputs Runs
 }
 
-// selectMergeInputs returns no runs unless a merge is due. The caller holds the mutex.
-func (t *Tree) selectMergeInputs() Runs {
-	runs, maxRunCount := slices.Clone(t.runs), maxUnreadRunCount
-	if t.expectsReads {
-		maxRunCount = maxReadRunCount
-	}
-	if len(runs) > maxRunCount {
-		slices.SortFunc(runs, func(first, second *Run) int {
-			return cmp.Compare(second.Summary.Total.ByteCount, first.Summary.Total.ByteCount)
-		})
-		if count := countMergeable(len(runs), minMergeGrowth, func(index int) int64 { return runs[index].Summary.Total.ByteCount }); count > 0 {
-			return runs[len(runs)-count:]
+// task is the work on one partition. One without inputs is an inspection.
+type task struct {
+	partitionIndex int
+	inputs         Runs
+
+	// boundaries are the ascending keys at which the partition is to be split.
+	boundaries [][]byte
+	estimate   *garbageEstimate
+}
+
+func keepAll(view *View, emit Visitor) error { return view.Visit(IteratorOptions{}, emit) }
+
+// Write does all reading and writing, during which the tree may be flushed. It returns
+// how many keys fewer than the inputs the new runs have.
+func (c *Compaction) Write(ctx context.Context) (droppedCount int64, err error) {
+	for index := range c.tasks {
+		t := &c.tasks[index]
+		if len(t.inputs) == 0 {
+			err = c.inspectPartition(ctx, t)
+		} else {
+			err = c.rewriteInputs(ctx, t)
 		}
+		if err != nil {
+			return 0, err
+		}
+		droppedCount += t.inputs.summarize().Total.KeyCount
 	}
-	return slices.DeleteFunc(runs, func(run *Run) bool {
-		return run.Summary.Total.ByteCount*minFileShareDivisor >= run.file.usage.ByteCount
+	err = c.finishFile()
+	return droppedCount - c.outputs.summarize().Total.KeyCount, err
+}
+
+func (c *Compaction) inspectPartition(ctx context.Context, t *task) (err error) {
+	options, p := &c.tree.directory.options, &c.version.partitions[t.partitionIndex]
+	if !p.needsSplit(options.PartitionBytes) {
+		t.estimate, err = p.Runs.estimateGarbage(ctx, options, c.collector)
+		return err
+	}
+	partCount := int(p.Runs.summarize().Total.ByteCount / options.PartitionBytes)
+	spans, err := p.Runs.sampleRows(&options.Schema, partCount*samplesPerPart)
+	for index := samplesPerPart; index < len(spans); index += samplesPerPart {
+		t.boundaries = append(t.boundaries, bytes.Clone(spans[index].lower))
+	}
+	return err
+}
+
+func (c *Compaction) rewriteInputs(ctx context.Context, t *task) error {
+	span := t.inputs.getSpan()
+	view := t.inputs.newView(&c.tree.directory.options.Schema, span)
+	if err := c.startRun(ctx); err != nil {
+		return err
+	}
+	if c.collector.Filter != nil {
+		return c.collectView(ctx, t, view, span)
+	}
+	if err := keepAll(view, c.writer.Add); err != nil {
+		return err
+	}
+	c.writer.endRun(span.lower, span.upper)
+	c.writer.descriptors[len(c.writer.descriptors)-1].Summary.Uncollected = t.inputs.summarize().Uncollected
+	return nil
+}
+
+// collectView cuts its output into equal partitions of at most about PartitionBytes.
+func (c *Compaction) collectView(ctx context.Context, t *task, view *View, span keySpan) error {
+	options, liveBytes := &c.tree.directory.options, float64(t.inputs.summarize().Total.ByteCount)
+	if estimate := c.version.partitions[t.partitionIndex].estimate; estimate != nil {
+		liveBytes *= 1 - estimate.byteShare
+	}
+	partCount := max(int(math.Ceil(liveBytes/float64(options.PartitionBytes))), 1)
+	partBytes := int(liveBytes) / partCount
+	// lastRow is nil until the open run is full.
+	var lastRow []byte
+	var runBytes int
+	err := c.collector.Filter(view, func(key, value []byte) error {
+		if lastRow != nil && !bytes.HasPrefix(key, lastRow) {
+			boundary := bytes.Clone(key[:options.Schema.GetRowLength(key)])
+			c.writer.endRun(span.lower, boundary)
+			t.boundaries, span.lower, lastRow, runBytes = append(t.boundaries, boundary), boundary, nil, 0
+			if err := c.startRun(ctx); err != nil {
+				return err
+			}
+		}
+		if runBytes += len(key) + len(value); runBytes >= partBytes && lastRow == nil && len(t.boundaries)+1 < partCount {
+			lastRow = bytes.Clone(key[:options.Schema.GetRowLength(key)])
+		}
+		return c.writer.Add(key, value)
 	})
-}
-
-// PlanMerge returns a compaction that keeps all entries. It has no inputs unless
-// Status.NeedsMerge is set.
-func (t *Tree) PlanMerge() *Compaction {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return &Compaction{tree: t, inputs: View{schema: &t.directory.options.Schema, Runs: t.selectMergeInputs().Retain()}}
-}
-
-// PlanCollection returns a compaction of all runs through filter, which examines
-// the keys up to timestamp.
-func (t *Tree) PlanCollection(timestamp uint64, filter Filter) *Compaction {
-	view := t.OpenView()
-	view.memtables = nil
-	return &Compaction{tree: t, inputs: *view, filter: filter, collectedTimestamp: timestamp}
-}
-
-// Write writes the new run, with the bounds [lower, upper). It returns how many
-// keys fewer than the inputs that run has.
-func (c *Compaction) Write(ctx context.Context, lower, upper []byte) (droppedCount int64, err error) {
-	writer, inputs := c.tree.directory.CreateFile(ctx, c.collectedTimestamp), c.inputs.Runs.summarize()
-	writer.purpose = diskspace.Compaction
-	if c.output, err = c.inputs.writeRun(writer, lower, upper, c.filter); c.output != nil && c.filter == nil {
-		c.output[0].Summary.Uncollected = inputs.Uncollected
+	if err == nil {
+		c.writer.endRun(span.lower, span.upper)
 	}
-	return inputs.Total.KeyCount - c.output.summarize().Total.KeyCount, err
+	return err
 }
 
-// MeasureFiles returns the size of the new run's file, and that of the files which Install
-// would free, given the runs of all other trees.
-func (c *Compaction) MeasureFiles(otherRuns Runs) (writtenBytes, freedBytes int64) {
-	isKept := map[*file]bool{}
-	for _, run := range otherRuns {
-		isKept[run.file] = true
+// startRun provides a writer, of a new file if the present one is large enough.
+func (c *Compaction) startRun(ctx context.Context) (err error) {
+	directory := c.tree.directory
+	if c.writer != nil && c.writer.ended.Total.ByteCount >= min(directory.options.PartitionBytes/4, maxSharedFileBytes) {
+		err = c.finishFile()
 	}
-	for _, run := range c.inputs.Runs {
-		if !isKept[run.file] {
-			freedBytes, isKept[run.file] = freedBytes+run.file.diskBytes, true
+	if c.writer == nil {
+		c.writer = directory.newRunWriter(ctx, diskspace.Compaction, c.collector.Timestamp)
+	}
+	return err
+}
+
+func (c *Compaction) finishFile() error {
+	if c.writer == nil {
+		return nil
+	}
+	runs, err := c.writer.finishRuns()
+	c.writer, c.outputs = nil, append(c.outputs, runs...)
+	return err
+}
+
+// MeasureFiles returns the size of the new files, the inputs' share of their files, and
+// the size of the files that Install would free, because no other run uses them.
+func (c *Compaction) MeasureFiles() (writtenBytes, inputBytes, freedBytes int64) {
+	replacedBytes := map[*file]int64{}
+	for _, t := range c.tasks {
+		inputBytes += t.inputs.countDiskBytes()
+		for _, run := range t.inputs {
+			replacedBytes[run.file] += run.Summary.Total.ByteCount
 		}
 	}
-	return c.output.countDiskBytes(), freedBytes
+	for f, byteCount := range replacedBytes {
+		if byteCount >= f.liveBytes.Load() {
+			freedBytes += f.diskBytes
+		}
+	}
+	return c.outputs.countDiskBytes(), inputBytes, freedBytes
 }
 
-// Install replaces the inputs, which the tree must still have, by the new run. Like
-// Tree.Flush, it needs one caller at a time.
+// Install applies the result of Write. Like Tree.Flush, it needs one caller at a time.
+// It does not call commit if only estimates have changed, since those are not stored.
 func (c *Compaction) Install(commit Commit) error {
-	view := c.tree.OpenView()
-	defer view.Close()
-	kept := slices.DeleteFunc(slices.Clone(view.Runs), func(run *Run) bool { return slices.Contains(c.inputs.Runs, run) })
-	return c.tree.switchRuns(append(kept, c.output...), c.output.Retain(), 0, commit)
+	current := c.tree.version.partitions.addRuns(c.outputs)
+	var next Partitions
+	copiedCount, isChanged := 0, false
+	for _, t := range c.tasks {
+		parts, err := c.applyTask(t, current[t.partitionIndex])
+		if err != nil {
+			return err
+		}
+		next, copiedCount = append(append(next, current[copiedCount:t.partitionIndex]...), parts...), t.partitionIndex+1
+		isChanged = isChanged || t.estimate == nil
+	}
+	if next = append(next, current[copiedCount:]...); !isChanged {
+		c.tree.Replace(next)
+		return nil
+	}
+	return c.tree.switchPartitions(next.joinSmallNeighbors(c.tree.directory.options.PartitionBytes/2), c.outputs.Retain(), 0, commit)
+}
+
+// applyTask returns what replaces p, which has the task's inputs, its outputs and the
+// runs that were flushed meanwhile.
+func (c *Compaction) applyTask(t task, p Partition) (parts Partitions, err error) {
+	p.Runs = slices.DeleteFunc(slices.Clone(p.Runs), func(run *Run) bool { return slices.Contains(t.inputs, run) })
+	if t.estimate != nil {
+		p.estimate = t.estimate
+	}
+	rest := Partitions{p}
+	for _, boundary := range t.boundaries {
+		var below Partitions
+		if below, rest, err = rest.Split(boundary); err != nil {
+			return nil, err
+		}
+		parts = append(parts, below...)
+	}
+	switch parts = append(parts, rest...); {
+	case len(t.inputs) > 0 && c.collector.Filter != nil:
+		for index := range parts {
+			outputs := slices.DeleteFunc(slices.Clone(parts[index].Runs), func(run *Run) bool { return !slices.Contains(c.outputs, run) })
+			parts[index].estimate = &garbageEstimate{timestamp: c.collector.Timestamp, progress: outputs.measureProgress(c.collector.Timestamp)}
+		}
+	case len(t.boundaries) > 0 && len(parts) == 1:
+		parts[0].unsplittableBytes = p.Runs.summarize().Total.ByteCount
+	}
+	return parts, nil
 }
 
 // Close releases the runs.
 func (c *Compaction) Close() {
-	c.inputs.Close()
-	c.output.Release()
+	if c.writer != nil {
+		c.writer.Abort()
+	}
+	c.version.release()
+	c.outputs.Release()
 }

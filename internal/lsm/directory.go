@@ -33,6 +33,9 @@ type Options struct {
 	// SectionBytes is how much of a file one index and filter cover. The default is
 	// 256 KiB.
 	SectionBytes int
+	// PartitionBytes is the size of a partition before compression, within a factor of
+	// two. The default is 2 GiB.
+	PartitionBytes int64
 }
 
 // Directory holds the run files of any number of trees.
@@ -42,7 +45,8 @@ type Directory struct {
 	cache      indexCache
 	lastNumber atomic.Uint64
 	// heapBytes is the memory of all memtables.
-	heapBytes atomic.Int64
+	heapBytes   atomic.Int64
+	changeCount atomic.Uint64
 	// compactionSyncMutex is held by a compaction during a sync and the pause after it.
 	compactionSyncMutex sync.Mutex
 
@@ -56,6 +60,7 @@ type Directory struct {
 // stored runs, and then call RemoveUnusedFiles, before any file is created.
 func OpenDirectory(options Options) (d *Directory, err error) {
 	options.BlockBytes, options.SectionBytes = cmp.Or(options.BlockBytes, 4<<10), cmp.Or(options.SectionBytes, 256<<10)
+	options.PartitionBytes = cmp.Or(options.PartitionBytes, 2<<30)
 	d = &Directory{options: options, cache: indexCache{capacityBytes: options.CacheBytes}, files: map[uint64]*file{}}
 	if err := options.FS.MkdirAll(options.Path, 0o700); err != nil {
 		return nil, err
@@ -97,6 +102,10 @@ func (d *Directory) Close() error {
 
 // GetMemtableBytes returns the memory that all trees hold for unflushed entries.
 func (d *Directory) GetMemtableBytes() int64 { return d.heapBytes.Load() }
+
+// GetChangeCount returns a number that grows with each change of a tree's partitions, or
+// of whether it expects reads.
+func (d *Directory) GetChangeCount() uint64 { return d.changeCount.Load() }
 
 func (d *Directory) getPath(number uint64) string {
 	return d.options.FS.PathJoin(d.options.Path, fmt.Sprintf("%012d%s", number, fileSuffix))

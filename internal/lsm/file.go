@@ -13,13 +13,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// file is an open run file. After a split, several runs refer to parts of it.
+// file is an open run file. Several runs may refer to disjoint parts of it.
 type file struct {
 	directory *Directory
 	number    uint64
 	handle    vfs.File
 	// The file is deleted when referenceCount reaches zero.
 	referenceCount atomic.Int64
+	// liveBytes is the part of usage that is in the present runs of any tree.
+	liveBytes atomic.Int64
 
 	diskBytes    int64
 	sections     []section

@@ -31,7 +31,7 @@ func readStoredKeys(t *testing.T, fs vfs.FS, descriptors []RunDescriptor) ([]str
 	if err != nil {
 		return nil, err
 	}
-	return readAllKeys(t, &View{schema: &testSchema, Runs: runs}, IteratorOptions{})
+	return readAllKeys(t, &View{schema: &testSchema, Partitions: Partitions{{Runs: runs}}}, IteratorOptions{})
 }
 
 func TestEveryDamagedByteAndTruncationIsDetected(t *testing.T) {
@@ -79,7 +79,7 @@ func TestFinishedRunSurvivesPowerLossAndUnusedFileIsRemoved(t *testing.T) {
 	require.NoError(t, f.directory.RemoveUnusedFiles())
 	require.Equal(t, []string{"000000000002.run"}, f.listFiles())
 	require.EqualValues(t, 3, f.writeRun(keys)[0].FileNumber)
-	actual, err := readAllKeys(t, &View{schema: &testSchema, Runs: runs}, IteratorOptions{})
+	actual, err := readAllKeys(t, &View{schema: &testSchema, Partitions: Partitions{{Runs: runs}}}, IteratorOptions{})
 	require.NoError(t, err)
 	require.Equal(t, keys, actual)
 }
@@ -100,7 +100,7 @@ func TestViewKeepsFilesThatCompactionReplaced(t *testing.T) {
 	addKeys(tree, keys...)
 	f.flush(tree)
 	view := tree.OpenView()
-	f.compact(tree.PlanCollection(1, func(*View, Visitor) error { return nil }))
+	f.collectAll(tree, Collector{Timestamp: 1, Filter: func(*View, Visitor) error { return nil }})
 	actual, err := readAllKeys(t, view, IteratorOptions{})
 	require.NoError(t, err)
 	require.Equal(t, keys, actual)
@@ -115,7 +115,7 @@ func TestFailedCommitKeepsTheFileAndTheMemtable(t *testing.T) {
 	f, errCommit := openFixture(t, vfs.NewMem()), errors.New("commit failed")
 	tree := f.directory.NewTree(nil)
 	addKeys(tree, listNumberedKeys(10, 1)...)
-	require.ErrorIs(t, tree.Flush(context.Background(), tree.Freeze(), lowestKey, highestKey, func(Runs) error { return errCommit }), errCommit)
+	require.ErrorIs(t, tree.Flush(context.Background(), tree.Freeze(), lowestKey, highestKey, func(Partitions) error { return errCommit }), errCommit)
 	require.Len(t, f.listFiles(), 1)
 	require.Zero(t, tree.GetStatus().RunCount)
 	require.EqualValues(t, 10, tree.GetStatus().Total.KeyCount)
@@ -172,13 +172,13 @@ func TestSmallPartOfSplitFileIsRewrittenAndStaysUncollected(t *testing.T) {
 	addKeys(tree, keys...)
 	addKeys(tree, encodeKey("0000", "", 2))
 	f.flush(tree)
-	f.compact(tree.PlanCollection(1, func(view *View, emit Visitor) error { return view.Visit(IteratorOptions{}, emit) }))
-	left, _, err := tree.runs.Split([]byte(keys[10]))
+	f.collectAll(tree, Collector{Timestamp: 1, Filter: keepAll})
+	left, _, err := tree.version.partitions.Split([]byte(keys[10]))
 	require.NoError(t, err)
 	tree.Replace(left)
-	require.True(t, tree.GetStatus().NeedsMerge)
+	require.True(t, needsMerge(tree))
 	require.Positive(t, tree.GetStatus().Uncollected.KeyCount)
 	f.compact(tree.PlanMerge())
-	require.False(t, tree.GetStatus().NeedsMerge)
+	require.False(t, needsMerge(tree))
 	require.Equal(t, []string{"000000000003.run"}, f.listFiles())
 }

@@ -35,9 +35,8 @@ type FileWriter struct {
 	unsyncedBytes int
 	err           error
 
-	purpose      diskspace.Purpose
-	isCompressed bool
-	blockBytes   int
+	purpose    diskspace.Purpose
+	blockBytes int
 	// Keys at or below collectedTimestamp do not count as uncollected.
 	collectedTimestamp uint64
 	summary            Summary
@@ -60,9 +59,9 @@ type FileWriter struct {
 // which may be zero. Cancelling ctx makes the writer fail. Its purpose is diskspace.Snapshot.
 func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *FileWriter {
 	w := &FileWriter{ctx: ctx, directory: d, purpose: diskspace.Snapshot, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp, blockBytes: d.options.BlockBytes}
-	// Other runs are soon rewritten, and compressing them costs more than writing them.
+	// Collected runs are most of the data, and larger blocks compress better.
 	if collectedTimestamp != 0 {
-		w.isCompressed, w.blockBytes = true, 2*w.blockBytes
+		w.blockBytes *= 2
 	}
 	return w
 }
@@ -100,7 +99,7 @@ func (w *FileWriter) Add(key, value []byte) error {
 func (w *FileWriter) endBlock() {
 	start := len(w.data)
 	var compressed []byte
-	if w.isCompressed && len(w.block) <= minlz.MaxBlockSize {
+	if len(w.block) <= minlz.MaxBlockSize {
 		w.data = slices.Grow(w.data, minlz.MaxEncodedLen(len(w.block)))
 		compressed = minlz.TryEncode(w.data[start:], w.block, minlz.LevelFastest)
 	}

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -13,9 +14,10 @@ import (
 
 const testPath = "/runs"
 
-// A test key is a group, which ends in "/", some text and a two-byte timestamp.
+// A test key is a group and row, which ends in "/", some text and a two-byte timestamp.
 var testSchema = Schema{
 	GetGroupLength: func(key []byte) int { return bytes.IndexByte(key, '/') + 1 },
+	GetRowLength:   func(key []byte) int { return cmp.Or(bytes.IndexByte(key, '/')+1, len(key)) },
 	Describe: func(key []byte) (uint64, bool) {
 		return uint64(binary.BigEndian.Uint16(key[len(key)-2:])), bytes.Contains(key, []byte("deleted"))
 	},
@@ -45,7 +47,7 @@ func openFixture(t require.TestingT, fs vfs.FS) *fixture {
 	return &fixture{t: t, fs: fs, directory: directory}
 }
 
-func commitNothing(Runs) error { return nil }
+func commitNothing(Partitions) error { return nil }
 
 func addKeys(tree *Tree, keys ...string) {
 	for _, key := range keys {
@@ -60,9 +62,22 @@ func (f *fixture) flush(tree *Tree) {
 
 func (f *fixture) compact(compaction *Compaction) {
 	defer compaction.Close()
-	_, err := compaction.Write(context.Background(), lowestKey, highestKey)
+	_, err := compaction.Write(context.Background())
 	require.NoError(f.t, err)
 	require.NoError(f.t, compaction.Install(commitNothing))
+}
+
+// collectAll collects each partition, which for a small tree is one compaction.
+func (f *fixture) collectAll(tree *Tree, collector Collector) {
+	var keys [][]byte
+	for _, status := range tree.DescribePartitions(collector) {
+		keys = append(keys, status.Key)
+	}
+	f.compact(tree.PlanCollection(collector, keys...))
+}
+
+func needsMerge(tree *Tree) bool {
+	return slices.ContainsFunc(tree.DescribePartitions(Collector{}), func(status PartitionStatus) bool { return status.NeedsMerge })
 }
 
 // listFiles waits for the pending removals.

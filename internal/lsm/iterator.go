@@ -10,12 +10,13 @@ import (
 type View struct {
 	schema    *Schema
 	memtables []*memtable
-	// Runs is the part that is on disk.
-	Runs Runs
+	version   *version
+	// Partitions is the part that is on disk.
+	Partitions Partitions
 }
 
 // Close releases the view, after its iterators have been closed.
-func (v *View) Close() { v.Runs.Release() }
+func (v *View) Close() { v.version.release() }
 
 // IteratorOptions selects the keys [Lower, Upper). A nil Upper is no bound.
 type IteratorOptions struct {
@@ -35,10 +36,16 @@ type Iterator struct {
 	err     error
 
 	memoryCursors []memoryCursor
-	fileCursors   []fileCursor
-	heap          mergingHeap
-	target        seekTarget
-	groupEnd      []byte
+	partitions    Partitions
+	// fileCursors has the runs of the partition at partitionIndex, which is -1 until a seek.
+	fileCursors    []fileCursor
+	partitionIndex int
+	heap           mergingHeap
+	// upper is that of the last seek. If endsAtPartition is set, target ends before it.
+	upper           []byte
+	target          seekTarget
+	endsAtPartition bool
+	groupEnd        []byte
 }
 
 var iteratorPool = sync.Pool{New: func() any { return new(Iterator) }}
@@ -46,7 +53,7 @@ var iteratorPool = sync.Pool{New: func() any { return new(Iterator) }}
 // NewIterator returns an iterator that has no entry until its first seek.
 func (v *View) NewIterator(options IteratorOptions) *Iterator {
 	it := iteratorPool.Get().(*Iterator)
-	it.options, it.schema = options, v.schema
+	it.options, it.schema, it.partitions, it.partitionIndex = options, v.schema, v.Partitions, -1
 	interval := options.getInterval()
 	for _, table := range v.memtables {
 		var chunks chunkSpan
@@ -59,22 +66,15 @@ func (v *View) NewIterator(options IteratorOptions) *Iterator {
 			}
 		}
 	}
-	for _, run := range v.Runs {
-		if interval.overlaps(newTimestampRange(0, run.file.maxTimestamp)) {
-			it.fileCursors = append(it.fileCursors, fileCursor{run: run, err: &it.err, afterTimestamp: options.AfterTimestamp})
-		}
-	}
 	return it
 }
 
 // Close releases the iterator and returns the first error of its reads.
 func (it *Iterator) Close() error {
 	err := it.err
-	for index := range it.fileCursors {
-		it.fileCursors[index].close()
-	}
+	it.closeFileCursors()
 	clear(it.memoryCursors)
-	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors[:0], heap: mergingHeap{items: it.heap.items[:0]}, groupEnd: it.groupEnd}
+	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors, heap: mergingHeap{items: it.heap.items[:0]}, groupEnd: it.groupEnd}
 	iteratorPool.Put(it)
 	return err
 }
@@ -98,10 +98,16 @@ func (it *Iterator) SeekInGroup(key []byte) bool {
 }
 
 func (it *Iterator) seek(target seekTarget) bool {
-	it.target = target
+	it.target, it.upper = target, target.upper
 	if bytes.Compare(target.key, it.options.Lower) < 0 {
 		it.target.key = it.options.Lower
 	}
+	return it.seekInPartition() || it.enterNextPartition()
+}
+
+// seekInPartition reports whether the first partition that the target reaches has an entry.
+func (it *Iterator) seekInPartition() bool {
+	it.selectPartition()
 	items := slices.Grow(it.heap.items[:0], len(it.memoryCursors)+len(it.fileCursors))
 	for index := range it.memoryCursors {
 		if c := &it.memoryCursors[index]; c.seek(&it.target) {
@@ -121,7 +127,7 @@ func (it *Iterator) seek(target seekTarget) bool {
 // Next moves a valid iterator to the next key.
 func (it *Iterator) Next() bool {
 	it.heap.advance()
-	return it.skipOmittedEntries()
+	return it.skipOmittedEntries() || it.enterNextPartition()
 }
 
 // IsValid reports whether the iterator is at an entry.

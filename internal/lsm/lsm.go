@@ -4,10 +4,13 @@
 // same value wherever it occurs and is never deleted on its own, so a tree is the
 // union of its runs. There are no sequence numbers, tombstones or levels, and any
 // runs can be merged. Keys disappear only in the compaction of [Tree.PlanCollection],
-// which rewrites a whole tree through a filter.
+// which rewrites whole partitions through a filter.
+//
+// A tree of any size has one memtable, and on disk it has key ranges of bounded size, its
+// [Partitions]. A run is a key range of a file, so one flush file serves all partitions.
 //
 // The package makes files durable, but does not record which of them form a tree.
-// Its user stores the [Runs] of each tree, atomically with its own state.
+// Its user stores the Partitions of each tree, atomically with its own state.
 package lsm
 
 import "errors"
@@ -20,6 +23,10 @@ type Schema struct {
 	// GetGroupLength returns the length of the key's prefix that Bloom filters
 	// record. No group is a prefix of another, or ends with the byte 0xff.
 	GetGroupLength func(key []byte) int
+	// GetRowLength returns the length of the key's row: the prefix that it shares with all
+	// keys that a Filter must see with it. For a prefix that ends before that, it returns the
+	// whole length. No row is a prefix of another, or ends with the byte 0xff.
+	GetRowLength func(key []byte) int
 	// Describe returns the key's timestamp, and whether it makes garbage of older keys
 	// as well as of itself.
 	Describe func(key []byte) (timestamp uint64, isDeletion bool)
@@ -52,6 +59,10 @@ type Summary struct {
 
 func (s Summary) add(other Summary) Summary {
 	return Summary{s.Total.Add(other.Total), s.Uncollected.Add(other.Uncollected)}
+}
+
+func (s Summary) subtract(other Summary) Summary {
+	return Summary{s.Total.subtract(other.Total), s.Uncollected.subtract(other.Uncollected)}
 }
 
 func (s *Summary) recordUncollected(key, value []byte, isDeletion bool) {

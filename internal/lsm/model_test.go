@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,17 +47,55 @@ func (m *treeModel) addBatch(t *rapid.T) {
 	}
 }
 
-func (m *treeModel) collect(t *rapid.T) {
-	dropped := rapid.Uint64Range(1, 12).Draw(t, "dropped timestamp")
-	m.flush(m.tree)
-	m.compact(m.tree.PlanCollection(dropped, func(view *View, emit Visitor) error {
-		return view.Visit(IteratorOptions{}, func(key, value []byte) error {
+// newDroppingCollector drops the keys with one timestamp.
+func newDroppingCollector(dropped uint64) Collector {
+	return Collector{Timestamp: dropped, Filter: func(view *View, emit Visitor) error {
+		return keepAll(view, func(key, value []byte) error {
 			if getTimestamp(string(key)) == dropped {
 				return nil
 			}
 			return emit(key, value)
 		})
-	}))
+	}}
+}
+
+// compactDuringFlush flushes between the writing and the installation of a compaction that keeps all keys.
+func (m *treeModel) compactDuringFlush(t *rapid.T) {
+	collector := Collector{Timestamp: 6, Filter: keepAll}
+	compaction := rapid.SampledFrom([]func() *Compaction{
+		m.tree.PlanMerge,
+		func() *Compaction { return m.tree.PlanInspection(collector) },
+		func() *Compaction { return m.tree.PlanCollection(collector, []byte(keyGenerator.Draw(t, "key"))) },
+	}).Draw(t, "kind")()
+	defer compaction.Close()
+	_, err := compaction.Write(context.Background())
+	require.NoError(t, err)
+	m.addBatch(t)
+	m.flush(m.tree)
+	require.NoError(t, compaction.Install(commitNothing))
+}
+
+// checkPartitions checks the invariants of Partition, and the summary of each run.
+func checkPartitions(t require.TestingT, partitions Partitions) {
+	for index, p := range partitions {
+		span := p.Runs.getSpan()
+		if index > 0 {
+			require.LessOrEqual(t, p.Lower, span.lower)
+			require.LessOrEqual(t, partitions[index-1].Runs.getSpan().upper, p.Lower)
+			require.Len(t, p.Lower, testSchema.GetRowLength(p.Lower))
+		}
+		for _, run := range p.Runs {
+			keys, err := readAllKeys(t, Runs{run}.newView(&testSchema, span), IteratorOptions{})
+			require.NoError(t, err)
+			require.Len(t, keys, int(run.Summary.Total.KeyCount))
+		}
+	}
+}
+
+func (m *treeModel) collect(t *rapid.T) {
+	dropped := rapid.Uint64Range(1, 12).Draw(t, "dropped timestamp")
+	m.flush(m.tree)
+	m.collectAll(m.tree, newDroppingCollector(dropped))
 	maps.DeleteFunc(m.keys, func(key string, _ bool) bool { return getTimestamp(key) == dropped })
 	status := m.tree.GetStatus()
 	require.EqualValues(t, len(m.keys), status.Total.KeyCount)
@@ -66,19 +105,17 @@ func (m *treeModel) collect(t *rapid.T) {
 // split keeps the left side, the right side or both.
 func (m *treeModel) split(t *rapid.T) {
 	boundary := keyGenerator.Draw(t, "boundary")
+	boundary = boundary[:testSchema.GetRowLength([]byte(boundary))]
 	m.flush(m.tree)
 	view := m.tree.OpenView()
 	defer view.Close()
-	left, right, err := view.Runs.Split([]byte(boundary))
+	left, right, err := view.Partitions.Split([]byte(boundary))
 	require.NoError(t, err)
-	require.Equal(t, view.Runs.summarize().Total, slices.Concat(left, right).summarize().Total)
-	for _, run := range slices.Concat(left, right) {
-		keys, err := readAllKeys(t, &View{schema: &testSchema, Runs: Runs{run}}, IteratorOptions{})
-		require.NoError(t, err)
-		require.Len(t, keys, int(run.Summary.Total.KeyCount))
-	}
+	joined := left.Join([]byte(boundary), right)
+	require.Equal(t, view.Partitions.ListRuns().summarize().Total, joined.ListRuns().summarize().Total)
+	checkPartitions(t, joined)
 	side := rapid.IntRange(0, 2).Draw(t, "side")
-	m.tree.Replace([]Runs{left, right, slices.Concat(left, right)}[side])
+	m.tree.Replace([]Partitions{left, right, joined}[side])
 	maps.DeleteFunc(m.keys, func(key string, _ bool) bool { return side != 2 && (key < boundary) != (side == 0) })
 }
 
@@ -109,6 +146,7 @@ func (m *treeModel) checkSeeks(t *rapid.T, view *View) {
 func (m *treeModel) check(t *rapid.T) {
 	view := m.tree.OpenView()
 	defer view.Close()
+	checkPartitions(t, view.Partitions)
 	m.checkSeeks(t, view)
 	after, maximum := rapid.Uint64Range(0, 12).Draw(t, "after timestamp"), rapid.Uint64Range(0, 12).Draw(t, "maximum timestamp")
 	keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: after, MaxTimestamp: maximum})
@@ -122,10 +160,11 @@ func TestTreeMatchesSet(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f := openFixture(t, vfs.NewMem())
+		f.directory.options.PartitionBytes = rapid.SampledFrom([]int64{500, 3000, 1 << 30}).Draw(t, "partition bytes")
 		m := &treeModel{fixture: f, tree: f.directory.NewTree(nil), keys: map[string]bool{}}
 		m.tree.ExpectReads(rapid.Bool().Draw(t, "is read"))
 		t.Repeat(map[string]func(*rapid.T){
-			"": m.check, "add": m.addBatch, "add again": m.addBatch, "collect": m.collect, "split": m.split,
+			"": m.check, "add": m.addBatch, "add again": m.addBatch, "collect": m.collect, "split": m.split, "compact": m.compactDuringFlush,
 			"freeze": func(*rapid.T) { m.tree.Freeze() },
 			"flush":  func(*rapid.T) { m.flush(m.tree) },
 			"merge":  func(*rapid.T) { m.compact(m.tree.PlanMerge()) },
@@ -154,9 +193,9 @@ func checkMergeBounds(t *testing.T, expectsReads bool, maxRunCount int) {
 		keys := []string{encodeKey(fmt.Sprint(index*7919%1000), "deleted", 1), encodeKey("shared", "", 2)}
 		addKeys(tree, keys...)
 		expected = append(expected, keys...)
-		if f.flush(tree); tree.GetStatus().NeedsMerge {
+		if f.flush(tree); needsMerge(tree) {
 			merge := tree.PlanMerge()
-			rewrittenCount += merge.inputs.Runs.summarize().Total.KeyCount
+			rewrittenCount += merge.tasks[0].inputs.summarize().Total.KeyCount
 			f.compact(merge)
 		}
 		require.LessOrEqual(t, tree.GetStatus().RunCount, maxRunCount+4)
@@ -178,9 +217,9 @@ func TestUnreadTreeDefersMerges(t *testing.T) {
 	for runCount := 1; runCount <= maxUnreadRunCount+1; runCount++ {
 		addKeys(tree, encodeKey(fmt.Sprint(runCount), "", 1))
 		f.flush(tree)
-		require.Equal(t, runCount > maxUnreadRunCount, tree.GetStatus().NeedsMerge, "%d unread runs", runCount)
+		require.Equal(t, runCount > maxUnreadRunCount, needsMerge(tree), "%d unread runs", runCount)
 		tree.ExpectReads(true)
-		require.Equal(t, runCount > maxReadRunCount, tree.GetStatus().NeedsMerge, "%d read runs", runCount)
+		require.Equal(t, runCount > maxReadRunCount, needsMerge(tree), "%d read runs", runCount)
 		tree.ExpectReads(false)
 	}
 }

@@ -45,27 +45,70 @@ func (r Runs) summarize() (summary Summary) {
 	return summary
 }
 
-// Split returns the keys below boundary and the others, in the same files. The
+// split returns the keys below boundary and the others, in the same files. The
 // results use the references of r.
-func (r Runs) Split(boundary []byte) (left, right Runs, err error) {
+func (r Runs) split(boundary []byte) (left, right Runs, err error) {
 	for _, run := range r {
 		var below Usage
 		switch {
 		case bytes.Compare(run.Upper, boundary) <= 0:
-			below = run.Summary.Total
-		case bytes.Compare(run.Lower, boundary) < 0:
+			left = append(left, run)
+			continue
+		case bytes.Compare(run.Lower, boundary) >= 0:
+			right = append(right, run)
+			continue
+		default:
 			if below, err = run.measureBelow(boundary); err != nil {
 				return nil, nil, err
 			}
 		}
 		if below.KeyCount > 0 {
-			left = append(left, run.narrow(run.Lower, slices.MinFunc([][]byte{run.Upper, boundary}, bytes.Compare), below))
+			left = append(left, run.narrow(run.Lower, boundary, below))
 		}
 		if above := run.Summary.Total.subtract(below); above.KeyCount > 0 {
-			right = append(right, run.narrow(slices.MaxFunc([][]byte{run.Lower, boundary}, bytes.Compare), run.Upper, above))
+			right = append(right, run.narrow(boundary, run.Upper, above))
 		}
 	}
 	return left, right, nil
+}
+
+// join returns r and above, whose keys are greater. Adjacent ranges of a file become one run.
+func (r Runs) join(above Runs) Runs {
+	joined := slices.Clone(r)
+	for _, run := range above {
+		index := slices.IndexFunc(joined, func(below *Run) bool { return below.file == run.file && bytes.Equal(below.Upper, run.Lower) })
+		if index < 0 {
+			joined = append(joined, run)
+		} else {
+			joined[index] = &Run{RunDescriptor{run.FileNumber, joined[index].Lower, run.Upper, joined[index].Summary.add(run.Summary)}, run.file}
+		}
+	}
+	return joined
+}
+
+// getSpan returns bounds of all runs, of which there must be one.
+func (r Runs) getSpan() keySpan {
+	span := keySpan{r[0].Lower, r[0].Upper}
+	for _, run := range r[1:] {
+		span = keySpan{getMinKey(span.lower, run.Lower), getMaxKey(span.upper, run.Upper)}
+	}
+	return span
+}
+
+// newView returns the keys in span. It uses the references of r, and is not closed.
+func (r Runs) newView(schema *Schema, span keySpan) *View {
+	var inside Runs
+	for _, run := range r {
+		if lower, upper := getMaxKey(run.Lower, span.lower), getMinKey(run.Upper, span.upper); bytes.Compare(lower, upper) < 0 {
+			inside = append(inside, &Run{RunDescriptor{Lower: lower, Upper: upper}, run.file})
+		}
+	}
+	return &View{schema: schema, Partitions: Partitions{{Runs: inside}}}
+}
+
+// getFileLiveShare returns the share of the run's file that trees use.
+func (r *Run) getFileLiveShare() float64 {
+	return min(float64(max(r.file.liveBytes.Load(), r.Summary.Total.ByteCount))/float64(r.file.usage.ByteCount), 1)
 }
 
 // measureBelow returns the usage of the run's keys below key, which is within its bounds.
@@ -104,7 +147,7 @@ func (r Runs) FindKey(byteCount int64) (key []byte, bytesBelow int64, err error)
 			break
 		}
 	}
-	left, _, err := r.Split(key)
+	left, _, err := r.split(key)
 	return key, left.summarize().Total.ByteCount, err
 }
 

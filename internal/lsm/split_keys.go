@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// samplesPerPart is how many keys of the memory runs are sampled for each part.
+// samplesPerPart is how many keys are sampled for each part of a range that is to be cut.
 const samplesPerPart = 16
 
 // keySample stands for keyCount keys from key on.
@@ -28,22 +28,16 @@ func (it *Iterator) ListSplitKeys(partKeyCount, maxCount int) (keys [][]byte) {
 				continue
 			}
 			key := c.table.getKey(c.locations[index])
-			if c.upper != nil && bytes.Compare(key, c.upper) >= 0 {
+			if it.upper != nil && bytes.Compare(key, it.upper) >= 0 {
 				break
 			}
 			samples, keyCount = append(samples, keySample{key, stride}), keyCount+stride
 		}
 	}
-	for index := range it.fileCursors {
-		c, keyCount := &it.fileCursors[index], 0
-		sections := c.run.file.sections
-		for index := c.run.file.findSection(lower); index < len(sections) && keyCount < maxRunKeyCount; index++ {
-			s := &sections[index]
-			if bytes.Compare(s.separator, c.upper) >= 0 {
-				break
-			}
-			if s.maxTimestamp > c.afterTimestamp {
-				samples, keyCount = append(samples, keySample{s.separator, int(s.usage.KeyCount)}), keyCount+int(s.usage.KeyCount)
+	for index, keyCount := it.partitionIndex, 0; index >= 0 && index < len(it.partitions) && keyCount < maxRunKeyCount; index++ {
+		for _, run := range it.partitions[index].Runs {
+			for _, sample := range it.sampleSections(run, maxRunKeyCount) {
+				samples, keyCount = append(samples, sample), keyCount+sample.keyCount
 			}
 		}
 	}
@@ -56,4 +50,25 @@ func (it *Iterator) ListSplitKeys(partKeyCount, maxCount int) (keys [][]byte) {
 		keyCount += sample.keyCount
 	}
 	return keys
+}
+
+// sampleSections returns the sections of run that the iterator has yet to read, until they
+// have maxKeyCount keys.
+func (it *Iterator) sampleSections(run *Run, maxKeyCount int) (samples []keySample) {
+	lower, upper := getMaxKey(it.GetKey(), run.Lower), run.Upper
+	if it.upper != nil {
+		upper = getMinKey(upper, it.upper)
+	}
+	sections := run.file.sections
+	for index := run.file.findSection(lower); index < len(sections) && maxKeyCount > 0; index++ {
+		s := &sections[index]
+		key, keyCount := getMaxKey(s.separator, run.Lower), int(min(s.usage.KeyCount, run.Summary.Total.KeyCount))
+		if bytes.Compare(key, upper) >= 0 {
+			break
+		}
+		if s.maxTimestamp > it.options.AfterTimestamp {
+			samples, maxKeyCount = append(samples, keySample{key, keyCount}), maxKeyCount-keyCount
+		}
+	}
+	return samples
 }

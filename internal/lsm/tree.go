@@ -21,17 +21,15 @@ type Tree struct {
 	memtables []*memtable
 	// flushedCount is the number of memtables that have been flushed.
 	flushedCount int
-	runs         Runs
-	needsMerge   bool
+	version      *version
 	// Only ExpectReads writes expectsReads, and so may read it without the mutex.
 	expectsReads bool
 }
 
-// NewTree returns a tree that starts with runs, which it retains.
-func (d *Directory) NewTree(runs Runs) *Tree {
-	t := &Tree{directory: d, memtables: []*memtable{{}}, builder: memtableBuilder{fanIn: unreadFanIn}}
-	t.Replace(runs)
-	return t
+// NewTree returns a tree that starts with partitions, which it retains.
+func (d *Directory) NewTree(partitions Partitions) *Tree {
+	defer d.changeCount.Add(1)
+	return &Tree{directory: d, memtables: []*memtable{{}}, builder: memtableBuilder{fanIn: unreadFanIn}, version: newVersion(partitions)}
 }
 
 // Close releases the tree's memory and runs. Its later views are empty.
@@ -39,8 +37,14 @@ func (t *Tree) Close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.setMemtables([]*memtable{{}})
-	t.runs.Release()
-	t.runs, t.needsMerge = nil, false
+	t.setVersion(newVersion(nil))
+}
+
+// setVersion must be called with the mutex held.
+func (t *Tree) setVersion(next *version) {
+	t.version.retire()
+	t.version = next
+	t.directory.changeCount.Add(1)
 }
 
 // setMemtables must be called with the mutex held.
@@ -83,7 +87,7 @@ func (t *Tree) ExpectReads(isExpected bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.expectsReads = isExpected
-	t.needsMerge = len(t.selectMergeInputs()) > 0
+	t.directory.changeCount.Add(1)
 }
 
 // Mark is a point in the sequence of a tree's entries. A later one is greater.
@@ -102,74 +106,78 @@ func (t *Tree) Freeze() Mark {
 func (t *Tree) OpenView() *View {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return &View{schema: &t.directory.options.Schema, memtables: t.memtables, Runs: t.runs.Retain()}
+	return &View{schema: &t.directory.options.Schema, memtables: t.memtables, version: t.version.retain(), Partitions: t.version.partitions}
 }
 
 // Status describes a tree. Its usages count a key once for each run that has it.
 type Status struct {
 	Summary
+	// Unflushed is the part of Uncollected that is in memory.
+	Unflushed Usage
 	// ActiveBytes is the memory of the entries since the last Freeze.
 	ActiveBytes int64
 	// DiskBytes is the runs' share of their files.
-	DiskBytes  int64
-	RunCount   int
-	NeedsMerge bool
+	DiskBytes int64
+	// RunCount is that of the partition that has the most.
+	RunCount, PartitionCount int
 }
 
 // GetStatus returns the status of the published entries.
 func (t *Tree) GetStatus() Status {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	status := Status{Summary: t.runs.summarize(), ActiveBytes: t.memtables[len(t.memtables)-1].heapBytes, DiskBytes: t.runs.countDiskBytes(), RunCount: len(t.runs), NeedsMerge: t.needsMerge}
+	status := t.version.status
+	status.ActiveBytes = t.memtables[len(t.memtables)-1].heapBytes
 	for _, table := range t.memtables {
-		status.Summary = status.add(table.summary)
+		status.Summary, status.Unflushed = status.add(table.summary), status.Unflushed.Add(table.summary.Uncollected)
 	}
 	return status
 }
 
-// Commit stores the next runs of a tree. The tree switches to them if it succeeds.
-type Commit func(runs Runs) error
+// Commit stores the next partitions of a tree. The tree switches to them if it succeeds.
+type Commit func(partitions Partitions) error
 
 // HasFlushed reports whether the entries up to mark are on disk.
 func (t *Tree) HasFlushed(mark Mark) bool { return int(mark) <= t.flushedCount }
 
-// Flush writes the entries up to mark, for which HasFlushed must be false, to a run
-// with the bounds [lower, upper).
+// Flush writes the entries up to mark, for which HasFlushed must be false, to one file.
+// The tree's keys are within [lower, upper).
 func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit Commit) error {
 	view := t.OpenView()
 	defer view.Close()
 	count := int(mark) - t.flushedCount
 	frozen := View{schema: view.schema, memtables: view.memtables[:count]}
-	writer := t.directory.CreateFile(ctx, 0)
-	writer.purpose = diskspace.Flush
-	flushed, err := frozen.writeRun(writer, lower, upper, nil)
+	writer := t.directory.newFlushWriter(ctx, diskspace.Flush, view.Partitions, lower)
+	if err := keepAll(&frozen, writer.addEntry); err != nil {
+		writer.Abort()
+		return err
+	}
+	flushed, err := writer.finishFlush(upper)
 	if err != nil {
 		return err
 	}
-	return t.switchRuns(slices.Concat(view.Runs, flushed), flushed, count, commit)
+	return t.switchPartitions(view.Partitions.addRuns(flushed), flushed, count, commit)
 }
 
-// switchRuns releases the new runs, which are among runs. If commit fails, they may
-// have been stored all the same, and so stay on disk.
-func (t *Tree) switchRuns(runs, added Runs, flushedCount int, commit Commit) error {
-	defer added.Release()
-	if err := commit(runs); err != nil {
-		added.Retain()
+// switchPartitions releases the added runs. If commit fails, they may have been stored
+// all the same, and so stay on disk.
+func (t *Tree) switchPartitions(partitions Partitions, added Runs, flushedCount int, commit Commit) error {
+	if err := commit(partitions); err != nil {
 		return err
 	}
-	t.setRuns(runs, flushedCount)
+	t.setPartitions(partitions, flushedCount)
+	added.Release()
 	return nil
 }
 
-func (t *Tree) setRuns(runs Runs, flushedCount int) {
+func (t *Tree) setPartitions(partitions Partitions, flushedCount int) {
+	next := newVersion(partitions)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.setMemtables(slices.Clone(t.memtables[flushedCount:]))
 	t.flushedCount += flushedCount
-	defer t.runs.Release()
-	t.runs = runs.Retain()
-	t.needsMerge = len(t.selectMergeInputs()) > 0
+	t.setVersion(next)
 }
 
-// Replace makes runs, which it retains, the part of the tree that is on disk.
-func (t *Tree) Replace(runs Runs) { t.setRuns(runs, 0) }
+// Replace makes partitions, which it retains, the part of the tree that is on disk.
+func (t *Tree) Replace(partitions Partitions) { t.setPartitions(partitions, 0) }

@@ -14,10 +14,9 @@ import (
 // collectGarbage checks the answers afterwards.
 func (m *modelledEngine) collectGarbage(safePoint uint64, timestamps ...uint64) (droppedCount int64) {
 	m.flush()
-	compaction := m.tree.PlanCollection(safePoint, NewGarbageFilter(safePoint))
+	compaction := m.tree.PlanCollection(lsm.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint)}, nil)
 	defer compaction.Close()
-	lower, upper := KeyspaceData.GetSpan(nil, MaxRow)
-	droppedCount, err := compaction.Write(context.Background(), lower, upper)
+	droppedCount, err := compaction.Write(context.Background())
 	require.NoError(m.t, err)
 	require.NoError(m.t, compaction.Install(commitNothing))
 	for _, timestamp := range append(timestamps, safePoint, m.lastTimestamp) {

@@ -80,6 +80,7 @@ const (
 // and also serves scans of the rows that an application groups under such a separator.
 var Schema = lsm.Schema{
 	GetGroupLength: getGroupPrefixLength,
+	GetRowLength:   getRowPrefixLength,
 	Describe: func(key []byte) (uint64, bool) {
 		return dataKey(key).getTimestamp(), dataKey(key).getKind() == kindTombstone
 	},

@@ -9,7 +9,7 @@ import (
 // FindMiddleRow returns the first row of a view that has about byteCount bytes of
 // data below it, or nil if there is none. It is not the view's first row.
 func FindMiddleRow(view *lsm.View, byteCount int64) (row []byte, err error) {
-	key, bytesBelow, err := view.Runs.FindKey(byteCount)
+	key, bytesBelow, err := view.Partitions.ListRuns().FindKey(byteCount)
 	if err != nil {
 		return nil, err
 	}

@@ -68,7 +68,7 @@ func (m *modelledEngine) write(write func(*Writer)) {
 	m.tree.Publish()
 }
 
-func commitNothing(lsm.Runs) error { return nil }
+func commitNothing(lsm.Partitions) error { return nil }
 
 func (m *modelledEngine) flush() {
 	lower, upper := KeyspaceData.GetSpan(nil, MaxRow)

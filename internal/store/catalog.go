@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -35,13 +36,13 @@ type catalog struct {
 	mutex sync.Mutex
 	log   *raftlog.Log
 	// runs retains the stored runs of each replica, by shard.
-	runs map[uint64]lsm.Runs
+	runs map[uint64]lsm.Partitions
 }
 
 // catalogEdit is a set of changes that become durable together.
 type catalogEdit struct {
 	updates []raftlog.Update
-	runs    map[uint64]lsm.Runs
+	runs    map[uint64]lsm.Partitions
 	removed []uint64
 }
 
@@ -55,14 +56,14 @@ func getRecordID(shardID uint64, kind recordKind) raftlog.ID {
 }
 
 func openCatalog(n *node.Node, path string, directory *lsm.Directory) (c *catalog, err error) {
-	c = &catalog{runs: map[uint64]lsm.Runs{}}
+	c = &catalog{runs: map[uint64]lsm.Partitions{}}
 	if c.log, err = n.OpenLog(restart.Catalog, path); err != nil {
 		return nil, err
 	}
 	for _, shardID := range c.listShards(recordRuns) {
 		var list pb.RunList
 		if err = c.readRecord(shardID, recordRuns, &list); err == nil {
-			c.runs[shardID], err = directory.OpenRuns(decodeRuns(&list))
+			c.runs[shardID], err = directory.OpenPartitions(decodeRuns(&list))
 		}
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("open the runs of shard %d: %w", shardID, err), c.log.Close())
@@ -98,22 +99,10 @@ func (c *catalog) readRecord(shardID uint64, kind recordKind, record storedMessa
 
 // getRuns returns the runs of a replica that is not running. The catalog holds
 // their references.
-func (c *catalog) getRuns(shardID uint64) lsm.Runs {
+func (c *catalog) getRuns(shardID uint64) lsm.Partitions {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.runs[shardID]
-}
-
-// listOtherRuns returns the runs of all replicas but one. The catalog holds their references.
-func (c *catalog) listOtherRuns(shardID uint64) (others lsm.Runs) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for otherID, runs := range c.runs {
-		if otherID != shardID {
-			others = append(others, runs...)
-		}
-	}
-	return others
 }
 
 // commit makes an edit durable, and then releases the runs that it replaces.
@@ -140,16 +129,16 @@ func (e *catalogEdit) putRecord(shardID uint64, kind recordKind, record storedMe
 	e.updates = append(e.updates, raftlog.Update{ID: getRecordID(shardID, kind), Remove: true, Entries: []*raftpb.Entry{entry}})
 }
 
-func (e *catalogEdit) putRuns(shardID uint64, runs lsm.Runs) *catalogEdit {
+func (e *catalogEdit) putRuns(shardID uint64, runs lsm.Partitions) *catalogEdit {
 	if e.runs == nil {
-		e.runs = map[uint64]lsm.Runs{}
+		e.runs = map[uint64]lsm.Partitions{}
 	}
 	e.runs[shardID] = runs
 	e.putRecord(shardID, recordRuns, encodeRuns(runs))
 	return e
 }
 
-func (e *catalogEdit) putReplica(checkpoint *pb.Checkpoint, runs lsm.Runs) *catalogEdit {
+func (e *catalogEdit) putReplica(checkpoint *pb.Checkpoint, runs lsm.Partitions) *catalogEdit {
 	e.putRecord(checkpoint.State.Shard.Id, recordCheckpoint, checkpoint)
 	return e.putRuns(checkpoint.State.Shard.Id, runs)
 }
@@ -164,24 +153,44 @@ func (e *catalogEdit) removeReplica(shardID uint64, tombstone *pb.Tombstone) *ca
 	return e
 }
 
-func encodeRuns(runs lsm.Runs) *pb.RunList {
+func encodeRuns(partitions lsm.Partitions) *pb.RunList {
 	list := &pb.RunList{}
-	for _, run := range runs {
-		total, uncollected := run.Summary.Total, run.Summary.Uncollected
-		list.Runs = append(list.Runs, &pb.Run{
-			FileNumber: run.FileNumber, Lower: run.Lower, Upper: run.Upper, KeyCount: total.KeyCount, ByteCount: total.ByteCount,
-			UncollectedKeyCount: uncollected.KeyCount, UncollectedByteCount: uncollected.ByteCount,
-		})
+	var lower, upper []byte
+	for _, partition := range partitions {
+		for index, run := range partition.Runs {
+			total, uncollected := run.Summary.Total, run.Summary.Uncollected
+			stored := &pb.Run{
+				FileNumber: run.FileNumber, KeyCount: total.KeyCount, ByteCount: total.ByteCount,
+				UncollectedKeyCount: uncollected.KeyCount, UncollectedByteCount: uncollected.ByteCount,
+			}
+			if index == 0 {
+				stored.PartitionLower = partition.Lower
+			}
+			if !bytes.Equal(run.Lower, lower) || !bytes.Equal(run.Upper, upper) {
+				lower, upper = run.Lower, run.Upper
+				stored.Lower, stored.Upper = lower, upper
+			}
+			list.Runs = append(list.Runs, stored)
+		}
 	}
 	return list
 }
 
-func decodeRuns(list *pb.RunList) (descriptors []lsm.RunDescriptor) {
+// decodeRuns makes one partition of a list of format version 3, which names none.
+func decodeRuns(list *pb.RunList) (partitions []lsm.PartitionDescriptor) {
+	var lower, upper []byte
 	for _, run := range list.Runs {
-		descriptors = append(descriptors, lsm.RunDescriptor{FileNumber: run.FileNumber, Lower: run.Lower, Upper: run.Upper, Summary: lsm.Summary{
+		if len(run.PartitionLower) > 0 || len(partitions) == 0 {
+			partitions = append(partitions, lsm.PartitionDescriptor{Lower: run.PartitionLower})
+		}
+		if len(run.Upper) > 0 {
+			lower, upper = run.Lower, run.Upper
+		}
+		last := &partitions[len(partitions)-1]
+		last.Runs = append(last.Runs, lsm.RunDescriptor{FileNumber: run.FileNumber, Lower: lower, Upper: upper, Summary: lsm.Summary{
 			Total:       lsm.Usage{KeyCount: run.KeyCount, ByteCount: run.ByteCount},
 			Uncollected: lsm.Usage{KeyCount: run.UncollectedKeyCount, ByteCount: run.UncollectedByteCount},
 		}})
 	}
-	return descriptors
+	return partitions
 }

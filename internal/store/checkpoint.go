@@ -59,7 +59,7 @@ func (r *replica) writeCheckpoint() error {
 	if r.tree.HasFlushed(c.mark) {
 		return nil
 	}
-	return r.flushTree(c, func(runs lsm.Runs) error {
+	return r.flushTree(c, func(runs lsm.Partitions) error {
 		return r.store.catalog.commit(new(catalogEdit).putReplica(c.Checkpoint, runs))
 	})
 }
@@ -67,25 +67,28 @@ func (r *replica) writeCheckpoint() error {
 // flushTree must be called with catalogMutex held.
 func (r *replica) flushTree(c checkpoint, commit lsm.Commit) error {
 	lower, upper := getDataSpan(r.storedState.Load().Shard)
-	if err := r.tree.Flush(r.rangeContext, c.mark, lower, upper, commit); err != nil {
-		return err
-	}
-	r.storedState.Store(c.State)
-	queue.Signal(r.store.storageSignal)
-	return nil
+	defer queue.Signal(r.store.storageSignal)
+	return r.tree.Flush(r.rangeContext, c.mark, lower, upper, func(partitions lsm.Partitions) error {
+		if err := commit(partitions); err != nil {
+			return err
+		}
+		// The change of the tree causes a survey, which must find this state.
+		r.storedState.Store(c.State)
+		return nil
+	})
 }
 
 // storeNewRange writes the checkpoint of a split or a merge, whose state the
 // applier has published. changeRuns returns the replica's next runs, and adds the
 // other shard's part of the change to edit.
-func (a *applier) storeNewRange(changeRuns func(runs lsm.Runs, edit *catalogEdit) (lsm.Runs, error)) error {
+func (a *applier) storeNewRange(changeRuns func(runs lsm.Partitions, edit *catalogEdit) (lsm.Partitions, error)) error {
 	c := checkpoint{a.writer.GetCheckpoint(a.state), a.tree.Freeze()}
 	a.catalogMutex.Lock()
 	defer a.catalogMutex.Unlock()
 	a.endRange()
 	a.rangeContext, a.endRange = context.WithCancel(context.Background())
-	var next lsm.Runs
-	err := a.flushTree(c, func(runs lsm.Runs) (err error) {
+	var next lsm.Partitions
+	err := a.flushTree(c, func(runs lsm.Partitions) (err error) {
 		edit := &catalogEdit{}
 		if next, err = changeRuns(runs, edit); err != nil {
 			return err

@@ -49,7 +49,7 @@ func TestDelayedCheckpointDoesNotReplaceLaterOne(t *testing.T) {
 	f.waitUntil("the memtable is frozen", func() bool { return r.tree.GetStatus().ActiveBytes == 0 })
 	f.setCells("x", "b")
 	later := checkpoint{r.writer.GetCheckpoint(r.state.Load()), r.tree.Freeze()}
-	require.NoError(t, r.flushTree(later, func(runs lsm.Runs) error {
+	require.NoError(t, r.flushTree(later, func(runs lsm.Partitions) error {
 		return f.catalog.commit(new(catalogEdit).putReplica(later.Checkpoint, runs))
 	}))
 	r.catalogMutex.Unlock()

@@ -2,76 +2,109 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// The policy of collections, as pure functions. journal/partitions.md has the measurements.
+
 const (
-	// A shard is collected once this fraction of its keys or bytes has not been
-	// examined. That bounds its garbage, and makes rewriting cost a constant per write.
-	uncollectedDivisor = 2
-	// lowDiskUncollectedDivisor trades four times the rewriting for a seventh of the garbage.
-	lowDiskUncollectedDivisor = 8
-	// maxCollectionDelay is how far the safe point passes a write before that alone causes
-	// a collection: a small write may hide a large version. It is a day, in timestamps.
-	maxCollectionDelay = uint64(24*time.Hour/time.Millisecond) << pb.TimestampCounterBits
+	// maxGarbageShare is the share of a store's run files that may be garbage. Collecting a
+	// partition with the share g writes (1-g)/g bytes for each byte that it frees.
+	maxGarbageShare = 0.25
+	// lowDiskGarbageShare trades five times the rewriting for a fifth of the garbage.
+	lowDiskGarbageShare = 1.0 / 16
+	// A partition with urgentGarbageShare of its bytes or keys is collected even if the store
+	// has little garbage: that is cheap, and scans step over the deleted keys until then.
+	urgentGarbageShare = 0.5
+	// coldGarbageShare is enough in a partition that is no longer written, since waiting would
+	// not make its collection cheaper.
+	coldGarbageShare = 1.0 / 32
+	// coldDelay, an hour in timestamps, is how far the safe point has passed the last write of
+	// such a partition. It also bounds how long a small change goes unnoticed.
+	coldDelay = uint64(time.Hour/time.Millisecond) << pb.TimestampCounterBits
 )
 
-// collectionPlanner decides when a replica collects its garbage: once a large share of
-// the shard is unexamined, or any of it has been for long. Each collection resets it to
-// the zero value.
-type collectionPlanner struct {
-	// isDiskLow is set before each call of isDue.
-	isDiskLow bool
-	// planned is nil unless a large share is unexamined.
-	planned *plannedCollection
-	// overdueSafePoint, if not zero, is the safe point from which any unexamined key
-	// causes a collection.
-	overdueSafePoint uint64
-}
-
-// plannedCollection waits for the safe point to pass the writes that caused it.
-type plannedCollection struct {
-	safePoint   uint64
-	uncollected lsm.Usage
-}
-
-// isDue is called in each storage round, and advances the plan.
-func (p *collectionPlanner) isDue(state *pb.ShardState, summary lsm.Summary) bool {
-	if p.isWorthCollecting(summary.Uncollected, summary.Total) {
-		return p.isDueByShare(state, summary)
+// newCollector returns the garbage of the runs that hold what was applied at stored.
+func newCollector(stored *pb.ShardState) lsm.Collector {
+	collector := lsm.Collector{Timestamp: stored.SafePoint, Filter: mvcc.NewGarbageFilter(stored.SafePoint), StaleTimestamp: stored.SafePoint}
+	if stored.MaxTimestamp > stored.SafePoint {
+		collector.StaleTimestamp -= min(coldDelay, stored.SafePoint)
 	}
-	p.planned = nil
-	return summary.Uncollected.KeyCount > 0 && p.isDueByAge(state)
+	return collector
 }
 
-// isDueByShare reports whether enough of the shard is both unexamined and below the
-// safe point. A small shard is not worth waiting for that share.
-func (p *collectionPlanner) isDueByShare(state *pb.ShardState, summary lsm.Summary) bool {
-	if p.planned != nil {
-		if state.SafePoint < p.planned.safePoint {
-			return false
+// shardSurvey describes a replica's partitions at its stored safe point.
+type shardSurvey struct {
+	safePoint  uint64
+	partitions []lsm.PartitionStatus
+	// These summarize the partitions.
+	total, unexamined           lsm.Usage
+	maxTimestamp                uint64
+	needsInspection, needsMerge bool
+}
+
+func newShardSurvey(safePoint uint64, partitions []lsm.PartitionStatus) shardSurvey {
+	s := shardSurvey{safePoint: safePoint, partitions: partitions}
+	for _, p := range partitions {
+		s.total, s.unexamined, s.maxTimestamp = s.total.Add(p.Total), s.unexamined.Add(p.Unexamined), max(s.maxTimestamp, p.MaxTimestamp)
+		s.needsInspection, s.needsMerge = s.needsInspection || p.NeedsInspection, s.needsMerge || p.NeedsMerge
+	}
+	return s
+}
+
+// needsCheckpoint reports whether storing the applied safe point is worth a flush. A busy
+// shard's own flushes store it often enough.
+func (s *shardSurvey) needsCheckpoint(applied *pb.ShardState, tree lsm.Status, garbageShare float64) bool {
+	unexamined := s.unexamined.Add(tree.Unflushed)
+	if unexamined.KeyCount == 0 || applied.SafePoint <= s.safePoint {
+		return false
+	}
+	isLarge := float64(unexamined.KeyCount) >= garbageShare*float64(tree.Total.KeyCount) || float64(unexamined.ByteCount) >= garbageShare*float64(tree.Total.ByteCount)
+	// Waiting for the runs to be passed allows one such flush in each retention period.
+	return applied.SafePoint >= s.safePoint+coldDelay || (applied.SafePoint >= s.maxTimestamp && (isLarge || applied.SafePoint >= applied.MaxTimestamp))
+}
+
+// dueCollection is a partition of the survey at shardIndex.
+type dueCollection struct {
+	shardIndex int
+	*lsm.PartitionStatus
+}
+
+func getGarbageShare(p *lsm.PartitionStatus) float64 {
+	return float64(p.GarbageBytes) / float64(max(p.DiskBytes, 1))
+}
+
+// selectCollections returns the partitions that are due, those with the greatest share of
+// garbage first. Once they are collected, at most garbageShare of all bytes are garbage.
+func selectCollections(shards []shardSurvey, garbageShare float64) (due []dueCollection) {
+	var candidates []dueCollection
+	var diskBytes, garbageBytes int64
+	for shardIndex, shard := range shards {
+		for index := range shard.partitions {
+			p := &shard.partitions[index]
+			if diskBytes, garbageBytes = diskBytes+p.DiskBytes, garbageBytes+p.GarbageBytes; p.GarbageBytes > 0 || p.GarbageKeyShare > 0 {
+				candidates = append(candidates, dueCollection{shardIndex, p})
+			}
 		}
-		if p.isWorthCollecting(p.planned.uncollected, summary.Total) || summary.Total.ByteCount <= smallMemtableBytes {
-			return true
+	}
+	slices.SortFunc(candidates, func(first, second dueCollection) int {
+		return cmp.Compare(getGarbageShare(second.PartitionStatus), getGarbageShare(first.PartitionStatus))
+	})
+	for _, candidate := range candidates {
+		if float64(garbageBytes) > garbageShare*float64(diskBytes) || shards[candidate.shardIndex].isDueByItself(candidate.PartitionStatus) {
+			due, diskBytes, garbageBytes = append(due, candidate), diskBytes-candidate.GarbageBytes, garbageBytes-candidate.GarbageBytes
 		}
 	}
-	p.planned = &plannedCollection{safePoint: state.MaxTimestamp, uncollected: summary.Uncollected}
-	return state.SafePoint >= state.MaxTimestamp
+	return due
 }
 
-func (p *collectionPlanner) isDueByAge(state *pb.ShardState) bool {
-	p.overdueSafePoint = cmp.Or(p.overdueSafePoint, state.MaxTimestamp+maxCollectionDelay)
-	return state.SafePoint >= p.overdueSafePoint
-}
-
-func (p *collectionPlanner) isWorthCollecting(uncollected, total lsm.Usage) bool {
-	divisor := int64(uncollectedDivisor)
-	if p.isDiskLow {
-		divisor = lowDiskUncollectedDivisor
-	}
-	return uncollected.KeyCount > 0 &&
-		(uncollected.KeyCount*divisor >= total.KeyCount || uncollected.ByteCount*divisor >= total.ByteCount)
+// isDueByItself reports whether p, which has garbage, is due whatever other partitions hold.
+func (s *shardSurvey) isDueByItself(p *lsm.PartitionStatus) bool {
+	share := max(getGarbageShare(p), p.GarbageKeyShare)
+	return share >= urgentGarbageShare || s.total.ByteCount <= smallMemtableBytes || (share >= coldGarbageShare && s.safePoint >= p.MaxTimestamp+coldDelay)
 }

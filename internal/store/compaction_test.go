@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -68,10 +67,7 @@ func TestCollectionUsesStoredSafePoint(t *testing.T) {
 	f.setCells("newest", "a")
 	require.NoError(t, r.writeCheckpoint())
 	f.advanceSafePoint("a")
-	_, err := r.compact(func(safePoint uint64) *lsm.Compaction {
-		return r.tree.PlanCollection(safePoint, mvcc.NewGarbageFilter(safePoint))
-	})
-	require.NoError(t, err)
+	require.NoError(t, r.collectPartitions(nil))
 	f.cyclePower()
 	require.Equal(t, []string{"a=newest", "a=new", "n=new"}, f.listVersions("a"))
 }
@@ -81,10 +77,7 @@ func TestCollectionLeavesMemtableOut(t *testing.T) {
 	f := startFixtureWithGarbage(t)
 	r := f.getReplica("a")
 	f.setCells("applied", "b")
-	_, err := r.compact(func(safePoint uint64) *lsm.Compaction {
-		return r.tree.PlanCollection(safePoint, mvcc.NewGarbageFilter(safePoint))
-	})
-	require.NoError(t, err)
+	require.NoError(t, r.collectPartitions(nil))
 	f.cyclePower()
 	require.Equal(t, []string{"a=new", "n=new"}, f.listVersions("a"))
 }
@@ -131,27 +124,33 @@ func checkStorageJobs(t *testing.T, expectsReads bool, runCount int) {
 }
 
 // A deletion is small, whatever the size of the version that it hides.
-func TestFewDeletionsOfLargeValuesAreCollectedAfterDelay(t *testing.T) {
+func TestFewDeletionsOfLargeValuesAreCollected(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
 	for index := range 100 {
 		f.setCells("x", fmt.Sprint("small", index))
 	}
-	f.setCells(strings.Repeat("x", 1<<20), "large")
+	f.setCells(newIncompressibleValue(1<<20), "large")
 	f.advanceSafePoint("a")
 	require.NoError(t, r.collectGarbage())
 	f.applyCommand("a", f.newCommit("large", mvcc.OperationDelete, ""))
-	runStorageRound := func() (keyCount int64) {
-		f.startCompactions([]replicaStatus{{r, r.tree.GetStatus()}}, make(chan struct{}, 2))
+	f.finishStorageJobs()
+	require.EqualValues(t, 102, r.tree.GetStatus().Total.KeyCount)
+	f.advanceSafePoint("a")
+	f.finishStorageJobs()
+	require.EqualValues(t, 100, r.tree.GetStatus().Total.KeyCount)
+}
+
+// finishStorageJobs runs storage rounds until they have no work.
+func (f *fixture) finishStorageJobs() {
+	scheduler := compactionScheduler{store: f.store, slots: make(chan struct{}, 2)}
+	for changeCount := uint64(0); changeCount != f.directory.GetChangeCount(); {
+		changeCount = f.directory.GetChangeCount()
+		scheduler.runRound(f.listReplicaStatuses())
 		f.tasks.Wait()
-		return r.tree.GetStatus().Total.KeyCount
+		f.startFlushes(f.listReplicaStatuses(), scheduler.slots)
+		f.tasks.Wait()
 	}
-	f.lastTimestamp += maxCollectionDelay - 1
-	f.advanceSafePoint("a")
-	require.EqualValues(t, 102, runStorageRound())
-	f.lastTimestamp++
-	f.advanceSafePoint("a")
-	require.EqualValues(t, 100, runStorageRound())
 }
 
 func TestStoreReportsLagWhileManyRunsWaitForMerge(t *testing.T) {
@@ -160,7 +159,7 @@ func TestStoreReportsLagWhileManyRunsWaitForMerge(t *testing.T) {
 	for index := range overloadRunCount {
 		f.setCells("x", "a")
 		require.NoError(t, r.writeCheckpoint())
-		f.startCompactions([]replicaStatus{{r, r.tree.GetStatus()}}, nil)
+		(&compactionScheduler{store: f.store}).runRound(f.listReplicaStatuses())
 		require.Equal(t, index+1 == overloadRunCount, f.isCompactionLagging.Load())
 	}
 }

@@ -67,13 +67,14 @@ func (s *store) checkDisks(refusedLevel pb.DiskStatus_Level) error {
 }
 
 // checkCompactionGrowth refuses a written compaction that would keep the space of accepted
-// work. One frees less than it writes if, after a split, another shard has the same files.
+// work. One frees less than it writes if other partitions have the same files. If it drops
+// most of its input it is installed all the same, since it is a step toward freeing those files.
 func (r *replica) checkCompactionGrowth(compaction *lsm.Compaction) error {
 	disk := r.store.Disk
 	if disk.GetSpareBytes(diskspace.Snapshot) >= 0 {
 		return nil
 	}
-	if writtenBytes, freedBytes := compaction.MeasureFiles(r.store.catalog.listOtherRuns(r.id.Group)); writtenBytes > freedBytes {
+	if writtenBytes, inputBytes, freedBytes := compaction.MeasureFiles(); writtenBytes > max(freedBytes, inputBytes/2) {
 		return disk.CheckSpace(diskspace.Snapshot, -freedBytes)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -22,6 +23,8 @@ const (
 type engine struct {
 	directory *lsm.Directory
 	catalog   *catalog
+	// compactionTotals is nil until the first storage round.
+	compactionTotals atomic.Pointer[compactionTotals]
 }
 
 func (s *store) openEngine() (err error) {
@@ -31,7 +34,10 @@ func (s *store) openEngine() (err error) {
 			err = fmt.Errorf("open the data engine in %s: %w", path, err)
 		}
 	}()
-	options := lsm.Options{FS: s.FS, Path: s.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: s.Disk, CacheBytes: s.config.MemoryBytes / 4}
+	options := lsm.Options{
+		FS: s.FS, Path: s.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: s.Disk,
+		CacheBytes: s.config.MemoryBytes / 4, PartitionBytes: s.config.SplitBytes,
+	}
 	if s.directory, err = lsm.OpenDirectory(options); err != nil {
 		return err
 	}

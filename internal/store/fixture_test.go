@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -155,6 +156,13 @@ func (f *fixture) newCommit(row string, operation mvcc.Operation, value string) 
 	}}}
 }
 
+// newIncompressibleValue returns a value that takes byteCount bytes in a run file too.
+func newIncompressibleValue(byteCount int) string {
+	value := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	return string(value)
+}
+
 func (f *fixture) setCells(value string, rows ...string) {
 	for _, row := range rows {
 		f.applyCommand(row, f.newCommit(row, mvcc.OperationSet, value))
@@ -164,6 +172,14 @@ func (f *fixture) setCells(value string, rows ...string) {
 // advanceSafePoint raises the safe point of the shard of row above every commit.
 func (f *fixture) advanceSafePoint(row string) {
 	f.applyCommand(row, &pb.Command{Effect: &pb.Command_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.lastTimestamp, SafePoint: f.lastTimestamp}}})
+}
+
+// collectGarbage stores the applied state, and collects the replica's first partition.
+func (r *replica) collectGarbage() error {
+	if err := r.writeCheckpoint(); err != nil {
+		return err
+	}
+	return r.collectPartitions(nil)
 }
 
 func (f *fixture) splitShard(row string, rightShardID uint64) {
@@ -201,12 +217,12 @@ func (f *fixture) waitForFileCount(expected int) {
 }
 
 // writeUnnamedRun returns a durable run that the catalog does not have.
-func (f *fixture) writeUnnamedRun() lsm.Runs {
+func (f *fixture) writeUnnamedRun() lsm.Partitions {
 	writer := f.directory.CreateFile(f.ctx, 0)
 	require.NoError(f.t, writer.Add([]byte("key of an unnamed run"), nil))
 	runs, err := writer.Finish(nil, mvcc.MaxRow)
 	require.NoError(f.t, err)
-	return runs
+	return lsm.Partitions{{Runs: runs}}
 }
 
 // createPendingState leaves a notification and a lock on each row.

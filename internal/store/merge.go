@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -172,9 +173,9 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	state.MaxReadLockTimestamp = max(state.MaxReadLockTimestamp, absorbed.MaxReadLockTimestamp)
 	return a.changeEpoch(func(wasLeader bool) error {
 		rightRuns := s.catalog.getRuns(right.id.Group)
-		err := a.storeNewRange(func(runs lsm.Runs, edit *catalogEdit) (lsm.Runs, error) {
+		err := a.storeNewRange(func(runs lsm.Partitions, edit *catalogEdit) (lsm.Partitions, error) {
 			edit.removeReplica(right.id.Group, s.recordTombstone(right.id.Group, allReplicas, nil))
-			return slices.Concat(runs, rightRuns), nil
+			return runs.Join(mvcc.KeyspaceData.GetBound(absorbed.Shard.Start), rightRuns), nil
 		})
 		if err != nil {
 			return err

@@ -87,7 +87,7 @@ func (s *store) canSalvage(source *replica, request *pb.SalvageRequest) bool {
 
 func (s *store) replaceBySalvagedShards(source *replica, request *pb.SalvageRequest) error {
 	edit, stored := &catalogEdit{}, &pb.Checkpoint{State: &pb.ShardState{}}
-	var runs lsm.Runs
+	var runs lsm.Partitions
 	if source != nil {
 		s.stopReplica(source)
 		if err := s.catalog.readRecord(source.id.Group, recordCheckpoint, stored); err != nil {

@@ -145,11 +145,11 @@ func (sink *snapshotSink) Install() error {
 		if err != nil {
 			return err
 		}
-		return s.checkEngineError(sink.replaceReplicas(replaced, runs))
+		return s.checkEngineError(sink.replaceReplicas(replaced, lsm.Partitions{{Runs: runs}}[:len(runs)]))
 	})
 }
 
-func (sink *snapshotSink) replaceReplicas(replaced []*replica, runs lsm.Runs) error {
+func (sink *snapshotSink) replaceReplicas(replaced []*replica, runs lsm.Partitions) error {
 	s := sink.store
 	if index := slices.IndexFunc(replaced, func(r *replica) bool { return r.id == sink.id }); index >= 0 {
 		s.stopReplica(replaced[index])

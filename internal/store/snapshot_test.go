@@ -24,7 +24,7 @@ func TestBrokenSnapshotStreamLeavesSenderRunning(t *testing.T) {
 
 func TestInterruptedSnapshotLeavesNoFile(t *testing.T) {
 	f := startFixture(t)
-	f.setCells(strings.Repeat("x", 300<<10), "a", "b")
+	f.setCells(newIncompressibleValue(300<<10), "a", "b")
 	snapshot, err := f.getReplica("a").OpenSnapshot()
 	require.NoError(t, err)
 	defer snapshot.Close()

@@ -93,7 +93,7 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 			}
 		}
 		return a.changeEpoch(func(wasLeader bool) error {
-			err := a.storeNewRange(func(runs lsm.Runs, edit *catalogEdit) (lsm.Runs, error) {
+			err := a.storeNewRange(func(runs lsm.Partitions, edit *catalogEdit) (lsm.Partitions, error) {
 				leftRuns, rightRuns, err := runs.Split(mvcc.KeyspaceData.GetBound(command.Row))
 				edit.putReplica(a.writer.GetCheckpoint(right), rightRuns)
 				return leftRuns, err
