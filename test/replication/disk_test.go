@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -24,9 +25,12 @@ var logFaults = map[string]struct {
 	matches func(errorfs.Op) bool
 	err     error
 }{
-	"failed fsync": {isLogSync, syscall.EIO},
-	"full disk":    {func(operation errorfs.Op) bool { return isWrite(operation) && isLogFile(operation.Path) }, syscall.ENOSPC},
+	"failed fsync":      {isLogSync, syscall.EIO},
+	"failed write":      {isLogWrite, syscall.EIO},
+	"no space at fsync": {isLogSync, syscall.ENOSPC},
 }
+
+func isLogWrite(operation errorfs.Op) bool { return isWrite(operation) && isLogFile(operation.Path) }
 
 func (d *diskFault) failOperations(matches func(errorfs.Op) bool, err error) {
 	d.setInjector(func(operation errorfs.Op) error {
@@ -35,6 +39,14 @@ func (d *diskFault) failOperations(matches func(errorfs.Op) bool, err error) {
 		}
 		return nil
 	})
+}
+
+// preparePrewriteWithoutThirdStore returns a request that leader can commit only on the first two stores.
+func (f *fixture) preparePrewriteWithoutThirdStore(leader *clustertest.Node) (prewrite *pb.Request, reconnect func()) {
+	f.workload.verifyReplicas()
+	f.transferLeader(leftRow, leader)
+	f.getCell(leftRow)
+	return newPrewrite(leftRow, leftRow, f.allocateTimestamp()), f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
 }
 
 // The failing store is needed for the quorum, so any success would rest on a write
@@ -48,11 +60,7 @@ func TestLogFailureStopsStoreAndAcknowledgesNothing(t *testing.T) {
 					f := startFixture(t, clustertest.Options{})
 					failing, leader := f.StoreNodes[0], f.StoreNodes[leaderIndex]
 					disk, leaderID := f.attachDiskFault(failing), f.getStoreID(leader)
-					f.workload.verifyReplicas()
-					f.transferLeader(leftRow, leader)
-					f.getCell(leftRow)
-					prewrite := newPrewrite(leftRow, leftRow, f.allocateTimestamp())
-					reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
+					prewrite, reconnect := f.preparePrewriteWithoutThirdStore(leader)
 					disk.failOperations(fault.matches, fault.err)
 
 					_, err := f.router.CallStore(f.ctx, leaderID, prewrite)
@@ -90,14 +98,60 @@ func TestLogFailureStopsCoordinatorAndAcknowledgesNothing(t *testing.T) {
 	}
 }
 
+// fullDiskDuration outlasts an election and several attempts to repeat a write.
+const fullDiskDuration = 10 * time.Second
+
+// The full store is needed for the quorum.
+func TestFullDiskAcknowledgesNothingUntilStoreHasSpace(t *testing.T) {
+	t.Parallel()
+	for role, leaderIndex := range map[string]int{"leader": 0, "follower": 1} {
+		t.Run(role, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				full, leader := f.StoreNodes[0], f.StoreNodes[leaderIndex]
+				disk, leaderID := f.attachDiskFault(full), f.getStoreID(leader)
+				prewrite, reconnect := f.preparePrewriteWithoutThirdStore(leader)
+				disk.failOperations(isLogWrite, syscall.ENOSPC)
+
+				ctx, cancel := context.WithTimeout(f.ctx, fullDiskDuration)
+				defer cancel()
+				_, err := f.router.CallStore(ctx, leaderID, prewrite)
+				require.Error(t, err)
+				disk.removeInjector()
+				f.setCell(rightRow, markerValue)
+				require.False(t, full.HasExited())
+				reconnect()
+				f.workload.verifyReplicas()
+			})
+		})
+	}
+}
+
+func TestFullDiskAcknowledgesNothingUntilCoordinatorHasSpace(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		node := f.CoordinatorNodes[0]
+		disk := f.attachDiskFault(node)
+		shardID := f.allocateShardID()
+		disk.failOperations(isLogWrite, syscall.ENOSPC)
+		ctx, cancel := context.WithTimeout(f.ctx, fullDiskDuration)
+		defer cancel()
+		_, err := pb.NewCoordinatorClient(f.dialNode(node)).AllocateShardID(ctx, &pb.Empty{})
+		require.Error(t, err)
+		disk.removeInjector()
+		require.Greater(t, f.allocateShardID(), shardID)
+		require.False(t, node.HasExited())
+	})
+}
+
 // The store is the only replica, so its log must still hold what the engine failed to flush.
 func TestFlushFailureStopsStoreAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	for name, matches := range map[string]func(errorfs.Op) bool{
-		"failed fsync":             isRunSync,
-		"full disk":                func(operation errorfs.Op) bool { return isWrite(operation) && isRunFile(operation.Path) },
-		"failed catalog fsync":     isCatalogSync,
-		"full disk at the catalog": func(operation errorfs.Op) bool { return isWrite(operation) && isCatalogFile(operation.Path) },
+		"failed fsync":         isRunSync,
+		"failed write":         func(operation errorfs.Op) bool { return isWrite(operation) && isRunFile(operation.Path) },
+		"failed catalog fsync": isCatalogSync,
+		"failed catalog write": func(operation errorfs.Op) bool { return isWrite(operation) && isCatalogFile(operation.Path) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -118,27 +172,38 @@ func TestFlushFailureStopsStoreAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestFullDiskDuringSnapshotStopsOnlyTheReceiver(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		f.workload.commitTransactions(20)
-		target := f.AddStore()
-		targetID := f.getStoreID(target)
-		disk := f.attachDiskFault(target)
-		disk.failOperations(func(operation errorfs.Op) bool {
-			return isWrite(operation) && isRunFile(operation.Path)
-		}, syscall.ENOSPC)
-		request := newMove(firstShardID, f.getStoreID(f.StoreNodes[0]), targetID)
-		move := startCall(func() error { return f.callRow(leftRow, request) })
-		require.ErrorIs(t, f.waitForExit(target), syscall.ENOSPC)
-		f.workload.verifyData()
-		require.True(t, f.getShard(leftRow).Membership.FindNode(targetID).IsLearner)
+func TestWriteFailureDuringSnapshotAffectsOnlyTheReceiver(t *testing.T) {
+	t.Parallel()
+	for _, injected := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+		t.Run(injected.Error(), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.workload.commitTransactions(20)
+				target := f.AddStore()
+				targetID := f.getStoreID(target)
+				disk := f.attachDiskFault(target)
+				disk.failOperations(func(operation errorfs.Op) bool {
+					return isWrite(operation) && isRunFile(operation.Path)
+				}, injected)
+				request := newMove(firstShardID, f.getStoreID(f.StoreNodes[0]), targetID)
+				move := startCall(func() error { return f.callRow(leftRow, request) })
+				if injected == syscall.EIO {
+					require.ErrorIs(t, f.waitForExit(target), injected)
+				} else {
+					require.Never(t, target.HasExited, fullDiskDuration, time.Second)
+				}
+				f.workload.verifyData()
+				require.True(t, f.getShard(leftRow).Membership.FindNode(targetID).IsLearner)
 
-		disk.removeInjector()
-		target.Start()
-		require.NoError(t, <-move)
-		f.workload.verifyReplicas()
-	})
+				disk.removeInjector()
+				if injected == syscall.EIO {
+					target.Start()
+				}
+				require.NoError(t, <-move)
+				f.workload.verifyReplicas()
+			})
+		})
+	}
 }
 
 // The power fails during the fsync of a large record, of which the start is on disk.
