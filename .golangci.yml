@@ -306,6 +306,7 @@ linters:
             - "!${config-path}/internal/{cli,bench,launcher,backup,loader,gateway,salvage,coordinator,store,routing,node,security,mvcc,multiraft,link,rpc}/**"
           list-mode: lax
           allow:
+            - github.com/cutwater/cutwater/internal/diskspace
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: give this package a layer in .golangci.yml}

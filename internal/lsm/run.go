@@ -152,8 +152,8 @@ func (r Runs) FindKey(byteCount int64) (key []byte, bytesBelow int64, err error)
 }
 
 // countDiskBytes returns the runs' share of their files.
-func (runs Runs) countDiskBytes() (byteCount int64) {
-	for _, run := range runs {
+func (r Runs) countDiskBytes() (byteCount int64) {
+	for _, run := range r {
 		byteCount += int64(float64(run.file.diskBytes) * float64(run.Summary.Total.ByteCount) / float64(run.file.usage.ByteCount))
 	}
 	return byteCount
