@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -145,6 +146,22 @@ func (b *balancer) markSlowStores(stores []placement.Store) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.slowCauses = causes
+}
+
+// addSlowStores completes the response to a heartbeat of the store nodeID.
+func (l *leader) addSlowStores(response *pb.HeartbeatResponse, nodeID uint64) {
+	stores := l.replica.getDirectory().GetStores()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.slowCauses) == 0 {
+		return
+	}
+	response.SlowCause, response.SlowNodeIds = l.slowCauses[nodeID], slices.Collect(maps.Keys(l.slowCauses))
+	for _, store := range stores {
+		if last := l.heartbeats[store.NodeId]; time.Since(last.time) >= suspectTimeout || last.isCatchingUp || l.slowCauses[store.NodeId] != "" {
+			response.UnavailableNodeIds = append(response.UnavailableNodeIds, store.NodeId)
+		}
+	}
 }
 
 // getSlowCause returns "" for a store that is not slow.

@@ -58,7 +58,8 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 		return nil, err
 	}
 	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
-	response.SplitLoad, response.SlowCause = float64(l.splitLoad.Load()), l.getSlowCause(nodeID)
+	response.SplitLoad = float64(l.splitLoad.Load())
+	l.addSlowStores(response, nodeID)
 	response.LimitingDisk = l.limitingDisk.Load()
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)

@@ -3,6 +3,7 @@ package link_test
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,6 +76,33 @@ func TestClusterStaysFreshWhileAnyLinkIsCut(t *testing.T) {
 				require.Empty(t, status.LinkFaults)
 			}
 		}
+	})
+}
+
+// The delay grows as that of a queue does, so no follower times its leader out. It then
+// exceeds the time that Raft allows for a transfer.
+func TestFollowersTakeOverFromStoreWithSlowLink(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := &memnet.Network{}
+		cluster := clustertest.Start(t, clustertest.Options{StoreCount: 3, Network: network})
+		cluster.StartWorker(runCounter)
+		c := cluster.NewClient()
+		time.Sleep(recoveryDuration)
+		status, err := c.GetStatus(t.Context())
+		require.NoError(t, err)
+		slowName := status.Shards[0].Leader
+		for range recoveryDuration / (100 * time.Millisecond) {
+			network.AddDelay([]string{slowName}, []string{"store-1", "store-2", "store-3"}, 50*time.Millisecond)
+			go func() { _ = observeChange(t.Context(), c) }()
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NoError(t, observeChange(t.Context(), c))
+		status, err = c.GetStatus(t.Context())
+		require.NoError(t, err)
+		for _, store := range status.Stores {
+			require.Equal(t, store.Name == slowName, strings.Contains(store.SlowCause, "network link"), "%+v", store)
+		}
+		require.NotEqual(t, slowName, status.Shards[0].Leader)
 	})
 }
 

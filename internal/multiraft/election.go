@@ -27,9 +27,7 @@ func (g *Group) tickElection() {
 		if g.probe.CountLeaderSilence() < leaderTimeoutTicks {
 			return
 		}
-		// That ends the refusal to vote. The error is for a replica that is not a follower.
-		_ = g.node.ForgetLeader()
-		g.campaignTicks = electionTicks + campaignSpacingTicks*g.getSuccessorRank(status.Lead)
+		g.forgetLeader(status.Lead)
 	}
 	g.node.Tick()
 	if g.campaignTicks == 0 {
@@ -42,6 +40,13 @@ func (g *Group) tickElection() {
 	} else if g.campaignTicks < electionTicks && status.RaftState != raft.StateCandidate {
 		_ = g.node.Campaign()
 	}
+}
+
+// forgetLeader ends a follower's refusal to vote, and schedules its campaign.
+func (g *Group) forgetLeader(leaderID uint64) {
+	// The error is for a replica that is not a follower.
+	_ = g.node.ForgetLeader()
+	g.campaignTicks = electionTicks + campaignSpacingTicks*g.getSuccessorRank(leaderID)
 }
 
 // postponeCampaign notes a message that shows a leader, or an election under way.

@@ -62,6 +62,9 @@ func (s *Service) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.Raf
 			s.OnAnswer(host.config.Owner.ResolveAddress(batch.FromNodeId))
 		}
 		host.events.Push(func() {
+			if host.transport.isIgnored(batch.FromNodeId) {
+				return
+			}
 			for _, message := range batch.Messages {
 				host.receiveMessage(batch.FromNodeId, message)
 			}
@@ -78,6 +81,8 @@ type transport struct {
 	lanes   map[laneKey]*lane
 	pending []*lane
 	flushID uint64
+	// takeoverTimes has the start of the last takeover from each node.
+	takeoverTimes map[uint64]time.Time
 	// deliveries maps a node ID to its *delivery. The senders and receivers use it too.
 	deliveries sync.Map
 }
@@ -99,7 +104,7 @@ type lane struct {
 }
 
 func newTransport(host *Host) *transport {
-	t := &transport{host: host, lanes: map[laneKey]*lane{}}
+	t := &transport{host: host, lanes: map[laneKey]*lane{}, takeoverTimes: map[uint64]time.Time{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
 }

@@ -61,7 +61,7 @@ func (h *heartbeater) run() {
 		if delay := max(time.Since(startTime), h.host.TakeLongestDelay()); delay >= h.peakDelay || startTime.Sub(h.peakDelayTime) >= peakDelayDuration {
 			h.peakDelay, h.peakDelayTime = delay, startTime
 		}
-		h.applySlowCause(response.SlowCause)
+		h.applySlowStores(response)
 		if response.FirstShard != nil {
 			h.createFirstReplica(response.FirstShard)
 		}

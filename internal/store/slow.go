@@ -1,17 +1,17 @@
 package store
 
 import (
-	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // slowState is the coordinator's verdict on this store. It is safe for concurrent use.
 type slowState struct {
 	// cause is nil unless the store is slow.
-	cause         atomic.Pointer[string]
-	isHandingOver atomic.Bool
+	cause atomic.Pointer[string]
 }
 
 func (s *slowState) publishTo(m *monitor.Monitor) {
@@ -26,23 +26,17 @@ func (s *slowState) publishTo(m *monitor.Monitor) {
 	})
 }
 
-// applySlowCause makes a slow store hand over all its shards at once. The coordinator
-// would transfer a few at a time, with requests that have to cross the slow link.
-func (h *heartbeater) applySlowCause(cause string) {
-	if cause == "" {
-		h.slow.cause.Store(nil)
+// applySlowStores takes over the shards of the slow stores, unless this is one. The
+// coordinator would transfer a few at a time, with messages that cross the slow link.
+func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
+	if cause := response.SlowCause; cause != "" {
+		if h.slow.cause.Swap(&cause) == nil {
+			h.Logger.Warn("store is slow; other stores take over its shards", "cause", cause)
+		}
 		return
 	}
-	if h.slow.cause.Swap(&cause) == nil {
-		h.Logger.Warn("store is slow; handing over its shards", "cause", cause)
-	}
-	if len(h.listLeaders()) > 0 && h.slow.isHandingOver.CompareAndSwap(false, true) {
-		h.tasks.Go(func() {
-			defer h.slow.isHandingOver.Store(false)
-			// The next heartbeat continues, if the store is still slow.
-			ctx, cancel := context.WithTimeout(h.ctx, heartbeatInterval/2)
-			defer cancel()
-			h.handOverShards(ctx)
-		})
+	h.slow.cause.Store(nil)
+	for _, slowNodeID := range response.SlowNodeIds {
+		h.host.TakeOverGroups(slowNodeID, func(nodeID uint64) bool { return !slices.Contains(response.UnavailableNodeIds, nodeID) })
 	}
 }

@@ -965,10 +965,14 @@ type HeartbeatResponse struct {
 	// The fullest disk that a shard needs for its quorum, if that is FULL or worse.
 	LimitingDisk *DiskStatus `protobuf:"bytes,33,opt,name=limiting_disk,json=limitingDisk,proto3" json:"limiting_disk,omitempty"`
 	// If not empty, why the store is to lead no shard.
-	SlowCause     string `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
-	Generation    uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowCause string `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	// The stores whose shards the other replicas are to take over.
+	SlowNodeIds []uint64 `protobuf:"fixed64,71,rep,packed,name=slow_node_ids,json=slowNodeIds,proto3" json:"slow_node_ids,omitempty"`
+	// If there are any, the stores that cannot help in that.
+	UnavailableNodeIds []uint64 `protobuf:"fixed64,72,rep,packed,name=unavailable_node_ids,json=unavailableNodeIds,proto3" json:"unavailable_node_ids,omitempty"`
+	Generation         uint64   `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1055,6 +1059,20 @@ func (x *HeartbeatResponse) GetSlowCause() string {
 		return x.SlowCause
 	}
 	return ""
+}
+
+func (x *HeartbeatResponse) GetSlowNodeIds() []uint64 {
+	if x != nil {
+		return x.SlowNodeIds
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetUnavailableNodeIds() []uint64 {
+	if x != nil {
+		return x.UnavailableNodeIds
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetGeneration() uint64 {
@@ -2696,7 +2714,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x90\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe6\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2709,7 +2727,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"split_load\x18\x06 \x01(\x01R\tsplitLoad\x129\n" +
 	"\rlimiting_disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x12\x1d\n" +
 	"\n" +
-	"slow_cause\x18F \x01(\tR\tslowCause\x12\x1e\n" +
+	"slow_cause\x18F \x01(\tR\tslowCause\x12\"\n" +
+	"\rslow_node_ids\x18G \x03(\x06R\vslowNodeIds\x120\n" +
+	"\x14unavailable_node_ids\x18H \x03(\x06R\x12unavailableNodeIds\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\"\xf7\x02\n" +
