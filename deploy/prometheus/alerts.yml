@@ -111,6 +111,22 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the requests to {{ $labels.instance }} get a 5xx status."
           runbook: docs/runbook.md#cutwatergatewayerrors
 
+      - alert: CutwaterLinkCut
+        expr: cutwater_link_fault{state="rerouted"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $labels.address }} only through a peer."
+          runbook: docs/runbook.md#cutwaterlinkcut
+
+      - alert: CutwaterStoreSlow
+        expr: cutwater_store_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the other stores."
+          runbook: docs/runbook.md#cutwaterstoreslow
+
       - alert: CutwaterSlowFsync
         expr: |
           cutwater_log_pending_write_age_seconds > 5

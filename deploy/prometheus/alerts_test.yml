@@ -20,6 +20,29 @@ tests:
               summary: Prometheus cannot scrape a.
               runbook: docs/runbook.md#cutwaternodedown
 
+  # A node that is down has alerts of its own.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_link_fault{job="cutwater", instance="a", address="b:7404", state="rerouted"}', values: 1x5}
+      - {series: 'cutwater_link_fault{job="cutwater", instance="a", address="c:7404", state="unreachable"}', values: 1x5}
+      - {series: 'cutwater_store_slow{job="cutwater", instance="d"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: CutwaterLinkCut
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, instance: a, address: "b:7404", state: rerouted}
+            exp_annotations:
+              summary: a reaches b:7404 only through a peer.
+              runbook: docs/runbook.md#cutwaterlinkcut
+      - {eval_time: 4m, alertname: CutwaterStoreSlow}
+      - eval_time: 5m
+        alertname: CutwaterStoreSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, instance: d}
+            exp_annotations:
+              summary: d is much slower than the other stores.
+              runbook: docs/runbook.md#cutwaterstoreslow
+
   # One restart is an upgrade.
   - interval: 1m
     input_series:
