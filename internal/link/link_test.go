@@ -95,7 +95,7 @@ func (f *fixture) startNode(address string, tlsConfig *tls.Config) {
 	require.NoError(f.t, err)
 	server := rpc.NewServer([]grpc.ServerOption{grpc.Creds(rpc.NewCredentials(tlsConfig, nil))})
 	pb.RegisterCoordinatorServer(server, identifyServer{})
-	f.newTable(tlsConfig, link.WithDialer(f.hosts[address].Dial)).RegisterForwarder(server)
+	f.newTable(tlsConfig, link.WithDialer(f.hosts[address].Dial)).RegisterForwarder(server, address)
 	go func() { _ = server.Serve(listener) }()
 	f.t.Cleanup(server.Stop)
 }

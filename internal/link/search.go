@@ -46,7 +46,7 @@ func (t *Table) findPath(address, currentPath string, isRepeated bool) (peerAddr
 	}
 	peers := slices.DeleteFunc(rankPeers(*t.members.Load(), address), func(peer string) bool {
 		l := t.findLink(peer)
-		return peer == currentPath || (l != nil && (l.isSilent() || l.getFault() != nil))
+		return peer == currentPath || t.ownAddress.Load() == peer || (l != nil && (l.isSilent() || l.getFault() != nil))
 	})
 	paths := append(slices.Compact([]string{currentPath, directPath}), peers[:min(peerCount, len(peers))]...)
 

@@ -46,8 +46,10 @@ func (t *Table) dialTunnel(ctx context.Context, peerAddress, address string) (ne
 	return local, nil
 }
 
-// RegisterForwarder makes server forward connections to the members of t.
-func (t *Table) RegisterForwarder(server *grpc.Server) {
+// RegisterForwarder makes server forward connections to the members of t. ownAddress is
+// that of server, which is of no use as a peer of t.
+func (t *Table) RegisterForwarder(server *grpc.Server, ownAddress string) {
+	t.ownAddress.Store(ownAddress)
 	pb.RegisterLinkServer(server, forwarder{table: t})
 }
 

@@ -6,5 +6,5 @@ import "github.com/cutwater/cutwater/internal/link"
 // the node forward those of other processes. Call it before Serve and NewHost.
 func (n *Node) AttachLinks(links *link.Table) {
 	n.DialOptions, n.raftService.OnAnswer = links.GetDialOptions(), links.RecordAnswer
-	links.RegisterForwarder(n.Server)
+	links.RegisterForwarder(n.Server, n.AdvertiseAddress)
 }
