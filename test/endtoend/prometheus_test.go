@@ -109,7 +109,8 @@ func TestPrometheusAnswersDashboardAndAlerts(t *testing.T) {
 	for _, name := range regexp.MustCompile(`\b(cutwater|process)_[a-z_]+`).FindAllString(readDeployFile(t, "prometheus/alerts.yml"), -1) {
 		// TestClusterWithTLS covers the metric that only a node with TLS has, and
 		// TestWaitAfterPowerFailureNamesMissingNodeAndCommand that of a node that waits.
-		if name != expiryMetricName && name != "cutwater_recovery_waiting_replicas" {
+		// TestCutLinkIsReroutedReportedAndRestored covers that of a cut link.
+		if name != expiryMetricName && name != "cutwater_recovery_waiting_replicas" && name != "cutwater_link_fault" {
 			prometheus.waitForData(t, name)
 		}
 	}
