@@ -63,3 +63,37 @@ func cutUvarint(data []byte) (value int, rest []byte) {
 	wide, width := binary.Uvarint(data)
 	return int(wide), data[width:]
 }
+
+// maxEntryHeaderBytes bounds the three lengths of an entry.
+const maxEntryHeaderBytes = 3 * binary.MaxVarintLen32
+
+// appendEntry appends an entry of a data block or of a memtable.
+func appendEntry(data []byte, sharedLength int, suffix, value []byte) []byte {
+	if sharedLength|len(suffix)|len(value) < 0x80 {
+		data = append(data, byte(sharedLength), byte(len(suffix)), byte(len(value)))
+	} else {
+		data = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(data, uint64(sharedLength)), uint64(len(suffix))), uint64(len(value)))
+	}
+	return append(append(data, suffix...), value...)
+}
+
+// decode sets e to the entry at the start of data, and returns its encoded length.
+func (e *entry) decode(data []byte) int {
+	sharedLength, suffixLength, valueLength, start := int(data[0]), int(data[1]), int(data[2]), 3
+	if sharedLength|suffixLength|valueLength >= 0x80 {
+		var rest []byte
+		sharedLength, rest = cutUvarint(data)
+		suffixLength, rest = cutUvarint(rest)
+		valueLength, rest = cutUvarint(rest)
+		start = len(data) - len(rest)
+	}
+	suffixEnd := start + suffixLength
+	end := suffixEnd + valueLength
+	e.sharedLength, e.suffix, e.value = sharedLength, data[start:suffixEnd:suffixEnd], data[suffixEnd:end:end]
+	return end
+}
+
+// isAscending reports whether key is above previous, with which it shares exactly sharedLength bytes.
+func isAscending(previous, key []byte, sharedLength int) bool {
+	return sharedLength < len(key) && (sharedLength == len(previous) || key[sharedLength] > previous[sharedLength])
+}

@@ -131,7 +131,7 @@ func (f *file) measureBelow(key []byte) (usage Usage, err error) {
 	}
 	c := fileCursor{run: &Run{file: f, RunDescriptor: RunDescriptor{Upper: key}}, err: &err}
 	for hasEntry := c.seek(&seekTarget{key: f.sections[last].separator}); hasEntry; hasEntry = c.advance() {
-		usage.record(c.key, c.value)
+		usage = usage.Add(Usage{1, int64(c.sharedLength + len(c.suffix) + len(c.value))})
 	}
 	c.close()
 	return usage, err

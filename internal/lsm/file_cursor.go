@@ -17,7 +17,8 @@ type readBuffers struct {
 	window       []byte
 	windowOffset int64
 	decompressed []byte
-	key          []byte
+	// firstKey is the key after a seek below the run's bounds.
+	firstKey []byte
 }
 
 var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}
@@ -31,7 +32,10 @@ type fileCursor struct {
 	// Sections with no key above afterTimestamp are skipped.
 	afterTimestamp uint64
 
+	// No block is read that starts at or above upper. That is the run's bound if
+	// endsWithRun is set, and otherwise the target's.
 	upper                      []byte
+	endsWithRun                bool
 	sectionNumber, blockNumber int
 	index                      *sectionIndex
 	// sequentialCount is the number of blocks entered since the last seek.
@@ -39,11 +43,9 @@ type fileCursor struct {
 
 	buffers *readBuffers
 	// payload is that of the block at payloadOffset, and rest is its part after the
-	// current entry.
+	// current entry and within the run's bounds.
 	payload, rest []byte
 	payloadOffset int64
-	// mayReachUpper is set in the last block that has keys below upper.
-	mayReachUpper bool
 }
 
 func (c *fileCursor) close() {
@@ -55,11 +57,12 @@ func (c *fileCursor) close() {
 }
 
 func (c *fileCursor) seek(target *seekTarget) bool {
-	key := target.key
-	if bytes.Compare(key, c.run.Lower) < 0 {
+	key, isBelowRun := target.key, bytes.Compare(target.key, c.run.Lower) < 0
+	if isBelowRun {
 		key = c.run.Lower
 	}
-	if c.upper = target.upper; c.upper == nil || bytes.Compare(c.run.Upper, c.upper) < 0 {
+	c.upper, c.endsWithRun = target.upper, target.upper == nil || bytes.Compare(c.run.Upper, target.upper) < 0
+	if c.endsWithRun {
 		c.upper = c.run.Upper
 	}
 	c.sequentialCount = 0
@@ -73,11 +76,31 @@ func (c *fileCursor) seek(target *seekTarget) bool {
 		return false
 	}
 	block := sort.Search(c.index.countBlocks()-1, func(block int) bool { return bytes.Compare(c.index.getSeparator(block+1), key) > 0 })
-	hasEntry := c.enterBlock(block) && c.advance()
-	for hasEntry && bytes.Compare(c.key, key) < 0 {
-		hasEntry = c.advance()
+	for matchedLength, hasBlock := 0, c.enterBlock(block); hasBlock && c.advance(); {
+		var isBelow bool
+		if matchedLength, isBelow = c.compareWithTarget(key, matchedLength); isBelow {
+			continue
+		}
+		if isBelowRun {
+			c.buffers.firstKey = append(append(c.buffers.firstKey[:0], key[:c.sharedLength]...), c.suffix...)
+			c.sharedLength, c.suffix = 0, c.buffers.firstKey
+		}
+		return true
 	}
-	return hasEntry
+	return false
+}
+
+// truncatePayload returns the entries of a data block that are below upper.
+func truncatePayload(payload, upper []byte) []byte {
+	var e entry
+	for offset, matchedLength, isBelow := 0, 0, true; offset < len(payload); {
+		length := e.decode(payload[offset:])
+		if matchedLength, isBelow = e.compareWithTarget(upper, matchedLength); !isBelow {
+			return payload[:offset]
+		}
+		offset += length
+	}
+	return payload
 }
 
 // enterSection moves to the first section from number on that is not skipped.
@@ -105,21 +128,27 @@ func (c *fileCursor) enterBlock(number int) bool {
 	if bytes.Compare(c.index.getSeparator(number), c.upper) >= 0 {
 		return false
 	}
-	sections := c.run.file.sections
-	switch {
-	case number+1 < c.index.countBlocks():
-		c.mayReachUpper = bytes.Compare(c.index.getSeparator(number+1), c.upper) > 0
-	case c.sectionNumber+1 < len(sections):
-		c.mayReachUpper = bytes.Compare(sections[c.sectionNumber+1].separator, c.upper) > 0
-	default:
-		c.mayReachUpper = true
-	}
-	if !c.check(c.loadPayload(&sections[c.sectionNumber], number)) {
+	if !c.check(c.loadPayload(&c.run.file.sections[c.sectionNumber], number)) {
 		return false
 	}
 	c.blockNumber, c.rest = number, c.payload
 	c.sequentialCount++
-	return true
+	if c.endsWithRun && c.mayReachUpper() {
+		c.rest = truncatePayload(c.payload, c.upper)
+	}
+	return len(c.rest) > 0
+}
+
+// mayReachUpper reports whether the current block is the last that has keys below upper.
+func (c *fileCursor) mayReachUpper() bool {
+	switch sections := c.run.file.sections; {
+	case c.blockNumber+1 < c.index.countBlocks():
+		return bytes.Compare(c.index.getSeparator(c.blockNumber+1), c.upper) > 0
+	case c.sectionNumber+1 < len(sections):
+		return bytes.Compare(sections[c.sectionNumber+1].separator, c.upper) > 0
+	default:
+		return true
+	}
 }
 
 func (c *fileCursor) loadPayload(s *section, number int) (err error) {
@@ -130,7 +159,6 @@ func (c *fileCursor) loadPayload(s *section, number int) (err error) {
 	}
 	if c.buffers == nil {
 		c.buffers = readBuffersPool.Get().(*readBuffers)
-		c.key = c.buffers.key
 	}
 	b, f := c.buffers, c.run.file
 	c.payload, c.payloadOffset = nil, offset
@@ -154,17 +182,8 @@ func (c *fileCursor) advance() bool {
 	if len(c.rest) == 0 && !c.enterNextBlock() {
 		return false
 	}
-	sharedLength, rest := cutUvarint(c.rest)
-	unsharedLength, rest := cutUvarint(rest)
-	valueLength, rest := cutUvarint(rest)
-	if cap(c.key) < sharedLength+unsharedLength {
-		c.key = slices.Grow(c.key[:sharedLength], 2*unsharedLength)
-		c.buffers.key = c.key
-	}
-	c.key = c.key[:sharedLength+unsharedLength]
-	rest = rest[copy(c.key[sharedLength:], rest):]
-	c.value, c.rest = rest[:valueLength:valueLength], rest[valueLength:]
-	return !c.mayReachUpper || bytes.Compare(c.key, c.upper) < 0
+	c.rest = c.rest[c.decode(c.rest):]
+	return true
 }
 
 func (c *fileCursor) enterNextBlock() bool {

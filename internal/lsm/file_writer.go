@@ -69,7 +69,7 @@ func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *
 // Add appends an entry. It fails unless key is above all earlier keys.
 func (w *FileWriter) Add(key, value []byte) error {
 	sharedLength := crbytes.CommonPrefix(w.lastKey, key)
-	if sharedLength == len(key) || (sharedLength < len(w.lastKey) && key[sharedLength] < w.lastKey[sharedLength]) {
+	if !isAscending(w.lastKey, key, sharedLength) {
 		return fmt.Errorf("key %q is not above key %q", key, w.lastKey)
 	}
 	options := &w.directory.options
@@ -81,12 +81,10 @@ func (w *FileWriter) Add(key, value []byte) error {
 		w.groupHashes = append(w.groupHashes, hashGroup(key[:w.groupLength]))
 	}
 	w.lastKey = append(w.lastKey[:sharedLength], key[sharedLength:]...)
-	block := w.block
-	if len(block) == 0 {
+	if len(w.block) == 0 {
 		w.separators, sharedLength = append(w.separators, key[:sharedLength+1]...), 0
 	}
-	block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(sharedLength)), uint64(len(key)-sharedLength))
-	w.block = append(append(binary.AppendUvarint(block, uint64(len(value))), key[sharedLength:]...), value...)
+	w.block = appendEntry(w.block, sharedLength, key[sharedLength:], value)
 
 	timestamp, isDeletion := options.Schema.Describe(key)
 	w.usage.record(key, value)

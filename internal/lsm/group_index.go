@@ -1,7 +1,6 @@
 package lsm
 
 import (
-	"bytes"
 	"math/bits"
 	"sync/atomic"
 )
@@ -17,46 +16,53 @@ type groupIndex struct {
 	slots       atomic.Pointer[[]groupSlot]
 }
 
-// groupSlot holds the range of a group's locations. It is free if end is zero.
+// groupSlot holds a range of locations that has all groups with one hash. It is free if
+// end is zero.
 type groupSlot struct{ hash, start, end uint32 }
 
-// narrow returns a part of the run's locations that has all those of the group.
-func (x *groupIndex) narrow(c *memoryCursor, target *seekTarget) []location {
-	locations := c.run.locations
-	slots := x.slots.Load()
-	if slots == nil {
-		if x.searchCount.Add(1) == int64(len(locations)/entriesPerSearch+2) {
-			x.slots.Store(new(buildGroupSlots(c.schema, c.table, locations)))
-		}
-		return locations
-	}
-	hash, mask := uint32(target.groupHash), uint32(len(*slots)-1)
+// findGroupSlot returns the slot of hash, or the free one that it would take.
+func findGroupSlot(slots []groupSlot, hash uint32) *groupSlot {
+	mask := uint32(len(slots) - 1)
 	for index := hash & mask; ; index = (index + 1) & mask {
-		slot := (*slots)[index]
-		if slot.end == 0 || (slot.hash == hash && bytes.HasPrefix(c.table.getKey(locations[slot.start]), target.group)) {
-			return locations[slot.start:slot.end]
+		if slot := &slots[index]; slot.end == 0 || slot.hash == hash {
+			return slot
 		}
 	}
 }
 
+// narrow returns a range of the run's locations that has all those of the group.
+func (x *groupIndex) narrow(c *memoryCursor, target *seekTarget) (start, end int) {
+	slots := x.slots.Load()
+	if slots == nil {
+		if x.searchCount.Add(1) == int64(len(c.run.locations)/entriesPerSearch+2) {
+			x.slots.Store(new(buildGroupSlots(c.schema, c.table, c.run.locations)))
+		}
+		return 0, len(c.run.locations)
+	}
+	slot := findGroupSlot(*slots, uint32(target.groupHash))
+	return int(slot.start), int(slot.end)
+}
+
 func buildGroupSlots(schema *Schema, table *memtable, locations []location) []groupSlot {
 	var groups []groupSlot
-	var group []byte
-	for index, l := range locations {
-		if key := table.getKey(l); group == nil || !bytes.HasPrefix(key, group) {
-			group = key[:schema.GetGroupLength(key)]
-			groups = append(groups, groupSlot{hash: uint32(hashGroup(group)), start: uint32(index)})
+	var key []byte
+	groupLength := 1
+	for c := (memoryCursor{table: table, locations: locations, index: -1}); c.advance(); {
+		if key = append(key[:c.sharedLength], c.suffix...); c.sharedLength < groupLength {
+			groupLength = schema.GetGroupLength(key)
+			if hash := uint32(hashGroup(key[:groupLength])); len(groups) == 0 || groups[len(groups)-1].hash != hash {
+				groups = append(groups, groupSlot{hash: hash, start: uint32(c.index)})
+			}
 		}
-		groups[len(groups)-1].end = uint32(index + 1)
+		groups[len(groups)-1].end = uint32(c.index + 1)
 	}
 	slots := make([]groupSlot, 1<<bits.Len(uint(len(groups)+len(groups)/2)))
-	mask := uint32(len(slots) - 1)
-	for _, slot := range groups {
-		index := slot.hash & mask
-		for slots[index].end != 0 {
-			index = (index + 1) & mask
+	for _, group := range groups {
+		if slot := findGroupSlot(slots, group.hash); slot.end == 0 {
+			*slot = group
+		} else {
+			slot.end = group.end
 		}
-		slots[index] = slot
 	}
 	return slots
 }

@@ -54,7 +54,7 @@ func (m *memtable) findChunks(interval timestampRange) (span chunkSpan) {
 }
 
 // intervalCursor steps over most keys of a run with a timestamp outside an interval. A run
-// that has one key inside may have many outside, which cost far less here than in the heap.
+// that has one key inside may have many outside, which cost far less here than in the merger.
 type intervalCursor struct {
 	cursor
 	entry    *entry
@@ -62,14 +62,19 @@ type intervalCursor struct {
 	interval timestampRange
 	// isOmitted is set if the cursor has stopped at a key outside the interval.
 	isOmitted bool
+	key       []byte
 }
 
 func (c *intervalCursor) advance() bool { return c.cursor.advance() && c.skipOmittedKeys() }
 
+// skipOmittedKeys leaves an entry that has the same base as the first that it has skipped.
 func (c *intervalCursor) skipOmittedKeys() bool {
-	for skippedCount := 0; ; skippedCount++ {
-		timestamp, _ := c.schema.Describe(c.entry.key)
+	e := c.entry
+	for skippedCount, sharedLength := 0, e.sharedLength; ; skippedCount++ {
+		c.key, sharedLength = append(c.key[:e.sharedLength], e.suffix...), min(sharedLength, e.sharedLength)
+		timestamp, _ := c.schema.Describe(c.key)
 		if c.isOmitted = !c.interval.overlaps(newTimestampRange(timestamp, timestamp)); !c.isOmitted || skippedCount == maxSkippedKeys {
+			e.sharedLength, e.suffix = sharedLength, c.key[sharedLength:]
 			return true
 		}
 		if !c.cursor.advance() {
@@ -78,17 +83,17 @@ func (c *intervalCursor) skipOmittedKeys() bool {
 	}
 }
 
-// filterByTimestamp applies AfterTimestamp and MaxTimestamp to the items of a seek.
-func (it *Iterator) filterByTimestamp(items []heapItem) []heapItem {
+// filterByTimestamp applies AfterTimestamp and MaxTimestamp to the inputs of a seek.
+func (it *Iterator) filterByTimestamp(inputs []mergeInput) []mergeInput {
 	if !it.options.hasInterval() {
-		return items
+		return inputs
 	}
-	kept := items[:0]
-	for _, item := range items {
-		filtered := &intervalCursor{cursor: item.cursor, entry: item.entry, schema: it.schema, interval: it.options.getInterval()}
-		item.cursor = filtered
+	kept := inputs[:0]
+	for _, input := range inputs {
+		filtered := &intervalCursor{cursor: input.cursor, entry: input.entry, schema: it.schema, interval: it.options.getInterval(), key: slices.Clone(it.target.key)}
+		input.cursor = filtered
 		if filtered.skipOmittedKeys() {
-			kept = append(kept, item)
+			kept = append(kept, input)
 		}
 	}
 	return kept
@@ -96,8 +101,8 @@ func (it *Iterator) filterByTimestamp(items []heapItem) []heapItem {
 
 // skipOmittedEntries moves past the omitted keys at which cursors have stopped.
 func (it *Iterator) skipOmittedEntries() bool {
-	for it.options.hasInterval() && it.IsValid() && it.heap.items[0].cursor.(*intervalCursor).isOmitted {
-		it.heap.advance()
+	for it.options.hasInterval() && it.IsValid() && it.merger.getWinningCursor().(*intervalCursor).isOmitted {
+		it.merger.advance()
 	}
 	return it.IsValid()
 }

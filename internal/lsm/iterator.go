@@ -40,7 +40,7 @@ type Iterator struct {
 	// fileCursors has the runs of the partition at partitionIndex, which is -1 until a seek.
 	fileCursors    []fileCursor
 	partitionIndex int
-	heap           mergingHeap
+	merger         merger
 	// upper is that of the last seek. If endsAtPartition is set, target ends before it.
 	upper           []byte
 	target          seekTarget
@@ -74,7 +74,8 @@ func (it *Iterator) Close() error {
 	err := it.err
 	it.closeFileCursors()
 	clear(it.memoryCursors)
-	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors, heap: mergingHeap{items: it.heap.items[:0]}, groupEnd: it.groupEnd}
+	buffers := merger{inputs: it.merger.inputs[:0], nodes: it.merger.nodes, key: it.merger.key}
+	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors, merger: buffers, groupEnd: it.groupEnd}
 	iteratorPool.Put(it)
 	return err
 }
@@ -108,37 +109,36 @@ func (it *Iterator) seek(target seekTarget) bool {
 // seekInPartition reports whether the first partition that the target reaches has an entry.
 func (it *Iterator) seekInPartition() bool {
 	it.selectPartition()
-	items := slices.Grow(it.heap.items[:0], len(it.memoryCursors)+len(it.fileCursors))
+	inputs := slices.Grow(it.merger.inputs[:0], len(it.memoryCursors)+len(it.fileCursors))
 	for index := range it.memoryCursors {
 		if c := &it.memoryCursors[index]; c.seek(&it.target) {
-			items = append(items, heapItem{&c.entry, c})
+			inputs = append(inputs, mergeInput{&c.entry, c})
 		}
 	}
 	for index := range it.fileCursors {
 		if c := &it.fileCursors[index]; c.seek(&it.target) {
-			items = append(items, heapItem{&c.entry, c})
+			inputs = append(inputs, mergeInput{&c.entry, c})
 		}
 	}
-	it.heap.items = it.filterByTimestamp(items)
-	it.heap.build()
+	it.merger.start(it.filterByTimestamp(inputs), &it.target)
 	return it.skipOmittedEntries()
 }
 
 // Next moves a valid iterator to the next key.
 func (it *Iterator) Next() bool {
-	it.heap.advance()
+	it.merger.advance()
 	return it.skipOmittedEntries() || it.enterNextPartition()
 }
 
 // IsValid reports whether the iterator is at an entry.
-func (it *Iterator) IsValid() bool { return len(it.heap.items) > 0 && it.err == nil }
+func (it *Iterator) IsValid() bool { return it.merger.hasEntry && it.err == nil }
 
 // GetKey returns the current key, which is valid until the iterator moves. It must
 // not be passed to a seek.
-func (it *Iterator) GetKey() []byte { return it.heap.items[0].key }
+func (it *Iterator) GetKey() []byte { return it.merger.key }
 
 // GetValue returns the current value, which is valid until the iterator moves.
-func (it *Iterator) GetValue() []byte { return it.heap.items[0].value }
+func (it *Iterator) GetValue() []byte { return it.merger.value }
 
 // Visitor receives entries in ascending key order, until it fails. Its arguments
 // are valid only during the call.

@@ -1,19 +1,21 @@
 package lsm
 
 import (
-	"bytes"
-	"encoding/binary"
 	"slices"
 	"sort"
+	"sync"
+
+	"github.com/cockroachdb/crlib/crbytes"
 )
 
 const (
 	minChunkBytes = 1 << 10
 	maxChunkBytes = 1 << 20
-	// entryHeaderBytes is the size of an entry's key length and value length.
-	entryHeaderBytes = 8
-	locationBytes    = 8
-	// Entries that arrive in shorter ascending sequences are sorted together.
+	locationBytes = 8
+	// A key is stored whole after restartSpacing times its length in entries. That bounds
+	// the repeated bytes at an eighth, and a seek at about a dozen steps.
+	restartSpacing = 8
+	// Entries that arrive in shorter ascending sequences are merged into one run.
 	minSequenceLength = 32
 	// These are how many memory runs of similar length are merged at once. A read
 	// visits each run, so merging early pays only in a tree that is read.
@@ -21,8 +23,30 @@ const (
 	unreadFanIn = 128
 )
 
-// location is the index of an entry's chunk and its offset there.
-type location struct{ chunk, offset uint32 }
+// location has the index of an entry's chunk, its offset there, and in the lowest bit
+// whether it is a restart point: an entry that has its whole key.
+type location uint64
+
+func newLocation(chunk, offset int, isRestart bool) location {
+	l := location(chunk)<<32 | location(offset)<<1
+	if isRestart {
+		l |= 1
+	}
+	return l
+}
+
+func (l location) getChunk() int   { return int(l >> 32) }
+func (l location) getOffset() int  { return int(uint32(l) >> 1) }
+func (l location) isRestart() bool { return l&1 != 0 }
+
+// findRestart returns the index of the last restart point at or before index. The first
+// entry of a run is one.
+func findRestart(locations []location, index int) int {
+	for !locations[index].isRestart() {
+		index--
+	}
+	return index
+}
 
 type memoryRun struct {
 	locations  []location
@@ -34,6 +58,10 @@ type memoryRun struct {
 // A transaction's writes arrive sorted, so they become a run without being
 // searched for or moved. A copy stays valid while the original grows: chunks are
 // only appended to, and runs are never modified.
+//
+// The chunks have the encoding of a data block, and each chunk and each ascending sequence
+// begins with a restart point. A merge of runs rewrites only locations: whatever it puts
+// between an entry and its predecessor is as good a base for its key (see entry).
 type memtable struct {
 	chunks [][]byte
 	// fullChunkTimestamps has an element for each chunk but the last.
@@ -46,51 +74,44 @@ type memtable struct {
 	heapBytes int64
 }
 
-func (m *memtable) getEntry(l location) (key, value []byte) {
-	data := m.chunks[l.chunk][l.offset:]
-	keyEnd := entryHeaderBytes + int(binary.LittleEndian.Uint32(data))
-	valueEnd := keyEnd + int(binary.LittleEndian.Uint32(data[4:]))
-	return data[entryHeaderBytes:keyEnd:keyEnd], data[keyEnd:valueEnd:valueEnd]
-}
-
-func (m *memtable) getKey(l location) []byte {
-	key, _ := m.getEntry(l)
-	return key
+// getRestartKey returns the key of a restart point.
+func (m *memtable) getRestartKey(l location) []byte {
+	var e entry
+	e.decode(m.chunks[l.getChunk()][l.getOffset():])
+	return e.suffix
 }
 
 // memtableBuilder adds entries to a memtable.
 type memtableBuilder struct {
 	memtable
 	fanIn int64
-	// usedBytes is the length of the filled part of the last chunk.
-	usedBytes int
-	// sequence has the last entries, which ascend. unsorted has earlier ones that
-	// are in no run yet.
-	sequence, unsorted []location
-	lastKey            []byte
-	// timestamps covers the entries since the last build.
+	// usedBytes is the length of the filled part of the last chunk, and restartOffset that
+	// of the part before its last restart point.
+	usedBytes, restartOffset int
+	// sequence has the last entries, which ascend up to lastKey. shortSequences has earlier
+	// ones that are in no run yet.
+	sequence       []location
+	lastKey        []byte
+	shortSequences []*memoryRun
+	// timestamps covers sequence.
 	timestamps timestampRange
 }
 
 func (b *memtableBuilder) add(schema *Schema, key, value []byte) {
-	if bytes.Compare(key, b.lastKey) <= 0 {
+	sharedLength := crbytes.CommonPrefix(b.lastKey, key)
+	if !isAscending(b.lastKey, key, sharedLength) {
 		b.endSequence()
 	}
-	length := entryHeaderBytes + len(key) + len(value)
-	if len(b.chunks) == 0 || b.usedBytes+length > len(b.chunks[len(b.chunks)-1]) {
-		if len(b.chunks) > 0 {
-			b.fullChunkTimestamps, b.lastChunkTimestamps = append(b.fullChunkTimestamps, b.lastChunkTimestamps), timestampRange{}
-		}
-		chunk := make([]byte, max(length, min(minChunkBytes+int(b.heapBytes)/4, maxChunkBytes)))
-		b.chunks, b.usedBytes, b.heapBytes = append(b.chunks, chunk), 0, b.heapBytes+int64(len(chunk))
+	b.lastKey = append(b.lastKey[:sharedLength], key[sharedLength:]...)
+	if maxLength := maxEntryHeaderBytes + len(key) + len(value); len(b.chunks) == 0 || b.usedBytes+maxLength > len(b.chunks[len(b.chunks)-1]) {
+		b.addChunk(maxLength)
 	}
-	data := b.chunks[len(b.chunks)-1][b.usedBytes:]
-	binary.LittleEndian.PutUint32(data, uint32(len(key)))
-	binary.LittleEndian.PutUint32(data[4:], uint32(len(value)))
-	b.lastKey = data[entryHeaderBytes:][:copy(data[entryHeaderBytes:], key)]
-	copy(data[entryHeaderBytes+len(key):], value)
-	b.sequence = append(b.sequence, location{uint32(len(b.chunks) - 1), uint32(b.usedBytes)})
-	b.usedBytes += length
+	if len(b.sequence) == 0 || b.usedBytes == 0 || b.usedBytes-b.restartOffset >= restartSpacing*len(key) {
+		sharedLength, b.restartOffset = 0, b.usedBytes
+	}
+	chunk := len(b.chunks) - 1
+	b.sequence = append(b.sequence, newLocation(chunk, b.usedBytes, sharedLength == 0))
+	b.usedBytes = len(appendEntry(b.chunks[chunk][:b.usedBytes], sharedLength, key[sharedLength:], value))
 	b.heapBytes += locationBytes
 
 	timestamp, isDeletion := schema.Describe(key)
@@ -100,24 +121,33 @@ func (b *memtableBuilder) add(schema *Schema, key, value []byte) {
 	b.summary.recordUncollected(key, value, isDeletion)
 }
 
-func (b *memtableBuilder) endSequence() {
-	if len(b.sequence) < minSequenceLength {
-		b.unsorted = append(b.unsorted, b.sequence...)
-	} else {
-		b.addRun(&memoryRun{locations: slices.Clone(b.sequence), timestamps: b.timestamps})
+func (b *memtableBuilder) addChunk(minLength int) {
+	if len(b.chunks) > 0 {
+		b.fullChunkTimestamps, b.lastChunkTimestamps = append(b.fullChunkTimestamps, b.lastChunkTimestamps), timestampRange{}
 	}
-	b.sequence, b.lastKey = b.sequence[:0], nil
+	chunk := make([]byte, max(minLength, min(minChunkBytes+int(b.heapBytes)/4, maxChunkBytes)))
+	b.chunks, b.usedBytes, b.heapBytes = append(b.chunks, chunk), 0, b.heapBytes+int64(len(chunk))
+}
+
+func (b *memtableBuilder) endSequence() {
+	if len(b.sequence) == 0 {
+		return
+	}
+	run := &memoryRun{locations: slices.Clone(b.sequence), timestamps: b.timestamps}
+	if len(b.sequence) < minSequenceLength {
+		b.shortSequences = append(b.shortSequences, run)
+	} else {
+		b.addRun(run)
+	}
+	b.sequence, b.timestamps = b.sequence[:0], timestampRange{}
 }
 
 // build returns a memtable with all entries so far.
 func (b *memtableBuilder) build() *memtable {
-	if b.endSequence(); len(b.unsorted) > 0 {
-		slices.SortFunc(b.unsorted, func(first, second location) int { return bytes.Compare(b.getKey(first), b.getKey(second)) })
-		distinct := slices.CompactFunc(b.unsorted, func(first, second location) bool { return bytes.Equal(b.getKey(first), b.getKey(second)) })
-		b.addRun(&memoryRun{locations: slices.Clone(distinct), timestamps: b.timestamps})
-		b.unsorted = b.unsorted[:0]
+	if b.endSequence(); len(b.shortSequences) > 0 {
+		b.addRun(b.mergeRuns(b.shortSequences))
+		b.shortSequences = slices.Delete(b.shortSequences, 0, len(b.shortSequences))
 	}
-	b.timestamps = timestampRange{}
 	result := b.memtable
 	return &result
 }
@@ -147,60 +177,36 @@ func countMergeable(runCount int, growth int64, getSize func(index int) int64) (
 	return count
 }
 
-func (m *memtable) mergeRuns(inputs []*memoryRun) *memoryRun {
-	merged := &memoryRun{}
-	cursors, length := make([]memoryCursor, len(inputs)), 0
-	heap := mergingHeap{items: make([]heapItem, 0, len(inputs))}
-	for index, input := range inputs {
-		cursors[index] = memoryCursor{table: m, run: input}
-		cursors[index].seek(&seekTarget{})
-		heap.items = append(heap.items, heapItem{&cursors[index].entry, &cursors[index]})
-		length += len(input.locations)
-		merged.timestamps.extend(input.timestamps)
+// mergeBuffers is the memory of a merge, which small transactions make frequent.
+type mergeBuffers struct {
+	merger
+	cursors []memoryCursor
+}
+
+// A merged run keeps each copy of a key, since a scan may omit the chunks of the others and
+// still need it as a base.
+var mergeBuffersPool = sync.Pool{New: func() any { return &mergeBuffers{merger: merger{keepsDuplicates: true}} }}
+
+func (m *memtable) mergeRuns(runs []*memoryRun) *memoryRun {
+	if len(runs) == 1 {
+		return runs[0]
+	}
+	b, merged, length := mergeBuffersPool.Get().(*mergeBuffers), &memoryRun{}, 0
+	defer mergeBuffersPool.Put(b)
+	b.cursors, b.inputs = slices.Grow(b.cursors[:0], len(runs))[:len(runs)], b.inputs[:0]
+	defer clear(b.cursors)
+	for index, run := range runs {
+		c := &b.cursors[index]
+		c.table, c.run = m, run
+		c.seek(&seekTarget{})
+		b.inputs = append(b.inputs, mergeInput{&c.entry, c})
+		length += len(run.locations)
+		merged.timestamps.extend(run.timestamps)
 	}
 	merged.locations = make([]location, 0, length)
-	for heap.build(); len(heap.items) > 0; heap.advance() {
-		first := heap.items[0].cursor.(*memoryCursor)
-		merged.locations = append(merged.locations, first.locations[first.index])
+	for b.start(b.inputs, &seekTarget{}); b.hasEntry; b.advance() {
+		winner := &b.cursors[b.nodes[0].getInputIndex()]
+		merged.locations = append(merged.locations, winner.locations[winner.index])
 	}
 	return merged
-}
-
-// memoryCursor is a position in a memory run.
-type memoryCursor struct {
-	entry
-	schema *Schema
-	table  *memtable
-	run    *memoryRun
-	// The cursor omits the entries of other chunks, without the cache miss of reading them.
-	chunks chunkSpan
-	// locations are those of the run that the last seek can reach.
-	locations []location
-	index     int
-	upper     []byte
-}
-
-func (c *memoryCursor) seek(target *seekTarget) bool {
-	c.locations = c.run.locations
-	if target.group != nil {
-		c.locations = c.run.groups.narrow(c, target)
-	}
-	c.index = sort.Search(len(c.locations), func(index int) bool { return bytes.Compare(c.table.getKey(c.locations[index]), target.key) >= 0 }) - 1
-	c.upper = target.upper
-	return c.advance()
-}
-
-func (c *memoryCursor) hasChunk(l location) bool {
-	return int(l.chunk) >= c.chunks.first && int(l.chunk) < len(c.table.chunks)-c.chunks.excludedCount
-}
-
-func (c *memoryCursor) advance() bool {
-	for c.index++; c.index < len(c.locations) && !c.hasChunk(c.locations[c.index]); {
-		c.index++
-	}
-	if c.index >= len(c.locations) {
-		return false
-	}
-	c.key, c.value = c.table.getEntry(c.locations[c.index])
-	return c.upper == nil || bytes.Compare(c.key, c.upper) < 0
 }

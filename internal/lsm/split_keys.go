@@ -27,7 +27,7 @@ func (it *Iterator) ListSplitKeys(partKeyCount, maxCount int) (keys [][]byte) {
 			if !c.hasChunk(c.locations[index]) {
 				continue
 			}
-			key := c.table.getKey(c.locations[index])
+			key := c.table.getRestartKey(c.locations[findRestart(c.locations, index)])
 			if it.upper != nil && bytes.Compare(key, it.upper) >= 0 {
 				break
 			}

@@ -1,0 +1,52 @@
+package lsm
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// The keys have two letters and long common prefixes. They repeat, and are prefixes of each other.
+func TestMergeOfSimilarKeysEqualsSort(t *testing.T) {
+	t.Parallel()
+	keyGenerator := rapid.StringMatching(`[ab]/(aaaaaaaaaaaaaaaaaaaa)?[ab]{2,6}`)
+	rapid.Check(t, func(t *rapid.T) {
+		f := openFixture(t, vfs.NewMem())
+		tree := f.directory.NewTree(nil)
+		tree.ExpectReads(true)
+		var allKeys []string
+		for _, keys := range rapid.SliceOfN(rapid.SliceOfN(keyGenerator, 1, 60), 1, 40).Draw(t, "batches") {
+			addKeys(tree, slices.Sorted(slices.Values(keys))...)
+			if allKeys = append(allKeys, keys...); rapid.IntRange(0, 15).Draw(t, "flush") == 15 {
+				f.flush(tree)
+			}
+		}
+		view := tree.OpenView()
+		defer view.Close()
+		lower, upper := keyGenerator.Draw(t, "lower"), keyGenerator.Draw(t, "upper")
+		keys, err := readAllKeys(t, view, IteratorOptions{Lower: []byte(lower), Upper: []byte(upper)})
+		require.NoError(t, err)
+		slices.Sort(allKeys)
+		require.Equal(t, slices.DeleteFunc(slices.Compact(allKeys), func(key string) bool { return key < lower || key >= upper }), keys)
+	})
+}
+
+// A scan omits the chunks with the first and the third copy of the repeated key, and so
+// needs the second as the base of the next key.
+func TestIntervalScanDecodesKeyAfterRepeatedKey(t *testing.T) {
+	t.Parallel()
+	repeatedKey, newKey := encodeKey("row", "column", 1), encodeKey("row", "column", 2)
+	for sequenceCount := range readFanIn {
+		tree := openFixture(t, vfs.NewMem()).directory.NewTree(nil)
+		filler := slices.Repeat(listNumberedKeys(minSequenceLength-3, 1), 1+sequenceCount)
+		addKeys(tree, slices.Concat(filler, []string{repeatedKey}, filler, []string{repeatedKey, newKey}, filler, []string{repeatedKey})...)
+		view := tree.OpenView()
+		keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: 1})
+		view.Close()
+		require.NoError(t, err)
+		require.Equal(t, []string{newKey}, keys)
+	}
+}
