@@ -209,7 +209,7 @@ func (s *conditionalSet) reportOutcomes(rows []conditionalRow, response *pb.Cond
 
 // handleError deals with those of rows that are not reported.
 func (s *conditionalSet) handleError(ctx context.Context, rows []conditionalRow, err error) {
-	if errors.Is(err, ErrUnavailable) {
+	if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 		s.startRetry(ctx, rows, pb.RenewalInterval, err)
 	} else if failed := takeUnreported(rows); len(failed) > 0 {
 		s.failRows(failed, convertError(err))
@@ -223,7 +223,7 @@ func (s *conditionalSet) startRetry(ctx context.Context, rows []conditionalRow, 
 		return
 	}
 	s.retries.Go(func() {
-		if rpc.Sleep(ctx, delay) == nil && ctx.Err() == nil {
+		if rpc.Sleep(ctx, delay) == nil {
 			s.writeRows(ctx, rows)
 		} else {
 			s.failRows(rows, fmt.Errorf("%w: %w", context.Cause(ctx), reason))

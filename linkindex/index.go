@@ -2,7 +2,7 @@
 // links, duplicate clusters and domain summaries. It is an application of the
 // public client and observer packages. docs/views.md defines the views.
 //
-// WritePages stores the winning version of each page. The observer then diffs
+// SubmitPages stores the winning version of each page. The observer then diffs
 // that source version against the indexed version and writes all its effects in
 // one transaction, so at every snapshot the views equal a recomputation from the
 // indexed versions.

@@ -24,7 +24,7 @@ func TestConcurrentOpensCreateOneIndex(t *testing.T) {
 	require.NoError(t, group.Wait())
 	for _, index := range indexes {
 		require.Equal(t, "example.co.uk", index.GetDomain("www.example.co.uk"))
-		ranges, err := index.ListPageRanges(t.Context())
+		ranges, err := index.cluster.ListRanges(t.Context(), pageTable)
 		require.NoError(t, err)
 		require.Len(t, ranges, 3)
 	}

@@ -42,7 +42,7 @@ func NewVersion(change *crawl.Change) (Version, error) {
 // GetURL returns the URL of the page.
 func (v Version) GetURL() string { return v.url }
 
-// GetRow returns the page's row, which lies in one range of ListPageRanges.
+// GetRow returns the page's row in the table of the index's observer.
 func (v Version) GetRow() string { return v.row }
 
 // IsDeletion reports whether v deletes its page.
@@ -141,32 +141,13 @@ type WriteResult struct {
 // nothing, so the call is safe to repeat after any error. A call with only deletions
 // may use the disk reserve.
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
-	return writePages(ctx, versions, x.cluster.Update)
-}
-
-// TryWritePages is WritePages with one attempt. After a *client.ConflictError, whose
-// keys have the rows of some versions, nothing is written.
-func (x *Index) TryWritePages(ctx context.Context, versions []Version) (WriteResult, error) {
-	return writePages(ctx, versions, func(ctx context.Context, update func(client.ReadWriter) error) (client.Timestamp, error) {
-		transaction, err := x.cluster.Begin(ctx)
-		if err == nil {
-			err = update(transaction)
-		}
-		if err != nil {
-			return 0, err
-		}
-		return transaction.Commit(ctx)
-	})
-}
-
-func writePages(ctx context.Context, versions []Version, runTransaction func(context.Context, func(client.ReadWriter) error) (client.Timestamp, error)) (WriteResult, error) {
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		return WriteResult{}, err
 	}
 	ctx = withReserveForDeletions(ctx, versions)
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
-	commitTimestamp, err := runTransaction(ctx, func(transaction client.ReadWriter) error {
+	commitTimestamp, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		cells, err := readComparableCells(ctx, transaction, keys, func(keyIndex int) []byte { return versions[winners[keyIndex]].value })
 		if err != nil {
 			return err
@@ -241,12 +222,6 @@ func selectWinners(versions []Version) (keys []client.Key, winners []int, err er
 		}
 	}
 	return keys, winners, nil
-}
-
-// ListPageRanges returns the rows of all pages, cut at shard boundaries and in
-// order. A caller can use it to keep one shard's failure from delaying the rest.
-func (x *Index) ListPageRanges(ctx context.Context) ([]client.Range, error) {
-	return x.cluster.ListRanges(ctx, pageTable)
 }
 
 // GetRowURL returns the URL of the page whose row is row, such as a blocked row

@@ -45,7 +45,8 @@ func (c *currentService) serveCluster(ctx, running context.Context, cluster *cli
 	c.Store(s)
 	logger.Info("gateway is ready", "index_id", index.GetCreationTimestamp())
 	<-ctx.Done()
-	s.batcher.waitForTransactions()
+	s.liveBatcher.WaitForBatches()
+	s.bulkBatcher.WaitForBatches()
 	if errors.Is(context.Cause(ctx), client.ErrClusterReplaced) {
 		logger.Warn("opening the index again", "error", context.Cause(ctx))
 	}
@@ -80,10 +81,11 @@ func (s *service) handleReady(ctx context.Context, _ *request) (any, error) {
 }
 
 // getIndexOfCommits returns the ID of the index that has the commits of one request, the
-// earliest of them at firstCommit.
-func (s *service) getIndexOfCommits(firstCommit client.Timestamp) (client.Timestamp, error) {
+// earliest of them at firstCommit. initialID was the ID when the request began: if it
+// still is, an earlier commit is that of a replayed page, which this index has.
+func (s *service) getIndexOfCommits(firstCommit, initialID client.Timestamp) (client.Timestamp, error) {
 	indexID := s.index.GetCreationTimestamp()
-	if firstCommit < indexID {
+	if firstCommit < indexID && indexID != initialID {
 		return 0, newError(api.CodeUnavailable, "the cluster recovered from a lost quorum at %s, and may lack the pages that this request committed at %s", indexID, firstCommit)
 	}
 	return indexID, nil

@@ -13,11 +13,13 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/ingest"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// ingestLimits holds every bound on ingest. Sizes are of encoded pages.
+// ingestLimits holds every bound on ingest.
 type ingestLimits struct {
+	ingest.Limits
 	// maxParsingRequests bounds the requests whose body is being read.
 	maxParsingRequests int64
 	// parseParallelism bounds the goroutines that parse one body.
@@ -29,29 +31,8 @@ type ingestLimits struct {
 	// largeRecordTimeout bounds the wait of a further such request.
 	largeRecordTimeout time.Duration
 
-	// admissionBytes is the queue size above which new requests are refused.
-	admissionBytes int64
-	// maxQueuedBytes is the queue size at which admitted requests stop reading.
-	maxQueuedBytes int64
-	// maxRequestBytes is one request's share, so that a stream cannot fill the queue.
-	maxRequestBytes int64
-	// maxBlockedBytes separately bounds the pages that wait for unavailable shards.
-	maxBlockedBytes int64
 	// maxReservedBytes is what ingest leaves to the requests that call reserveMemory.
 	maxReservedBytes int64
-
-	maxBatchPages int
-	maxBatchBytes int64
-	// maxTransactions bounds the concurrent transactions of the shared lane.
-	maxTransactions int
-	// minBatchDelay and maxBatchDelay bound the result of batcher.getBatchDelay.
-	minBatchDelay, maxBatchDelay time.Duration
-	// minTransactionTimeout and maxTransactionTimeout bound batcher.getTimeout.
-	minTransactionTimeout, maxTransactionTimeout time.Duration
-	// retryDelay separates the attempts on a failing shard.
-	retryDelay time.Duration
-	// retryTimeout bounds the retries of a page, from its first failure.
-	retryTimeout time.Duration
 }
 
 var defaultIngestLimits = ingestLimits{
@@ -61,22 +42,16 @@ var defaultIngestLimits = ingestLimits{
 	largeRecordBytes:       512 << 10,
 	largeRecordTimeout:     10 * time.Second,
 
-	admissionBytes:   32 << 20,
-	maxQueuedBytes:   64 << 20,
-	maxRequestBytes:  8 << 20,
-	maxBlockedBytes:  64 << 20,
 	maxReservedBytes: 1 << 30,
 
-	maxBatchPages:   1024,
-	maxBatchBytes:   4 << 20,
-	maxTransactions: 8,
-	minBatchDelay:   60 * time.Millisecond,
-	maxBatchDelay:   300 * time.Millisecond,
-
-	minTransactionTimeout: time.Second,
-	maxTransactionTimeout: 10 * time.Second,
-	retryDelay:            100 * time.Millisecond,
-	retryTimeout:          5 * time.Second,
+	Limits: ingest.Limits{
+		AdmissionBytes:  32 << 20,
+		MaxQueuedBytes:  64 << 20,
+		MaxRequestBytes: 8 << 20,
+		MaxBlockedBytes: 64 << 20,
+		WriteTimeout:    10 * time.Second,
+		RetryTimeout:    5 * time.Second,
+	},
 }
 
 // ingestCounters counts what the batcher does not see.
@@ -85,7 +60,9 @@ type ingestCounters struct {
 }
 
 func (s *service) getIngestStatus() api.IngestStatus {
-	status := s.batcher.getStatus()
+	var status api.IngestStatus
+	s.liveBatcher.AddToStatus(&status)
+	s.bulkBatcher.AddToStatus(&status)
 	status.Skipped = s.counters.skipped.Load()
 	status.Rejected = s.counters.rejected.Load()
 	status.DroppedLinks = s.counters.droppedLinks.Load()
@@ -101,53 +78,56 @@ func (s *service) handleIngest(ctx context.Context, incoming *request) (any, err
 		discardBody(incoming)
 		return nil, newInvalidRequestError("body is a multipart form, expected the file itself, as curl --data-binary @FILE sends it")
 	}
-	ingest := s.ingestBody
+	ingestBody := s.ingestLiveBody
 	switch priority := api.Priority(incoming.parameters.Get("priority")); {
 	case priority == api.PriorityBulk:
-		ingest = s.ingestBulkBody
+		ingestBody = s.ingestBulkBody
 	case priority != api.PriorityLive && incoming.parameters.Has("priority"):
 		discardBody(incoming)
 		return nil, newInvalidRequestError("parameter priority is %.100q, expected live or bulk", priority)
 	}
-	response, err := ingest(ctx, incoming)
+	response, err := ingestBody(ctx, incoming)
 	if err != nil && classifyError(ctx, err).Code == api.CodeOverloaded {
 		s.counters.refusedRequests.Add(1)
 	}
 	return response, err
 }
 
-func (s *service) ingestBody(ctx context.Context, incoming *request) (*api.IngestResponse, error) {
+func (s *service) ingestLiveBody(ctx context.Context, incoming *request) (*api.IngestResponse, error) {
 	// Overload is refused before parsing, so that it costs admitted requests little.
-	err := s.batcher.checkAdmission()
-	if err == nil && !s.ingestSlots.TryAcquire(1) {
-		err = newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent ingest requests", s.batcher.limits.maxParsingRequests)
-	}
-	if err != nil {
+	if err := s.liveBatcher.CheckAdmission(); err != nil {
 		discardBody(incoming)
 		return nil, err
 	}
-	submission := s.batcher.newSubmission()
-	submission.admit = s.admitExpansion
+	return s.ingestBody(ctx, incoming, s.liveBatcher)
+}
+
+func (s *service) ingestBody(ctx context.Context, incoming *request, batcher *ingest.Batcher) (*api.IngestResponse, error) {
+	if !s.ingestSlots.TryAcquire(1) {
+		discardBody(incoming)
+		return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent ingest requests", s.limits.maxParsingRequests)
+	}
+	submission, initialIndexID := batcher.NewSubmission(), s.index.GetCreationTimestamp()
 	response, err := s.submitRecords(ctx, incoming, submission)
 	if err != nil {
 		return nil, fmt.Errorf("read and queue the records of the body: %w", err)
 	}
-	outcome, err := submission.waitForPages(ctx)
-	if err == nil && outcome.committed > 0 {
-		response.IndexID, err = s.getIndexOfCommits(submission.firstCommit)
+	outcome, err := submission.WaitForPages(ctx)
+	if err == nil && outcome.Committed > 0 {
+		response.IndexID, err = s.getIndexOfCommits(outcome.MinTimestamp, initialIndexID)
 	}
 	if err != nil {
 		return nil, err
 	}
-	response.CommitTimestamp, response.Committed, response.Unchanged = outcome.timestamp, outcome.committed, outcome.unchanged
+	response.CommitTimestamp, response.Committed, response.Unchanged = outcome.MaxTimestamp, outcome.Committed, outcome.Unchanged
 	return response, nil
 }
 
 // submitRecords parses the body into submission and releases the ingest slot. It
 // continues past a page on an unavailable shard, so that the other pages commit.
-func (s *service) submitRecords(ctx context.Context, incoming *request, submission *submission) (*api.IngestResponse, error) {
+func (s *service) submitRecords(ctx context.Context, incoming *request, submission *ingest.Submission) (*api.IngestResponse, error) {
 	defer s.ingestSlots.Release(1)
-	limits := &s.batcher.limits
+	limits := &s.limits
 	body := newBodyReader(incoming)
 	defer body.Close()
 	acquireSlot, releaseSlot := s.newLargeRecordSlot(ctx)
@@ -171,7 +151,7 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 	return response, err
 }
 
-func (s *service) submitRecord(ctx context.Context, record input.Record, submission *submission, response *api.IngestResponse) error {
+func (s *service) submitRecord(ctx context.Context, record input.Record, submission *ingest.Submission, response *api.IngestResponse) error {
 	switch {
 	case record.Err != nil:
 		s.counters.rejected.Add(1)
@@ -198,16 +178,16 @@ func (s *service) submitRecord(ctx context.Context, record input.Record, submiss
 	if err != nil {
 		return fmt.Errorf("%s: %w", record.Position, err)
 	}
-	if err := submission.getError(); errors.Is(err, client.ErrOverloaded) {
+	if err := submission.GetError(); errors.Is(err, client.ErrOverloaded) {
 		return err
 	}
-	return submission.submitPage(ctx, version)
+	return submission.SubmitPage(ctx, version)
 }
 
 // newLargeRecordSlot returns functions that take and return one of
 // s.largeRecordSlots. release may run before, during or after acquire.
 func (s *service) newLargeRecordSlot(ctx context.Context) (acquire func() error, release func()) {
-	limits := &s.batcher.limits
+	limits := &s.limits
 	ctx, cancel := context.WithCancel(ctx)
 	var mutex sync.Mutex
 	isHeld := false

@@ -192,7 +192,7 @@ func TestShuffledReplaysThroughOverloadedGatewaysGiveExactViews(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	startWorker(t, cluster)
 	limits := defaultIngestLimits
-	limits.maxParsingRequests, limits.admissionBytes, limits.maxQueuedBytes = 2, 10_000, 30_000
+	limits.maxParsingRequests, limits.AdmissionBytes, limits.MaxQueuedBytes = 2, 10_000, 30_000
 	gateways := []*testGateway{startGateway(t, cluster, limits), startGateway(t, cluster, limits)}
 	const pageCount, versionCount = 60, 5
 	var lines []string
@@ -225,7 +225,7 @@ func TestShuffledReplaysThroughOverloadedGatewaysGiveExactViews(t *testing.T) {
 func TestIndexingBacklogGives429UntilWorkerCatchesUp(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{MaxBacklog: 10})
 	limits := defaultIngestLimits
-	limits.retryTimeout = 200 * time.Millisecond
+	limits.RetryTimeout = 200 * time.Millisecond
 	gateway := startGateway(t, cluster, limits)
 	var body string
 	var err error
@@ -246,7 +246,7 @@ func TestIndexingBacklogGives429UntilWorkerCatchesUp(t *testing.T) {
 func TestStoreOutageGives503AndLosesNoAcknowledgedPage(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	limits := defaultIngestLimits
-	limits.maxTransactionTimeout, limits.retryTimeout = time.Second, time.Nanosecond
+	limits.WriteTimeout, limits.RetryTimeout = time.Second, time.Nanosecond
 	gateway := startGateway(t, cluster, limits)
 	require.NoError(t, ingestWithRetries(t.Context(), gateway.Client, formatLine("http://a.com/", 1, linkToTarget)))
 
@@ -260,4 +260,21 @@ func TestStoreOutageGives503AndLosesNoAcknowledgedPage(t *testing.T) {
 	startWorker(t, cluster)
 	gateway.indexLines()
 	require.EqualValues(t, 2, gateway.getCount(targetURL, api.ReadOptions{}).Count)
+}
+
+func requireErrorCode(t *testing.T, code string, err error) api.Error {
+	t.Helper()
+	var failure *api.Error
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, code, failure.Code, failure.Message)
+	require.Equal(t, api.GetStatusCode(code), failure.StatusCode)
+	return *failure
+}
+
+func buildURLs(host string, count int) []string {
+	urls := make([]string, count)
+	for index := range urls {
+		urls[index] = fmt.Sprintf("http://%s/%d", host, index)
+	}
+	return urls
 }

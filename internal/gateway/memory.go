@@ -25,7 +25,7 @@ func estimatePageMemory(linkCount int) int64 {
 
 // scaleTo returns the limits, which suit memory.DefaultBudget, for another budget.
 func (l ingestLimits) scaleTo(budget memory.Budget) ingestLimits {
-	for _, limit := range []*int64{&l.maxParsingRequests, &l.maxLargeRecordRequests, &l.admissionBytes, &l.maxQueuedBytes, &l.maxBlockedBytes, &l.maxReservedBytes} {
+	for _, limit := range []*int64{&l.maxParsingRequests, &l.maxLargeRecordRequests, &l.AdmissionBytes, &l.MaxQueuedBytes, &l.MaxBlockedBytes, &l.maxReservedBytes} {
 		*limit = budget.Scale(*limit)
 	}
 	return l
@@ -39,7 +39,7 @@ func (s *service) reserveMemory(incoming *request, byteCount int64) error {
 	}
 	if !s.readMemory.TryAcquire(byteCount) {
 		return newError(api.CodeOverloaded, "gateway cannot reserve %d bytes for the request: others hold its %d bytes for large reads, a share of --memory",
-			byteCount, s.batcher.limits.maxReservedBytes)
+			byteCount, s.limits.maxReservedBytes)
 	}
 	context.AfterFunc(incoming.Context(), func() { s.readMemory.Release(byteCount) })
 	return nil

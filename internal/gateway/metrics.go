@@ -48,6 +48,6 @@ func (s *service) readIngestMetrics(scrape monitor.Scrape) {
 		scrape.AddCounter("gateway_ingested_records_total", "Ingested records by outcome.", float64(count), "outcome", outcome)
 	}
 	scrape.AddCounter("gateway_dropped_links_total", "Links dropped from ingested pages.", float64(status.DroppedLinks))
-	scrape.AddCounter("gateway_ingest_transactions_total", "Committed ingest transactions.", float64(status.Transactions))
+	scrape.AddCounter("gateway_ingest_transactions_total", "Batches of pages that were committed.", float64(status.Transactions))
 	scrape.AddGauge("gateway_ingest_queue_bytes", "Size of the changes that are accepted and not committed.", float64(status.QueuedBytes))
 }

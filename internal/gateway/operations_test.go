@@ -155,11 +155,8 @@ func TestQuarantinedPageIsNamedAndDelaysNoOtherPage(t *testing.T) {
 	require.Equal(t, "http://b.org/corrupt", gateway.getStatus().Index.BlockedRows[0].URL)
 	waitUntil(t, func() bool { return gateway.getCount(targetURL, api.ReadOptions{}).Count == 2 })
 
-	// Each request fills the bulk window, so the second needs the first to be released.
-	for range 2 {
-		_, err := gateway.IngestWithPriority(t.Context(), []byte(sampleLines[0]+strings.Repeat(" ", 4*initialBulkWindowBytes)), api.PriorityBulk)
-		require.NoError(t, err)
-	}
+	_, err = gateway.IngestWithPriority(t.Context(), []byte(formatBulkBody()), api.PriorityBulk)
+	require.NoError(t, err)
 }
 
 func TestGatewayAnswers503UntilTheIndexIsOpen(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/ingest"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -27,8 +28,10 @@ type service struct {
 	// processed is a watermark whose visible timestamp is at or below floor.
 	processed monotonicTimestamp
 
-	batcher          *batcher
-	bulk, expansion  *bulkWindow
+	limits           ingestLimits
+	liveBatcher      *ingest.Batcher
+	bulkBatcher      *ingest.Batcher
+	bulkBodyBytes    *semaphore.Weighted
 	ingestSlots      *semaphore.Weighted
 	largeRecordSlots *semaphore.Weighted
 	readMemory       *semaphore.Weighted
@@ -39,7 +42,7 @@ type service struct {
 	sampler    sampler
 }
 
-// newService returns a service whose ingest transactions run until ctx ends.
+// newService returns a service whose batches of pages run until ctx ends.
 func newService(ctx, running context.Context, cluster *client.Client, index *linkindex.Index, floor client.Timestamp, limits ingestLimits, logger *slog.Logger) *service {
 	s := &service{
 		cluster:          cluster,
@@ -47,7 +50,8 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		logger:           logger,
 		cursorPins:       newCursorPins(ctx, cluster),
 		running:          running,
-		batcher:          newBatcher(ctx, index, cluster.CountStores, limits),
+		limits:           limits,
+		bulkBodyBytes:    semaphore.NewWeighted(limits.MaxQueuedBytes),
 		readMemory:       semaphore.NewWeighted(limits.maxReservedBytes),
 		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
 		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
@@ -56,7 +60,11 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		progress, err := observer.GetProgress(ctx, cluster, index.Observer())
 		return progress.ProcessedExceptQuarantined, err
 	}
-	s.bulk, s.expansion = newBulkWindow(ctx, getProcessed, minBulkWindowBytes), newBulkWindow(ctx, getProcessed, minExpansionWindowBytes)
+	config := ingest.Config{
+		Limits: limits.Limits, SubmitPages: index.SubmitPages, Expansion: ingest.NewExpansionWindow(ctx, getProcessed),
+		GetSchedule: cluster.GetSchedule,
+	}
+	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, config), newBulkBatcher(ctx, config)
 	s.feedMemory = newFeedMemory(s.readMemory, limits.maxReservedBytes)
 	s.floor.raise(floor)
 	s.sampler.readStatus = s.readStatus

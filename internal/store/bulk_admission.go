@@ -18,7 +18,7 @@ const bulkQueueDelay = 500 * time.Millisecond
 // admitBulkWrite waits for room in the window of each observer that throttles writes to
 // rows. The caller does not hold the mutex.
 func (l *leader) admitBulkWrite(c call, rows mvcc.Batch, rowCount int) error {
-	schedule := pacing.NewSchedule(pacing.GetFreshnessTarget(len(l.store.router.GetDirectory().Stores)))
+	schedule := l.store.router.GetSchedule()
 	for _, column := range l.replica.state.Load().ObservedColumns {
 		if !column.ThrottlesWrites || !notifiesObserver(rows, column) {
 			continue

@@ -1,0 +1,108 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// blockedPageAge is how long a page may occupy the queue while its shard does not answer.
+// That is far above a write's latency, and below the time of a failover.
+const blockedPageAge = time.Second
+
+// batch is the pages of one SubmitPages call. The batcher's mutex guards it.
+type batch struct {
+	batcher *Batcher
+	// A page is replaced by nil once it is answered, so that a slow shard keeps only its
+	// own pages in memory.
+	pages     []*pendingPage
+	startTime time.Time
+	hasCommit bool
+}
+
+func (b *batch) writePages(isPaced bool) {
+	config := &b.batcher.config
+	ctx, cancel := context.WithCancelCause(b.batcher.ctx)
+	defer cancel(nil)
+	if isPaced {
+		ctx = pacing.WithPacing(ctx)
+	}
+	versions := make([]linkindex.Version, len(b.pages))
+	for index, page := range b.pages {
+		versions[index], page.firstAttempt = page.version, cmp.Or(page.firstAttempt, b.startTime)
+	}
+	defer time.AfterFunc(config.WriteTimeout, func() {
+		cancel(fmt.Errorf("%w: no answer within %s", client.ErrUnavailable, config.WriteTimeout))
+	}).Stop()
+	defer b.batcher.runAfter(blockedPageAge, func() {
+		// If no shard is prompt, the whole cluster is slow, and a full queue slows the senders.
+		if !b.blockPages() && !b.batcher.lastPromptAnswer.Before(b.startTime) {
+			cancel(fmt.Errorf("%w: pages that wait for such shards have reached their limit of %d bytes", client.ErrUnavailable, config.MaxBlockedBytes))
+		}
+	}).Stop()
+	config.SubmitPages(ctx, versions, func(results []linkindex.PageResult) { b.handleResults(results, context.Cause(ctx)) })
+}
+
+// blockPages charges the unanswered pages to blockedBytes, so that the pages of other
+// shards have the whole queue. It returns false if they exceed MaxBlockedBytes.
+func (b *batch) blockPages() bool {
+	batcher := b.batcher
+	for _, page := range b.pages {
+		if page == nil || page.isBlocked || batcher.config.MaxBlockedBytes == 0 {
+			continue
+		}
+		if batcher.blockedBytes+page.byteCount > batcher.config.MaxBlockedBytes {
+			return false
+		}
+		batcher.releasePage(page)
+		page.isBlocked = true
+		batcher.blockedBytes += page.byteCount
+	}
+	return true
+}
+
+// handleResults retries no page once the batch has ended with cause.
+func (b *batch) handleResults(results []linkindex.PageResult, cause error) {
+	batcher := b.batcher
+	batcher.mutex.Lock()
+	defer batcher.mutex.Unlock()
+	var refused []*pendingPage
+	for _, result := range results {
+		page := b.pages[result.Index]
+		if b.pages[result.Index] = nil; result.Err != nil && cause == nil && batcher.holdForRetry(page, result.Err) {
+			refused = append(refused, page)
+			continue
+		}
+		if result.Err != nil && cause != nil {
+			// The cause says more than the call that it has interrupted.
+			if call, isInterrupted := strings.CutSuffix(result.Err.Error(), ": "+cause.Error()); isInterrupted {
+				result.Err = fmt.Errorf("%w: %s", cause, call)
+			}
+		}
+		if result.Err == nil && !b.hasCommit {
+			b.hasCommit = true
+			batcher.counters.Transactions++
+		}
+		batcher.finishPage(page, result)
+	}
+	if len(refused) > 0 {
+		batcher.runAfter(retryDelay, func() {
+			for _, page := range refused {
+				batcher.enqueuePage(page)
+			}
+		})
+	}
+	if now := time.Now(); now.Sub(b.startTime) < blockedPageAge {
+		batcher.lastPromptAnswer = now
+	}
+	if batcher.pacer.isAwaitingAnswer && batcher.pacer.lastSend.Equal(b.startTime) {
+		batcher.pacer.isAwaitingAnswer = false
+		batcher.sendIfDue()
+	}
+}

@@ -1,0 +1,214 @@
+// Package ingest takes the pages of a gateway's requests to the stores, within bounded
+// memory.
+//
+// The pages of all requests share batches, and so messages, log entries and fsyncs. But
+// each page has its own outcome, and no batch waits for another, so a slow or failed shard
+// delays only its own pages.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// retryDelay separates the attempts of a page that a store has refused.
+const retryDelay = 100 * time.Millisecond
+
+// Limits bounds a Batcher. Sizes are of encoded pages.
+type Limits struct {
+	// AdmissionBytes is the size of the uncommitted pages above which CheckAdmission fails.
+	AdmissionBytes int64
+	// MaxQueuedBytes is the size at which SubmitPage blocks.
+	MaxQueuedBytes int64
+	// MaxRequestBytes is one submission's share, so that a stream cannot fill the queue.
+	MaxRequestBytes int64
+	// MaxBlockedBytes separately bounds the pages whose shards have not answered within
+	// blockedPageAge. If it is zero, they keep their share of the queue.
+	MaxBlockedBytes int64
+	// WriteTimeout bounds a page's wait for its shard.
+	WriteTimeout time.Duration
+	// RetryTimeout bounds the retries of a refused page, from its first attempt.
+	RetryTimeout time.Duration
+}
+
+// Config has the dependencies of a Batcher.
+type Config struct {
+	Limits
+	// SubmitPages is linkindex.Index.SubmitPages.
+	SubmitPages func(context.Context, []linkindex.Version, func([]linkindex.PageResult))
+	// GetSchedule returns the cluster's present schedule.
+	GetSchedule func() pacing.Schedule
+	// Expansion admits pages with very many links. Batchers may share it.
+	Expansion *ExpansionWindow
+}
+
+// Batcher groups the pages of submissions into batches. It is safe for concurrent use.
+type Batcher struct {
+	ctx      context.Context
+	config   Config
+	capacity *semaphore.Weighted
+	batches  sync.WaitGroup
+
+	mutex sync.Mutex
+	pacer pacer
+	// timer is armed while unsent has pages.
+	timer       *time.Timer
+	unsent      []*pendingPage
+	unsentBytes int64
+	// Each page without an outcome is charged to one of queuedBytes and blockedBytes.
+	queuedBytes, blockedBytes int64
+	// lastPromptAnswer is when a shard last answered within blockedPageAge.
+	lastPromptAnswer time.Time
+	// overloadedCount counts the pages without an outcome that a store has refused as
+	// overloaded, the last of them with lastOverload.
+	overloadedCount int
+	lastOverload    error
+	// counters has Committed, Unchanged and Transactions.
+	counters api.IngestStatus
+}
+
+// NewBatcher returns a batcher that fails all its pages once ctx ends.
+func NewBatcher(ctx context.Context, config Config) *Batcher {
+	b := &Batcher{ctx: ctx, config: config, capacity: semaphore.NewWeighted(config.MaxQueuedBytes)}
+	b.pacer = pacer{schedule: config.GetSchedule(), lastSend: time.Now()}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.timer = b.runAfter(0, b.sendIfDue)
+	return b
+}
+
+// runAfter calls action after delay, with the mutex held.
+func (b *Batcher) runAfter(delay time.Duration, action func()) *time.Timer {
+	return time.AfterFunc(delay, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		action()
+	})
+}
+
+// WaitForBatches waits for the batches in flight. Call it after the context has ended.
+func (b *Batcher) WaitForBatches() {
+	// Whoever takes the mutex from now on sees that the context has ended, and sends none.
+	b.mutex.Lock()
+	b.sendIfDue()
+	b.mutex.Unlock()
+	b.batches.Wait()
+}
+
+// AddToStatus adds the batcher's counters and uncommitted bytes to status.
+func (b *Batcher) AddToStatus(status *api.IngestStatus) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	status.Committed += b.counters.Committed
+	status.Unchanged += b.counters.Unchanged
+	status.Transactions += b.counters.Transactions
+	status.QueuedBytes += b.queuedBytes + b.blockedBytes
+}
+
+// CheckAdmission returns an error with api.CodeOverloaded if a new request must be refused.
+func (b *Batcher) CheckAdmission() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case b.queuedBytes > b.config.AdmissionBytes:
+		return newOverloadError("ingest queue holds %d bytes, limit for new requests is %d", b.queuedBytes, b.config.AdmissionBytes)
+	case b.overloadedCount > 0:
+		return newOverloadError("accepted pages are waiting for the cluster: %v", b.lastOverload)
+	default:
+		return nil
+	}
+}
+
+func newOverloadError(format string, arguments ...any) error {
+	return &api.Error{StatusCode: api.GetStatusCode(api.CodeOverloaded), Code: api.CodeOverloaded, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// addPage takes over page, for which capacity has been acquired.
+func (b *Batcher) addPage(page *pendingPage) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.queuedBytes += page.byteCount
+	b.enqueuePage(page)
+}
+
+// The methods below require the mutex.
+
+func (b *Batcher) enqueuePage(page *pendingPage) {
+	b.unsent, b.unsentBytes = append(b.unsent, page), b.unsentBytes+page.byteCount
+	if b.pacer.recordArrival(time.Now()); len(b.unsent) == 1 || b.isBatchFull() {
+		b.sendIfDue()
+	}
+}
+
+// isBatchFull leaves room for one batch to fill while three are in flight.
+func (b *Batcher) isBatchFull() bool { return b.unsentBytes >= b.config.AdmissionBytes/4 }
+
+// sendIfDue sends the unsent pages, or arms the timer for them.
+func (b *Batcher) sendIfDue() {
+	if len(b.unsent) == 0 {
+		return
+	}
+	now, cause := time.Now(), context.Cause(b.ctx)
+	sendTime, isPaced := b.pacer.getSendTime()
+	isEarly := now.Before(sendTime)
+	if isEarly && !b.isBatchFull() && cause == nil {
+		b.timer.Reset(sendTime.Sub(now))
+		return
+	}
+	next := &batch{batcher: b, pages: b.unsent, startTime: now}
+	b.unsent, b.unsentBytes, b.pacer.schedule = nil, 0, b.config.GetSchedule()
+	if b.pacer.recordSend(now, len(next.pages)); cause == nil {
+		b.batches.Go(func() { next.writePages(isPaced && !isEarly) })
+		return
+	}
+	for _, page := range next.pages {
+		b.finishPage(page, linkindex.PageResult{Err: cause})
+	}
+}
+
+// holdForRetry reports whether page is to be sent again after err. Full disks last too long.
+func (b *Batcher) holdForRetry(page *pendingPage, err error) bool {
+	if !client.IsTransient(err) || errors.Is(err, client.ErrDiskFull) || time.Since(page.firstAttempt) >= b.config.RetryTimeout {
+		return false
+	}
+	if errors.Is(err, client.ErrOverloaded) {
+		if !page.isOverloaded {
+			b.overloadedCount++
+		}
+		page.isOverloaded, b.lastOverload = true, err
+	}
+	return true
+}
+
+func (b *Batcher) finishPage(page *pendingPage, result linkindex.PageResult) {
+	if result.Err == nil {
+		if b.counters.Committed++; !result.IsWritten {
+			b.counters.Unchanged++
+		}
+	}
+	if page.isOverloaded {
+		b.overloadedCount--
+	}
+	b.releasePage(page)
+	b.config.Expansion.finishPage(page.expansion, result.Timestamp)
+	page.submission.recordResult(page, result)
+}
+
+func (b *Batcher) releasePage(page *pendingPage) {
+	if page.isBlocked {
+		b.blockedBytes -= page.byteCount
+		return
+	}
+	b.queuedBytes -= page.byteCount
+	page.submission.releaseCapacity(page)
+}

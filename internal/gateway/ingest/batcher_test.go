@@ -1,0 +1,152 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+func TestSteadyStreamIsSentOnceARoundAndAPageAfterAPauseAtOnce(t *testing.T) {
+	for pageCount, interval := range map[int]time.Duration{1: 700 * time.Microsecond, 15: 10 * time.Millisecond, 200: 20 * time.Millisecond} {
+		runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+			for range 3 * time.Second / interval {
+				f.startRequest(pageCount, "a.com")
+				time.Sleep(interval)
+			}
+			time.Sleep(testSchedule.GetPeriod())
+			startTime := time.Now()
+			require.NoError(t, f.sendRequest(1, "a.com"))
+			require.Equal(t, writeLatency, time.Since(startTime))
+			for _, sent := range f.sentBatches[len(f.sentBatches)-8 : len(f.sentBatches)-2] {
+				require.True(t, sent.isPaced, "%d pages every %s", pageCount, interval)
+				require.Equal(t, testSchedule.GetPeriod(), testSchedule.GetPhaseDelay(sent.sendTime, pacing.PhaseIngest))
+			}
+		})
+	}
+}
+
+func TestSynchronousSendersDoNotWaitForARound(t *testing.T) {
+	for _, senderCount := range []int{1, 8, 64, 500} {
+		runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+			const requestCount = 30
+			var senders sync.WaitGroup
+			startTime := time.Now()
+			for range senderCount {
+				senders.Go(func() {
+					for range requestCount {
+						assert.NoError(t, f.sendRequest(1, "a.com"))
+					}
+				})
+			}
+			senders.Wait()
+			maxDelay := min(time.Duration(senderCount-1)*delayPerPage, testSchedule.GetTick())
+			require.LessOrEqual(t, time.Since(startTime)/(requestCount+1), maxDelay+writeLatency, "%d senders", senderCount)
+			for _, sent := range f.sentBatches {
+				require.False(t, sent.isPaced, "%d senders", senderCount)
+			}
+		})
+	}
+}
+
+func TestFullQueueRefusesNewRequestsAndFinishesAdmittedOnes(t *testing.T) {
+	runBatcherTest(t, smallLimits, func(t *testing.T, f *fixture) {
+		requests := []<-chan error{f.startRequest(200, "a.com")}
+		require.NoError(t, f.CheckAdmission(), "one request must not fill the queue")
+		for range 5 {
+			requests = append(requests, f.startRequest(200, "b.com"))
+		}
+		requireOverloaded(t, f.CheckAdmission())
+		require.LessOrEqual(t, f.getStatus().QueuedBytes, smallLimits.MaxQueuedBytes)
+		for _, request := range requests {
+			require.NoError(t, <-request)
+		}
+	})
+}
+
+func TestUnavailableShardDelaysOnlyItsPages(t *testing.T) {
+	runBatcherTest(t, smallLimits, func(t *testing.T, f *fixture) {
+		f.setFault(blockUntilDone)
+		// More pages of the shard than all queues can hold do not stop the others.
+		flood := f.startRequest(200, "flood.org", "b.com")
+		for len(flood) == 0 {
+			startTime := time.Now()
+			require.NoError(t, f.CheckAdmission())
+			require.NoError(t, f.sendRequest(3, "a.com"))
+			require.Less(t, time.Since(startTime), 2*testSchedule.GetTick())
+			require.LessOrEqual(t, f.getStatus().QueuedBytes, smallLimits.MaxBlockedBytes+smallLimits.MaxRequestBytes)
+			time.Sleep(100 * time.Millisecond)
+		}
+		err := <-flood
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "200 of 400 page changes")
+	})
+}
+
+func TestPagesOfAnUnavailableShardLeaveTheQueueOrFail(t *testing.T) {
+	runBatcherTest(t, smallLimits, func(t *testing.T, f *fixture) {
+		f.setFault(blockUntilDone)
+		for range 8 {
+			f.startRequest(15, "a.org", "a.com")
+			time.Sleep(blockedPageAge + testSchedule.GetPeriod())
+			require.NoError(t, f.CheckAdmission())
+		}
+		time.Sleep(smallLimits.WriteTimeout)
+	})
+}
+
+func TestSlowClusterSlowsTheSendersAndFailsNoPage(t *testing.T) {
+	runBatcherTest(t, smallLimits, func(t *testing.T, f *fixture) {
+		f.setFault(func(ctx context.Context) error { return rpc.Sleep(ctx, 8*blockedPageAge) })
+		require.NoError(t, f.sendRequest(500, "a.org"))
+	})
+}
+
+func TestPagesOutlastShortRefusals(t *testing.T) {
+	for _, cause := range []error{client.ErrUnavailable, client.ErrUndetermined, client.ErrOverloaded} {
+		runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+			f.setFault(failWith(cause))
+			time.AfterFunc(largeLimits.RetryTimeout/2, func() { f.setFault(nil) })
+			require.NoError(t, f.sendRequest(50, "a.org", "a.com"))
+		})
+	}
+}
+
+func TestOverloadedShardRefusesNewRequestsWhilePagesWait(t *testing.T) {
+	runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+		f.setFault(failWith(client.ErrOverloaded))
+		request := f.startRequest(1, "a.org")
+		time.Sleep(largeLimits.RetryTimeout / 2)
+		requireOverloaded(t, f.CheckAdmission())
+		require.ErrorIs(t, <-request, client.ErrOverloaded)
+	})
+}
+
+func TestLastingErrorFailsOnlyItsPageAndIsNotRetried(t *testing.T) {
+	for _, cause := range []error{errors.New("stored version is corrupt"), client.ErrDiskFull} {
+		runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+			f.setFault(failWith(cause))
+			startTime := time.Now()
+			require.EqualError(t, f.sendRequest(1, "a.com", "a.org", "b.com"), "1 of 3 page changes are not confirmed as committed: page http://a.org/1: "+cause.Error())
+			require.Less(t, time.Since(startTime), retryDelay)
+		})
+	}
+}
+
+func TestShutdownAcknowledgesNoUncommittedPage(t *testing.T) {
+	runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+		f.setFault(blockUntilDone)
+		request, cause := f.startRequest(20, "a.org"), errors.New("gateway is shutting down")
+		f.cancel(cause)
+		require.ErrorIs(t, <-request, cause)
+		require.Zero(t, f.getStatus().Committed)
+	})
+}

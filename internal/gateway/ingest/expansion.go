@@ -1,0 +1,156 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+const (
+	// ordinaryExpandedBytes covers about 200 links. Such pages never wait for the window.
+	ordinaryExpandedBytes = 32 << 10
+	// minWindowBytes lets one of the largest pages commit while another is indexed.
+	minWindowBytes = 2 * crawl.MaxLinkBytesPerPage
+	// targetIndexingDelay is the time from the admission of a page until it is indexed at
+	// which the window neither grows nor shrinks.
+	targetIndexingDelay = time.Second
+	// admissionTimeout bounds the wait for the window.
+	admissionTimeout = 10 * time.Second
+
+	// The watermark is asked of all stores, so the pause after each poll is at least
+	// pollPauseFactor times its duration.
+	minPollPause    = 50 * time.Millisecond
+	maxPollPause    = targetIndexingDelay / 4
+	pollPauseFactor = 4
+)
+
+// ExpansionWindow bounds the rows that pages expand to beyond an ordinary size, from their
+// admission until they are indexed. The stores limit the backlog in pages, but a page of a
+// few kilobytes can expand to megabytes, as those of a crawler trap do. The window grows
+// while such pages are indexed within targetIndexingDelay, and shrinks otherwise.
+type ExpansionWindow struct {
+	ctx          context.Context
+	getProcessed func(context.Context) (client.Timestamp, error)
+
+	mutex                  sync.Mutex
+	windowBytes, usedBytes int64
+	// waiting is in order of arrival.
+	waiting []*expandedPage
+	// unindexed holds the committed pages. One goroutine polls while it is not empty.
+	unindexed []*expandedPage
+}
+
+// expandedPage is one page's part of an ExpansionWindow.
+type expandedPage struct {
+	byteCount int64
+	// admitted is closed at admissionTime.
+	admitted        chan struct{}
+	admissionTime   time.Time
+	commitTimestamp client.Timestamp
+}
+
+// NewExpansionWindow returns a window that works until ctx ends. getProcessed returns a
+// timestamp up to which changes are indexed.
+func NewExpansionWindow(ctx context.Context, getProcessed func(context.Context) (client.Timestamp, error)) *ExpansionWindow {
+	return &ExpansionWindow{ctx: ctx, getProcessed: getProcessed, windowBytes: minWindowBytes}
+}
+
+// admitPage waits for room in the window. The caller passes the result, which is nil for
+// an ordinary page, to finishPage.
+func (w *ExpansionWindow) admitPage(ctx context.Context, url string, expandedBytes int) (next *expandedPage, _ error) {
+	if expandedBytes <= ordinaryExpandedBytes {
+		return next, nil
+	}
+	next = &expandedPage{byteCount: int64(expandedBytes - ordinaryExpandedBytes), admitted: make(chan struct{})}
+	w.mutex.Lock()
+	w.waiting = append(w.waiting, next)
+	w.admitWaiting()
+	w.mutex.Unlock()
+
+	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	select {
+	case <-next.admitted:
+		return next, nil
+	case <-waitContext.Done():
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	index := slices.Index(w.waiting, next)
+	if index < 0 {
+		return next, nil
+	}
+	w.waiting = slices.Delete(w.waiting, index, index+1)
+	w.admitWaiting()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return nil, newOverloadError("page %.200s has %d bytes of links, and earlier large pages were not indexed within %s", url, expandedBytes, admissionTimeout)
+}
+
+// admitWaiting requires w.mutex. One page is always admitted, whatever its size.
+func (w *ExpansionWindow) admitWaiting() {
+	for len(w.waiting) > 0 && (w.usedBytes == 0 || w.usedBytes+w.waiting[0].byteCount <= w.windowBytes) {
+		next := w.waiting[0]
+		w.waiting = w.waiting[1:]
+		w.usedBytes += next.byteCount
+		next.admissionTime = time.Now()
+		close(next.admitted)
+	}
+}
+
+// finishPage takes the timestamp at which the page is committed, or zero if it has failed.
+func (w *ExpansionWindow) finishPage(finished *expandedPage, commitTimestamp client.Timestamp) {
+	if finished == nil {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if finished.commitTimestamp = commitTimestamp; commitTimestamp == 0 {
+		w.usedBytes -= finished.byteCount
+		w.admitWaiting()
+		return
+	}
+	if w.unindexed = append(w.unindexed, finished); len(w.unindexed) == 1 {
+		go w.pollWatermark()
+	}
+}
+
+// pollWatermark returns once no page is unindexed.
+func (w *ExpansionWindow) pollWatermark() {
+	for pause := minPollPause; rpc.Sleep(w.ctx, pause) == nil; {
+		startTime := time.Now()
+		// While a shard is unavailable nothing is released, which pauses large pages.
+		if processed, err := w.getProcessed(w.ctx); err == nil && !w.releaseIndexed(processed) {
+			return
+		}
+		pause = min(max(minPollPause, pollPauseFactor*time.Since(startTime)), maxPollPause)
+	}
+}
+
+// releaseIndexed releases the pages committed at or below processed, adapts the
+// window to their delays, and reports whether any page remains unindexed.
+func (w *ExpansionWindow) releaseIndexed(processed client.Timestamp) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unindexed = slices.DeleteFunc(w.unindexed, func(committed *expandedPage) bool {
+		if committed.commitTimestamp > processed {
+			return false
+		}
+		w.usedBytes -= committed.byteCount
+		// Over one window of pages, the window at most doubles or halves. It grows
+		// only while it is the limit, or a later burst would find it too wide.
+		gain := max(1-float64(time.Since(committed.admissionTime))/float64(targetIndexingDelay), -0.5)
+		if gain < 0 || len(w.waiting) > 0 {
+			w.windowBytes = max(w.windowBytes+int64(gain*float64(committed.byteCount)), minWindowBytes)
+		}
+		return true
+	})
+	w.admitWaiting()
+	return len(w.unindexed) > 0
+}

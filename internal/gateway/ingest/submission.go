@@ -1,0 +1,153 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// pageOverheadBytes approximates the memory of a pendingPage and its references.
+const pageOverheadBytes = 192
+
+// pendingPage is a page change that is accepted and has no outcome yet.
+type pendingPage struct {
+	version    linkindex.Version
+	submission *Submission
+	byteCount  int64
+	// expansion is nil for a page of ordinary size.
+	expansion *expandedPage
+	// firstAttempt is zero until the page is sent.
+	firstAttempt time.Time
+	// isBlocked reports that byteCount is charged to the batcher's blockedBytes,
+	// and no longer to its queue and to the submission.
+	isBlocked bool
+	// isOverloaded reports that the page counts in the batcher's overloadedCount.
+	isOverloaded bool
+}
+
+// Outcome sums up the committed pages of a submission.
+type Outcome struct {
+	// MinTimestamp and MaxTimestamp bound the pages' linkindex.PageResult.Timestamp.
+	MinTimestamp, MaxTimestamp client.Timestamp
+	// Unchanged counts those of Committed that needed no write.
+	Committed, Unchanged int64
+}
+
+// Submission tracks the pages of one request. One goroutine calls SubmitPage and
+// then WaitForPages.
+type Submission struct {
+	batcher  *Batcher
+	capacity *semaphore.Weighted
+
+	mutex sync.Mutex
+	// referenceCount is the number of pending pages, plus 1 until WaitForPages.
+	referenceCount int
+	done           chan struct{}
+	outcome        Outcome
+	failedCount    int
+	firstErr       error
+}
+
+// NewSubmission returns a submission without pages.
+func (b *Batcher) NewSubmission() *Submission {
+	return &Submission{batcher: b, capacity: semaphore.NewWeighted(b.config.MaxRequestBytes), referenceCount: 1, done: make(chan struct{})}
+}
+
+// SubmitPage queues version. It blocks while the queue or the submission's share of it is
+// full, and fails only if ctx ends or the expansion window refuses the page.
+func (s *Submission) SubmitPage(ctx context.Context, version linkindex.Version) (err error) {
+	page := &pendingPage{version: version, submission: s, byteCount: int64(version.CountBytes() + pageOverheadBytes)}
+	expansion := s.batcher.config.Expansion
+	if page.expansion, err = expansion.admitPage(ctx, version.GetURL(), version.CountExpandedBytes()); err != nil {
+		return err
+	}
+	if err := s.acquireCapacity(ctx, page); err != nil {
+		expansion.finishPage(page.expansion, 0)
+		return err
+	}
+	s.mutex.Lock()
+	s.referenceCount++
+	s.mutex.Unlock()
+	s.batcher.addPage(page)
+	return nil
+}
+
+func (s *Submission) acquireCapacity(ctx context.Context, page *pendingPage) error {
+	requestBytes, queueBytes := s.getCharges(page)
+	if err := s.capacity.Acquire(ctx, requestBytes); err != nil {
+		return err
+	}
+	if err := s.batcher.capacity.Acquire(ctx, queueBytes); err != nil {
+		s.capacity.Release(requestBytes)
+		return err
+	}
+	return nil
+}
+
+// getCharges caps the size of page at each capacity, so that any page fits alone.
+func (s *Submission) getCharges(page *pendingPage) (requestBytes, queueBytes int64) {
+	limits := &s.batcher.config
+	return min(page.byteCount, limits.MaxRequestBytes), min(page.byteCount, limits.MaxQueuedBytes)
+}
+
+// releaseCapacity returns what submitPage acquired for page.
+func (s *Submission) releaseCapacity(page *pendingPage) {
+	requestBytes, queueBytes := s.getCharges(page)
+	s.capacity.Release(requestBytes)
+	s.batcher.capacity.Release(queueBytes)
+}
+
+func (s *Submission) recordResult(page *pendingPage, result linkindex.PageResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.releaseReference()
+	if result.Err != nil {
+		// A retryable cause must not hide one that a retry cannot remove.
+		if s.failedCount++; s.firstErr == nil || (client.IsTransient(s.firstErr) && !client.IsTransient(result.Err)) {
+			s.firstErr = fmt.Errorf("page %s: %w", page.version.GetURL(), result.Err)
+		}
+		return
+	}
+	s.outcome.MinTimestamp = min(cmp.Or(s.outcome.MinTimestamp, result.Timestamp), result.Timestamp)
+	s.outcome.MaxTimestamp = max(s.outcome.MaxTimestamp, result.Timestamp)
+	if s.outcome.Committed++; !result.IsWritten {
+		s.outcome.Unchanged++
+	}
+}
+
+func (s *Submission) releaseReference() {
+	if s.referenceCount--; s.referenceCount == 0 {
+		close(s.done)
+	}
+}
+
+// GetError returns the failure of a page, or nil if none has failed so far.
+func (s *Submission) GetError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.firstErr
+}
+
+// WaitForPages returns nil only once every submitted page is committed.
+func (s *Submission) WaitForPages(ctx context.Context) (Outcome, error) {
+	s.mutex.Lock()
+	s.releaseReference()
+	s.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+		return Outcome{}, fmt.Errorf("wait until the pages are committed: %w", ctx.Err())
+	case <-s.done:
+	}
+	if s.firstErr != nil {
+		return Outcome{}, fmt.Errorf("%d of %d page changes are not confirmed as committed: %w",
+			s.failedCount, int64(s.failedCount)+s.outcome.Committed, s.firstErr)
+	}
+	return s.outcome, nil
+}
