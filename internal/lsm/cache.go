@@ -6,7 +6,7 @@ import (
 )
 
 // indexCache bounds the section indexes in memory, with second-chance eviction.
-// A hit takes no lock. Data blocks are left to the operating system's page cache.
+// A hit takes no lock.
 type indexCache struct {
 	capacityBytes int64
 

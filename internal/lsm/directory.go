@@ -17,6 +17,10 @@ import (
 
 const fileSuffix = ".run"
 
+// blockCacheDivisor gives data blocks their share of Options.CacheBytes. With the default
+// memory that is 3,000 blocks, or a second of a busy store's reads.
+const blockCacheDivisor = 16
+
 // Options configures a Directory.
 type Options struct {
 	FS     vfs.FS
@@ -25,7 +29,7 @@ type Options struct {
 	// Disk, if not nil, is asked before each write. A flush waits for space. Any other
 	// writer fails with diskspace.ErrNoSpace, and so returns what it has taken.
 	Disk *diskspace.Budget
-	// CacheBytes bounds the indexes and Bloom filters in memory.
+	// CacheBytes bounds the indexes, Bloom filters and data blocks in memory.
 	CacheBytes int64
 	// BlockBytes is about what a point read decodes in one run, or half of that in a
 	// compressed run. The default is 4 KiB.
@@ -43,6 +47,7 @@ type Directory struct {
 	options    Options
 	handle     vfs.File
 	cache      indexCache
+	blocks     blockCache
 	lastNumber atomic.Uint64
 	// heapBytes is the memory of all memtables.
 	heapBytes   atomic.Int64
@@ -61,7 +66,10 @@ type Directory struct {
 func OpenDirectory(options Options) (d *Directory, err error) {
 	options.BlockBytes, options.SectionBytes = cmp.Or(options.BlockBytes, 4<<10), cmp.Or(options.SectionBytes, 256<<10)
 	options.PartitionBytes = cmp.Or(options.PartitionBytes, 2<<30)
-	d = &Directory{options: options, cache: indexCache{capacityBytes: options.CacheBytes}, files: map[uint64]*file{}}
+	d = &Directory{options: options, files: map[uint64]*file{}}
+	// A block of a collected run has twice BlockBytes, and the key of its last entry.
+	blockCacheBytes := options.CacheBytes / blockCacheDivisor
+	d.blocks, d.cache.capacityBytes = newBlockCache(blockCacheBytes, options.BlockBytes*5/2), options.CacheBytes-blockCacheBytes
 	if err := options.FS.MkdirAll(options.Path, 0o700); err != nil {
 		return nil, err
 	}

@@ -31,6 +31,11 @@ type fileCursor struct {
 	err *error
 	// Sections with no key above afterTimestamp are skipped.
 	afterTimestamp uint64
+	// isDeferred is set while the iterator's last seek has not reached the cursor.
+	isDeferred bool
+	// isInGroup is set after a seek in a group. Only the blocks in which that may find
+	// its key are cached, which are the first two.
+	isInGroup bool
 
 	// No block is read that starts at or above upper. That is the run's bound if
 	// endsWithRun is set, and otherwise the target's.
@@ -65,7 +70,7 @@ func (c *fileCursor) seek(target *seekTarget) bool {
 	if c.endsWithRun {
 		c.upper = c.run.Upper
 	}
-	c.sequentialCount = 0
+	c.sequentialCount, c.isInGroup = 0, target.group != nil
 	number := c.run.file.findSection(key)
 	if !c.enterSection(number) {
 		return false
@@ -162,6 +167,11 @@ func (c *fileCursor) loadPayload(s *section, number int) (err error) {
 	}
 	b, f := c.buffers, c.run.file
 	c.payload, c.payloadOffset = nil, offset
+	address, usesCache := blockAddress{f.number, offset}, c.isInGroup && c.sequentialCount < 2
+	if usesCache && f.directory.blocks.copyPayload(address, &b.decompressed) {
+		c.payload = b.decompressed
+		return nil
+	}
 	if offset < b.windowOffset || offset+int64(end-start) > b.windowOffset+int64(len(b.window)) {
 		// The longer a scan has run, the further it reads ahead.
 		_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
@@ -174,6 +184,9 @@ func (c *fileCursor) loadPayload(s *section, number int) (err error) {
 	if c.payload, err = openBlock(b.window[offset-b.windowOffset:][:end-start], &b.decompressed); err != nil {
 		c.payload = nil
 		return f.newCorruptionError(offset, err)
+	}
+	if usesCache {
+		f.directory.blocks.addPayload(address, c.payload)
 	}
 	return nil
 }

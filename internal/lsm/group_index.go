@@ -9,6 +9,10 @@ import (
 // search, which misses the processor's cache at most steps.
 const entriesPerSearch = 32
 
+// maxInlineIndexLength is the longest run that a read indexes itself, in a fraction of a
+// millisecond. The longest runs take tens of milliseconds, while reads go on searching.
+const maxInlineIndexLength = 4096
+
 // groupIndex is a hash table from each group of a memory run to its entries. Only
 // a run that is read gets one, so followers never pay for it.
 type groupIndex struct {
@@ -35,12 +39,21 @@ func (x *groupIndex) narrow(c *memoryCursor, target *seekTarget) (start, end int
 	slots := x.slots.Load()
 	if slots == nil {
 		if x.searchCount.Add(1) == int64(len(c.run.locations)/entriesPerSearch+2) {
-			x.slots.Store(new(buildGroupSlots(c.schema, c.table, c.run.locations)))
+			x.startBuild(c.schema, c.table, c.run.locations)
 		}
 		return 0, len(c.run.locations)
 	}
 	slot := findGroupSlot(*slots, uint32(target.groupHash))
 	return int(slot.start), int(slot.end)
+}
+
+func (x *groupIndex) startBuild(schema *Schema, table *memtable, locations []location) {
+	buildIndex := func() { x.slots.Store(new(buildGroupSlots(schema, table, locations))) }
+	if len(locations) <= maxInlineIndexLength {
+		buildIndex()
+	} else {
+		go buildIndex()
+	}
 }
 
 func buildGroupSlots(schema *Schema, table *memtable, locations []location) []groupSlot {

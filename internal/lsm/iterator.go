@@ -42,10 +42,13 @@ type Iterator struct {
 	partitionIndex int
 	merger         merger
 	// upper is that of the last seek. If endsAtPartition is set, target ends before it.
-	upper           []byte
-	target          seekTarget
-	endsAtPartition bool
-	groupEnd        []byte
+	upper                 []byte
+	target                seekTarget
+	endsAtPartition       bool
+	prefixEnd, versionKey []byte
+	// deferredTimestamp is the greatest of the runs that SeekVersion has yet to search.
+	hasDeferredRuns   bool
+	deferredTimestamp uint64
 }
 
 var iteratorPool = sync.Pool{New: func() any { return new(Iterator) }}
@@ -75,7 +78,7 @@ func (it *Iterator) Close() error {
 	it.closeFileCursors()
 	clear(it.memoryCursors)
 	buffers := merger{inputs: it.merger.inputs[:0], nodes: it.merger.nodes, key: it.merger.key}
-	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors, merger: buffers, groupEnd: it.groupEnd}
+	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors, merger: buffers, prefixEnd: it.prefixEnd, versionKey: it.versionKey}
 	iteratorPool.Put(it)
 	return err
 }
@@ -88,14 +91,20 @@ func (it *Iterator) Seek(key []byte) bool {
 // SeekInGroup is Seek, except that the iterator ends with the group of key. It
 // reads only the runs that have that group.
 func (it *Iterator) SeekInGroup(key []byte) bool {
+	return it.seek(it.newPrefixTarget(key, 0))
+}
+
+// newPrefixTarget selects the keys from key on that share its group, and at least
+// minPrefixLength bytes.
+func (it *Iterator) newPrefixTarget(key []byte, minPrefixLength int) seekTarget {
 	group := key[:it.schema.GetGroupLength(key)]
-	it.groupEnd = append(it.groupEnd[:0], group...)
-	it.groupEnd[len(group)-1]++
-	upper := it.groupEnd
+	it.prefixEnd = append(it.prefixEnd[:0], key[:max(len(group), minPrefixLength)]...)
+	upper := it.prefixEnd
+	upper[len(upper)-1]++
 	if it.options.Upper != nil && bytes.Compare(it.options.Upper, upper) < 0 {
 		upper = it.options.Upper
 	}
-	return it.seek(seekTarget{key: key, upper: upper, group: group, groupHash: hashGroup(group)})
+	return seekTarget{key: key, upper: upper, group: group, groupHash: hashGroup(group)}
 }
 
 func (it *Iterator) seek(target seekTarget) bool {
@@ -116,17 +125,25 @@ func (it *Iterator) seekInPartition() bool {
 		}
 	}
 	for index := range it.fileCursors {
-		if c := &it.fileCursors[index]; c.seek(&it.target) {
+		c := &it.fileCursors[index]
+		if c.isDeferred = it.target.defersOlderRuns; !c.isDeferred && c.seek(&it.target) {
 			inputs = append(inputs, mergeInput{&c.entry, c})
 		}
 	}
 	it.merger.start(it.filterByTimestamp(inputs), &it.target)
+	if it.hasDeferredRuns = false; it.target.defersOlderRuns {
+		it.seekDeferredRuns()
+	}
 	return it.skipOmittedEntries()
 }
 
 // Next moves a valid iterator to the next key.
 func (it *Iterator) Next() bool {
-	it.merger.advance()
+	if it.hasDeferredRuns {
+		it.advanceToOlderVersion()
+	} else {
+		it.merger.advance()
+	}
 	return it.skipOmittedEntries() || it.enterNextPartition()
 }
 

@@ -37,6 +37,8 @@ type seekTarget struct {
 	// group is nil unless those keys are all in that group.
 	group     []byte
 	groupHash uint64
+	// defersOlderRuns is set by Iterator.SeekVersion.
+	defersOlderRuns bool
 }
 
 // cursor is a position in one run. Both methods report whether it has an entry. It has
@@ -46,6 +48,7 @@ type cursor interface {
 	advance() bool
 }
 
+// mergeInput has no entry once its cursor has ended.
 type mergeInput struct {
 	*entry
 	cursor cursor
@@ -108,6 +111,12 @@ func (m *merger) start(inputs []mergeInput, target *seekTarget) {
 	m.setWinner(m.buildSubtree(1))
 }
 
+// addInput adds a cursor that has just sought target, whose key must be above all that
+// the merger has left, and not above its entry.
+func (m *merger) addInput(added mergeInput, target *seekTarget) {
+	m.start(append(slices.DeleteFunc(m.inputs, func(input mergeInput) bool { return input.entry == nil }), added), target)
+}
+
 // buildSubtree returns the winner of the inputs below node.
 func (m *merger) buildSubtree(node int) (winner orderCode) {
 	if node >= len(m.inputs) {
@@ -153,8 +162,10 @@ func (m *merger) advance() {
 	nodes := m.nodes
 	for winner := nodes[0]; ; {
 		index := winner.getInputIndex()
-		if winner = endCode; m.inputs[index].cursor.advance() {
+		if m.inputs[index].cursor.advance() {
 			winner = m.encodeInput(index)
+		} else {
+			winner, m.inputs[index].entry = endCode, nil
 		}
 		for node := uint(len(nodes)+index) / 2; node > 0; node /= 2 {
 			if other := nodes[node]; winner^other <= inputIndexMask {

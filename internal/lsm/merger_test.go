@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,15 +35,17 @@ func TestMergeOfSimilarKeysEqualsSort(t *testing.T) {
 	})
 }
 
-// A scan omits the chunks with the first and the third copy of the repeated key, and so
-// needs the second as the base of the next key.
+// A scan omits the chunks with the other copies of the repeated key, and so needs the
+// last as the base of the next key.
 func TestIntervalScanDecodesKeyAfterRepeatedKey(t *testing.T) {
 	t.Parallel()
-	repeatedKey, newKey := encodeKey("row", "column", 1), encodeKey("row", "column", 2)
+	column := strings.Repeat("c", 100)
+	repeatedKey, newKey := encodeKey("row", column, 1), encodeKey("row", column, 2)
 	for sequenceCount := range readFanIn {
 		tree := openFixture(t, vfs.NewMem()).directory.NewTree(nil)
-		filler := slices.Repeat(listNumberedKeys(minSequenceLength-3, 1), 1+sequenceCount)
-		addKeys(tree, slices.Concat(filler, []string{repeatedKey}, filler, []string{repeatedKey, newKey}, filler, []string{repeatedKey})...)
+		otherCopies := slices.Repeat([]string{repeatedKey}, sequenceCount)
+		filler := slices.Repeat(listNumberedKeys(minSequenceLength-3, 1), 2)
+		addKeys(tree, slices.Concat(otherCopies, filler, []string{repeatedKey, repeatedKey, newKey})...)
 		view := tree.OpenView()
 		keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: 1})
 		view.Close()

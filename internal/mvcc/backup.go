@@ -29,7 +29,7 @@ type BackupOptions struct {
 func (r *Reader) ReadBackupChunk(options BackupOptions) (chunk *pb.BackupChunk, resume *pb.BackupCursor) {
 	b := &chunkBuilder{reader: r, options: options, targets: NewReader(r.view, nil, MaxRow)}
 	defer func() { r.err = cmp.Or(r.err, b.targets.Close()) }()
-	r.isScanning, r.isInGroup = true, false
+	r.isScanning = true
 	r.seek(slices.Concat(r.span.Lower, options.ColumnKey))
 	var rowPrefix []byte
 	for columnCount := 0; r.iterator.IsValid(); columnCount++ {

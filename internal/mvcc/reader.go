@@ -43,9 +43,7 @@ type Reader struct {
 	view              *lsm.View
 	span              lsm.IteratorOptions
 	// isOneGroup is set if all the rows share a Bloom filter prefix.
-	isOneGroup bool
-	// isInGroup is set while iterator ends with the group of its last seek.
-	isInGroup    bool
+	isOneGroup   bool
 	err          error
 	foundGaps    []foundGap
 	columnPrefix []byte
@@ -206,7 +204,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resume Position) {
 }
 
 func (r *Reader) startScan(startColumn *pb.ColumnAddress) {
-	r.isScanning, r.isInGroup, r.seekKey = true, r.isOneGroup, r.seekKey[:0]
+	r.isScanning = true
 	switch {
 	case startColumn == nil:
 		r.seek(r.span.Lower)
@@ -243,7 +241,7 @@ func (r *Reader) skipColumn() {
 }
 
 func (r *Reader) seek(target []byte) {
-	if r.isInGroup {
+	if r.isOneGroup {
 		r.iterator.SeekInGroup(target)
 	} else {
 		r.iterator.Seek(target)
@@ -253,14 +251,8 @@ func (r *Reader) seek(target []byte) {
 // seekVersion moves to the newest version of a column at or below timestamp.
 func (r *Reader) seekVersion(family Family, row, column []byte, timestamp uint64) bool {
 	r.isScanning, r.columnPrefix = false, appendColumnPrefix(r.columnPrefix[:0], row, family, column)
-	// A later column of the last row is usually a step or two away.
-	isAhead := r.isInGroup && len(r.seekKey) > 0 && isSameGroup(r.seekKey, r.columnPrefix) && bytes.Compare(r.seekKey, r.columnPrefix) < 0
-	target := appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)
-	if !isAhead {
-		r.isInGroup = true
-		r.seek(target)
-	}
-	return r.advanceTo(target)
+	r.seekKey = appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)
+	return r.iterator.SeekVersion(r.seekKey, len(r.columnPrefix))
 }
 
 func (r *Reader) isInColumn() bool {
@@ -303,11 +295,8 @@ func (r *Reader) followReference() []byte {
 			r.referenceIterator = r.view.NewIterator(r.span)
 		}
 		iterator = r.referenceIterator
-		iterator.SeekInGroup(key)
-	} else {
-		r.advanceTo(key)
 	}
-	if !iterator.IsValid() || !bytes.Equal(iterator.GetKey(), key) {
+	if !iterator.SeekVersion(key, len(key)-versionLength) || !bytes.Equal(iterator.GetKey(), key) {
 		r.err = cmp.Or(r.err, fmt.Errorf("%w: %q", ErrDanglingReference, key))
 		return nil
 	}

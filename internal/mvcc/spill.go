@@ -65,7 +65,7 @@ func (r *Reader) ScanSpilledRows(observer string, span *pb.SpillSpan, maxRowCoun
 	}
 	r.err = cmp.Or(r.err, r.iterator.Close())
 	r.iterator = r.view.NewIterator(lsm.IteratorOptions{Lower: lower, Upper: upper, AfterTimestamp: span.FirstVersion - 1})
-	r.isScanning, r.isInGroup = true, false
+	r.isScanning = true
 	r.seek(lower)
 	selector, byteCount := appendColumn(nil, familySpill, []byte(observer)), 0
 	var rowPrefix []byte

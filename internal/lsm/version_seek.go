@@ -1,0 +1,56 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+)
+
+// SeekVersion is SeekInGroup, except that the iterator ends with the keys that start with
+// key[:prefixLength]. That prefix must include the group and not end with the byte 0xff, and
+// its keys must be in descending order of timestamp.
+//
+// A run on disk is then searched only when the iterator has come down to the run's greatest
+// timestamp. So a read of the newest versions does not pay for the older ones.
+func (it *Iterator) SeekVersion(key []byte, prefixLength int) bool {
+	it.versionKey = append(it.versionKey[:0], key...)
+	target := it.newPrefixTarget(it.versionKey, prefixLength)
+	target.defersOlderRuns = !it.options.hasInterval()
+	return it.seek(target)
+}
+
+// advanceToOlderVersion is Next while some runs are deferred.
+func (it *Iterator) advanceToOlderVersion() {
+	// The least key above the current one is a base for every input. The group stays in place.
+	it.versionKey = append(append(it.versionKey[:0], it.merger.key...), 0)
+	it.target.key = it.versionKey
+	if it.merger.advance(); it.mayPrecedeEntry(it.deferredTimestamp) {
+		it.seekDeferredRuns()
+	}
+}
+
+// mayPrecedeEntry reports whether a run whose greatest timestamp is maxTimestamp may have a
+// key between the target and the current entry.
+func (it *Iterator) mayPrecedeEntry(maxTimestamp uint64) bool {
+	if !it.merger.hasEntry {
+		return true
+	}
+	timestamp, _ := it.schema.Describe(it.merger.key)
+	return maxTimestamp >= timestamp && !bytes.Equal(it.merger.key, it.target.key)
+}
+
+// seekDeferredRuns begins with the last runs, which are usually the newest. Each run that it
+// adds can only make the current entry newer, so any order is right.
+func (it *Iterator) seekDeferredRuns() {
+	it.hasDeferredRuns, it.deferredTimestamp = false, 0
+	for index := range slices.Backward(it.fileCursors) {
+		switch c := &it.fileCursors[index]; {
+		case !c.isDeferred:
+		case !it.mayPrecedeEntry(c.run.file.maxTimestamp):
+			it.hasDeferredRuns, it.deferredTimestamp = true, max(it.deferredTimestamp, c.run.file.maxTimestamp)
+		default:
+			if c.isDeferred = false; c.seek(&it.target) {
+				it.merger.addInput(mergeInput{&c.entry, c}, &it.target)
+			}
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package lsm
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// openVersionFixture returns a fixture for the keys of encodeVersion, and its number of file reads.
+func openVersionFixture(t require.TestingT) (f *fixture, readCount *int) {
+	readCount = new(int)
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			*readCount++
+		}
+		return nil
+	}))
+	schema := testSchema
+	schema.Describe = func(key []byte) (uint64, bool) { return math.MaxUint16 - getTimestamp(string(key)), false }
+	directory, err := OpenDirectory(Options{FS: fs, Path: testPath, Schema: schema, CacheBytes: 1 << 20, BlockBytes: 128, SectionBytes: 300})
+	require.NoError(t, err)
+	return &fixture{t: t, fs: fs, directory: directory}, readCount
+}
+
+func encodeVersion(column string, timestamp int) string {
+	return encodeKey("row", column, math.MaxUint16-timestamp)
+}
+
+func readVersions(t require.TestingT, tree *Tree, start string, limit int) []string {
+	view := tree.OpenView()
+	defer view.Close()
+	it := view.NewIterator(IteratorOptions{})
+	it.SeekVersion([]byte(start), len(start)-2)
+	keys := readKeys(t, it, limit-1)
+	if it.IsValid() {
+		keys = append(keys, string(it.GetKey()))
+	}
+	require.NoError(t, it.Close())
+	return keys
+}
+
+// Versions reach the runs in any order, and some reach several.
+func TestSeekVersionReadsColumnInOrder(t *testing.T) {
+	t.Parallel()
+	keyGenerator := rapid.Custom(func(t *rapid.T) string {
+		return encodeVersion(rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "column"), rapid.IntRange(1, 30).Draw(t, "timestamp"))
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		f, _ := openVersionFixture(t)
+		tree := f.directory.NewTree(nil)
+		var allKeys []string
+		for _, keys := range rapid.SliceOfN(rapid.SliceOfN(keyGenerator, 1, 8), 1, 12).Draw(t, "batches") {
+			addKeys(tree, keys...)
+			if rapid.IntRange(0, 3).Draw(t, "flush") < 3 {
+				f.flush(tree)
+			}
+			allKeys = slices.Compact(slices.Sorted(slices.Values(append(allKeys, keys...))))
+			start := keyGenerator.Draw(t, "start")
+			expected := slices.DeleteFunc(slices.Clone(allKeys), func(key string) bool { return key < start || !strings.HasPrefix(key, start[:len(start)-2]) })
+			require.Equal(t, expected, readVersions(t, tree, start, math.MaxInt))
+		}
+	})
+}
+
+func TestNewestVersionIsReadFromOneRunAndThenFromCache(t *testing.T) {
+	t.Parallel()
+	const runCount = 10
+	f, readCount := openVersionFixture(t)
+	tree := f.directory.NewTree(nil)
+	for timestamp := 1; timestamp <= runCount; timestamp++ {
+		addKeys(tree, encodeVersion("a", timestamp))
+		f.flush(tree)
+	}
+	// The first read needs a section index and a data block.
+	for _, expectedReadCount := range []int{2, 0} {
+		*readCount = 0
+		require.Equal(t, []string{encodeVersion("a", runCount)}, readVersions(t, tree, encodeVersion("a", runCount+1), 1))
+		require.Equal(t, expectedReadCount, *readCount)
+	}
+}
