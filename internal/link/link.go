@@ -99,25 +99,27 @@ func (l *link) repair() {
 	defer l.isRepairing.Store(false)
 	defer l.isUnreachable.Store(false)
 	for answeredProbeCount := 0; l.table.ctx.Err() == nil; {
-		switch isRerouted := l.path.Load().peerAddress != directPath; {
+		previous := l.path.Load()
+		switch {
 		case !l.table.isMember(l.address):
 			l.recordAnswer()
 			l.setPath(directPath)
 			return
 		case l.isSilent():
-			answeredProbeCount = 0
 			l.replacePath()
 			l.waitUntil(searchDelay, func() bool { return !l.isUnreachable.Load() })
-		case !isRerouted:
+		case previous.peerAddress == directPath:
 			return
 		case l.waitUntil(retryInterval, l.isSilent):
-		case l.table.probePath(l.table.ctx, directPath, l.address) != nil:
+			continue
+		}
+		// A search that has only confirmed the tunnel must not postpone its end.
+		isSameTunnel := l.path.Load() == previous && previous.peerAddress != directPath
+		if !isSameTunnel || l.table.probePath(l.table.ctx, directPath, l.address) != nil {
 			answeredProbeCount = 0
-		default:
-			if answeredProbeCount++; answeredProbeCount == healedProbeCount {
-				l.setPath(directPath)
-				l.table.logger.Info("link has healed", "address", l.address)
-			}
+		} else if answeredProbeCount++; answeredProbeCount == healedProbeCount {
+			l.setPath(directPath)
+			l.table.logger.Info("link has healed", "address", l.address)
 		}
 	}
 }

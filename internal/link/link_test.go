@@ -180,6 +180,23 @@ func TestRefusedLinkSurvivesFailureOfItsPeer(t *testing.T) {
 	})
 }
 
+// An overdue request starts a search, which confirms the tunnel.
+func TestLinkIsRestoredDespiteOverdueRequests(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, 2, nil, nil)
+		f.isRefused.Store(true)
+		require.NoError(t, f.callTargetFor(rerouteTimeout))
+		f.isRefused.Store(false)
+		target := pb.NewLinkClient(f.dialNode(targetAddress))
+		for range 100 {
+			// The target sends nothing on a stream that has had no request.
+			_, _ = target.Forward(t.Context())
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Empty(t, f.table.ListFaults())
+	})
+}
+
 func TestHealthyLinkIsNeverProbed(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, 2, nil, nil)
