@@ -113,6 +113,7 @@ func (s *faultyStream) RecvMsg(message any) error {
 		select {
 		case batch := <-s.raftBatches:
 			target.ClusterId, target.FromNodeId, target.ToNodeId, target.Messages = batch.ClusterId, batch.FromNodeId, batch.ToNodeId, batch.Messages
+			target.HasReceived, target.ReceivedFlushId = batch.HasReceived, batch.ReceivedFlushId
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
 		}
