@@ -167,8 +167,9 @@ func (b *Batcher) sendIfDue() {
 	}
 	next := &batch{batcher: b, pages: b.unsent, startTime: now}
 	b.unsent, b.unsentBytes, b.pacer.schedule = nil, 0, b.config.GetSchedule()
-	if b.pacer.recordSend(now, len(next.pages)); cause == nil {
-		b.batches.Go(func() { next.writePages(isPaced && !isEarly) })
+	isPaced = isPaced && !isEarly
+	if b.pacer.recordSend(now, len(next.pages), isPaced); cause == nil {
+		b.batches.Go(func() { next.writePages(isPaced) })
 		return
 	}
 	for _, page := range next.pages {

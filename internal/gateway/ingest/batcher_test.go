@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,27 @@ func TestSynchronousSendersDoNotWaitForARound(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSynchronousSendersDoNotWaitForEachOther(t *testing.T) {
+	runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+		const senderCount, requestCount = 64, 100
+		var senders sync.WaitGroup
+		var totalLatency atomic.Int64
+		for index := range senderCount {
+			senders.Go(func() {
+				for range requestCount {
+					// The senders take up to 63 ms to prepare a request.
+					time.Sleep(time.Duration(index) * time.Millisecond)
+					startTime := time.Now()
+					assert.NoError(t, f.sendRequest(10, "a.com"))
+					totalLatency.Add(int64(time.Since(startTime)))
+				}
+			})
+		}
+		senders.Wait()
+		require.Less(t, time.Duration(totalLatency.Load()/senderCount/requestCount), testSchedule.GetTick())
+	})
 }
 
 func TestFullQueueRefusesNewRequestsAndFinishesAdmittedOnes(t *testing.T) {

@@ -11,10 +11,19 @@ import (
 // they span a round.
 const delayPerPage = time.Millisecond
 
+// synchronousPauseCount is the number of long pauses, without a steady round in between,
+// that show senders who wait for their answers. A stream that stalls once has one or two.
+const synchronousPauseCount = 4
+
+// synchronousRoundCount is how long that finding lasts. Testing it again delays one batch.
+const synchronousRoundCount = 6
+
 // pacer decides when queued pages are sent. It has no clock or goroutine.
 //
 // A steady stream is sent once a round, at pacing.PhaseIngest. Otherwise pages are sent as
-// soon as arrivals pause, since their senders may be waiting for the answers.
+// soon as arrivals pause, since their senders may be waiting for the answers. Senders that
+// keep pausing are not made to wait for each other either: their pages are sent without a
+// pause, except once in synchronousRoundCount rounds, to find out whether they still pause.
 type pacer struct {
 	schedule pacing.Schedule
 	// Pages have arrived without a pause from streamStart to lastArrival.
@@ -26,6 +35,11 @@ type pacer struct {
 	lastPageCount int
 	// isAwaitingAnswer is set until the last batch has its first answer.
 	isAwaitingAnswer bool
+
+	// pauseCount counts the batches that waited for a long pause since the last paced one.
+	pauseCount int
+	// Pages that arrive before synchronousUntil do not wait for a pause.
+	synchronousUntil time.Time
 }
 
 // getMinInterval returns the least time from the last batch to the next, unless that is full.
@@ -36,17 +50,17 @@ func (p *pacer) getMinInterval() time.Duration {
 	return min(p.schedule.GetTick(), time.Duration(max(p.lastPageCount-1, 0))*delayPerPage)
 }
 
-// getPauseTime returns when arrivals count as paused, if no more come. The gap is half the
+// getPauseLength returns the gap between arrivals that counts as a pause. It is half the
 // delay that the last batch allows, so that senders who wait have the rest for their answers.
-func (p *pacer) getPauseTime() time.Time {
-	return p.lastArrival.Add(min(p.schedule.GetTick(), time.Duration(max(p.lastPageCount-1, 0))*delayPerPage/2))
+func (p *pacer) getPauseLength() time.Duration {
+	return min(p.schedule.GetTick(), time.Duration(max(p.lastPageCount-1, 0))*delayPerPage/2)
 }
 
 func (p *pacer) recordArrival(now time.Time) {
 	if now.Sub(p.lastArrival) >= p.schedule.GetPeriod() {
 		p.lastPageCount = 0
 	}
-	if now.After(p.getPauseTime()) {
+	if now.Sub(p.lastArrival) > p.getPauseLength() {
 		p.streamStart = now
 	}
 	if p.lastArrival = now; p.firstArrival.IsZero() {
@@ -57,13 +71,24 @@ func (p *pacer) recordArrival(now time.Time) {
 // getSendTime returns when the queued pages are due, and whether stores may hold them until
 // their next tick. An arrival never makes the time earlier.
 func (p *pacer) getSendTime() (sendTime time.Time, isPaced bool) {
-	sendTime = p.lastSend.Add(max(p.getMinInterval(), p.getPauseTime().Sub(p.lastSend)))
+	waitStart := p.lastArrival
+	if p.firstArrival.Before(p.synchronousUntil) {
+		waitStart = p.firstArrival
+	}
+	sendTime = p.lastSend.Add(max(p.getMinInterval(), waitStart.Sub(p.lastSend)+p.getPauseLength()))
 	if phase := p.firstArrival.Add(p.schedule.GetPhaseDelay(p.firstArrival, pacing.PhaseIngest)); phase.Before(sendTime) {
-		return phase, p.lastArrival.Sub(p.streamStart) >= p.schedule.GetPeriod()
+		return phase, min(p.lastArrival.Sub(p.streamStart), p.lastArrival.Sub(p.synchronousUntil)) >= p.schedule.GetPeriod()
 	}
 	return sendTime, false
 }
 
-func (p *pacer) recordSend(now time.Time, pageCount int) {
+func (p *pacer) recordSend(now time.Time, pageCount int, isPaced bool) {
+	if isPaced {
+		p.pauseCount = 0
+	} else if !p.firstArrival.Before(p.synchronousUntil) && now.Sub(p.lastArrival) >= max(p.getPauseLength(), p.schedule.GetTick()/4) {
+		if p.pauseCount++; p.pauseCount >= synchronousPauseCount {
+			p.synchronousUntil = now.Add(p.schedule.GetPeriod() * synchronousRoundCount)
+		}
+	}
 	p.firstArrival, p.lastSend, p.lastPageCount, p.isAwaitingAnswer = time.Time{}, now, pageCount, true
 }
