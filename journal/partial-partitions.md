@@ -41,7 +41,7 @@ p99 freshness by second from the start of a cap of 20 Mbit/s each way, on six st
 
 The cause of the 10.3 s was not found. The machine's load tripled during that run. Placement also goes on moving replicas without regard to a slow follower, which can put it in a quorum. Commit 279aea8 has the handover.
 
-**Unsolved:** a link that only responses saturate. At 64 KiB/s under the harness's exports, appends stay small and fast, and the old detector took 3.9, 4.3, 5.4 and 15.7 s. The last run failed `slow_link`. A client could report a request that has had neither an answer nor a keepalive for 1 s while bytes arrive. The coordinator would then have to tell a slow store from a slow client.
+A wrong guess: `slow_link` failed in 3 of 8 runs of the harness, and that was blamed on exports, which saturate a link without appends. In fact the injector dropped the new acknowledgements from each batch, so all links looked equally slow. With them, the same four seeds passed, and the store was found in 1.4 to 2.9 s. That defect also exposed one in the product: overdue requests kept a tunnel from ever ending.
 
 ## The failover of 4 s
 
