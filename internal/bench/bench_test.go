@@ -27,6 +27,9 @@ import (
 	"github.com/cutwater/cutwater/observer"
 )
 
+// testRetention passes before and after each measurement.
+const testRetention = 3 * time.Second
+
 // interceptor sees each request before the gateway does, and returns true if it has answered.
 type interceptor func(http.ResponseWriter, *http.Request) bool
 
@@ -34,7 +37,7 @@ type interceptor func(http.ResponseWriter, *http.Request) bool
 // options for a short run through intercept, which may be nil.
 func startIndex(t *testing.T, intercept interceptor) Options {
 	t.Helper()
-	cluster, logger := clustertest.Start(t, clustertest.Options{}), slog.New(slog.DiscardHandler)
+	cluster, logger := clustertest.Start(t, clustertest.Options{Retention: testRetention}), slog.New(slog.DiscardHandler)
 	storage := cluster.NewClient()
 	index, err := linkindex.Open(t.Context(), storage)
 	require.NoError(t, err)
@@ -64,6 +67,7 @@ func startIndex(t *testing.T, intercept interceptor) Options {
 	t.Cleanup(server.Close)
 	options := NewDefaultOptions()
 	options.Endpoint, options.PreloadPages, options.Rate, options.QueryRate, options.Duration = server.URL, 600, 200, 50, time.Second
+	options.Cluster.Retention = testRetention
 	return options
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/synthetic"
@@ -83,11 +84,17 @@ func (s *session) requireEmptyIndex(ctx context.Context) error {
 
 // waitForIndex returns once default queries show every acknowledged change.
 func (s *session) waitForIndex(ctx context.Context) error {
-	_, _, err := retryRequest(ctx, func(ctx context.Context) (*api.WaitResponse, error) { return s.gateway.Wait(ctx, 0) })
+	_, err := s.waitForSnapshot(ctx)
+	return err
+}
+
+// waitForSnapshot returns a timestamp at which all changes so far are indexed.
+func (s *session) waitForSnapshot(ctx context.Context) (client.Timestamp, error) {
+	response, _, err := retryRequest(ctx, func(ctx context.Context) (*api.WaitResponse, error) { return s.gateway.Wait(ctx, 0) })
 	if err != nil {
-		return fmt.Errorf("wait for the index: %w", err)
+		return 0, fmt.Errorf("wait for the index: %w", err)
 	}
-	return nil
+	return response.Timestamp, nil
 }
 
 // checkIndex runs the checks of an index that has ingested the first changeCount

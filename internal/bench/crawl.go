@@ -37,8 +37,6 @@ type crawlRun struct {
 	// elapsed runs from the first scheduled change until the backlog has drained,
 	// and drainTime from the last acknowledgement.
 	elapsed, drainTime time.Duration
-	// settleTime is how long the nodes kept writing after that.
-	settleTime time.Duration
 	// endIndex is the length of the prefix of the stream that the index has afterwards.
 	endIndex int64
 	// unsentCount counts the scheduled changes that no sender took in time.
@@ -60,7 +58,7 @@ func runCrawl(ctx context.Context, s *session) error {
 
 // measureAndCheck preloads the index, measures the load, and checks the result. The
 // measurement runs from one settled cluster to the next, so that the usage includes
-// the compactions that the load causes and none of the preload's.
+// the compactions and collections that the load causes and none of the preload's.
 func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	meter := r.newUsageMeter()
 	firstIndex, err := r.prepareIndex(ctx)
@@ -76,7 +74,8 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 		return err
 	}
 	drained := meter.takeSnapshot()
-	if r.settleTime, err = r.waitUntilSettled(ctx); err != nil {
+	settled, err := r.waitUntilSettled(ctx)
+	if err != nil {
 		return err
 	}
 	first, last := endWindow()
@@ -84,11 +83,14 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	if err := r.addLoadMetrics(ctx); err != nil {
 		return err
 	}
-	r.report.addMetric(metricSettleSeconds, "Disk writes continued after the drain for", r.settleTime.Seconds(), "s")
+	if settled.isComplete {
+		r.report.addMetric(metricSettleSeconds, "Disk writes after the safe point passed the load", settled.compactionTime.Seconds(), "s")
+	}
+	r.report.addMetric("settle_wait_s", "Time from the drain until the cluster had settled", settled.totalTime.Seconds(), "s")
 	r.report.addMetric("settle_cpu_s", "Cluster CPU time after the drain, counted", (last.sumCPUTime() - drained.sumCPUTime()).Seconds(), "s")
 	// The usage includes the changes with which partitions completed the prefix.
 	changeCount := float64(r.endIndex - firstIndex - r.load.unchangedCount.Load())
-	meter.addMetrics(r.report, first, last, changeCount, r.elapsed+r.settleTime)
+	meter.addMetrics(r.report, first, last, changeCount, r.elapsed)
 	r.report.addMetric("acknowledged_per_cpu_s", "Changes per CPU-second, overtaken ones included", float64(r.endIndex-firstIndex)/(last.sumCPUTime()-first.sumCPUTime()).Seconds(), "")
 	r.report.addMetric("disk_bytes_per_change", "Disk writes per change", float64(r.counters.getUsage().sumDiskBytes()-r.firstDiskBytes)/changeCount, "bytes")
 	return r.checkIndex(ctx, r.generator, r.endIndex)

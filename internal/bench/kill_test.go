@@ -34,7 +34,7 @@ func newLocalOptions(t *testing.T, scenario string) bench.Options {
 	options := bench.NewDefaultOptions()
 	options.Scenario, options.PreloadPages, options.Rate, options.QueryRate, options.Duration = scenario, 0, 100, 0, 1500*time.Millisecond
 	options.Cluster.DataDirectory, options.Cluster.Environment = t.TempDir(), []string{runMainVariable + "=1"}
-	options.Cluster.StoreMemory = 512 << 20
+	options.Cluster.StoreMemory, options.Cluster.Retention = 512<<20, 3*time.Second
 	return options
 }
 

@@ -82,10 +82,7 @@ func runManyInlinks(ctx context.Context, s *session) error {
 	// The retention of a cluster behind an endpoint is not known.
 	if s.cluster != nil {
 		s.Logf("Waiting for garbage collection")
-		err := sleepUntil(ctx, time.Now().Add(s.Cluster.Retention))
-		if err == nil {
-			_, err = s.waitUntilSettled(ctx)
-		}
+		_, err := s.waitUntilSettled(ctx)
 		if err == nil {
 			s.readStatus(ctx)
 			s.report.addMetric("collected_keys", "Keys that garbage collection has deleted", float64(s.counters.sumEvents()["collected_keys"]), "")

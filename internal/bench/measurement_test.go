@@ -77,12 +77,12 @@ func TestSustainedCriteria(t *testing.T) {
 		"p99 freshness over 2s":           func(r *Report) { r.Metrics[metricFreshnessP99]++ },
 		"backlog not flat":                func(r *Report) { r.Timeline[1].Backlog++ },
 		"compaction debt not observed":    func(r *Report) { delete(r.Metrics, metricSettleSeconds) },
-		"compaction debt left at the end": func(r *Report) { r.Metrics[metricSettleSeconds] = 34 },
+		"compaction debt left at the end": func(r *Report) { r.Metrics[metricSettleSeconds] = 19 },
 	} {
 		options := NewDefaultOptions()
 		options.Rate, options.Duration = 1000, SustainedDuration
 		report := newReport(options)
-		report.Metrics = map[string]float64{metricPreloadedPages: SustainedPreloadPages, metricFreshnessP99: 2000, metricSettleSeconds: 32}
+		report.Metrics = map[string]float64{metricPreloadedPages: SustainedPreloadPages, metricFreshnessP99: 2000, metricSettleSeconds: 18}
 		report.Timeline = []TimelineEntry{{ElapsedSeconds: 10, Backlog: 100}, {ElapsedSeconds: 170, Backlog: 350}, {ElapsedSeconds: 171, Backlog: -1}}
 		edit(report)
 		if expected == "" {

@@ -17,9 +17,8 @@ const (
 	// maxBacklogGrowth is how much load the mean backlog may gain between the first
 	// and the last third of a run and still be flat.
 	maxBacklogGrowth = 250 * time.Millisecond
-	// After the drain, the stores may keep writing for the GC retention plus
-	// maxSettleFraction of the duration. The gateway reports no compaction debt, so
-	// this stands in for a flat one.
+	// Once the safe point has passed the last write, the stores may keep writing for
+	// maxSettleFraction of the duration. More is debt that grew during the load.
 	maxSettleFraction = 0.1
 )
 
@@ -52,7 +51,7 @@ func listUnmetCriteria(report *Report) []string {
 		{metrics[metricFreshnessP99] > convertToMilliseconds(maxSustainedP99), fmt.Sprintf("p99 freshness over %s", maxSustainedP99)},
 		{options.Rate > 0 && !isBacklogFlat(report), "backlog not flat"},
 		{!isSettleMeasured, "compaction debt not observed"},
-		{settleSeconds > options.Cluster.Retention.Seconds()+maxSettleFraction*options.Duration.Seconds(), "compaction debt left at the end"},
+		{settleSeconds > maxSettleFraction*options.Duration.Seconds(), "compaction debt left at the end"},
 	} {
 		if criterion.isUnmet {
 			unmet = append(unmet, criterion.reason)

@@ -16,10 +16,6 @@ const (
 	usageSampleInterval = 500 * time.Millisecond
 	// Status asks every shard, so a meter that depends on it samples less often.
 	reportedUsageSampleInterval = 5 * time.Second
-	// A cluster has settled once it writes less than settledBytesPerSecond for every three
-	// stores for one second: no flush, compaction or garbage collection is running.
-	settledBytesPerSecond = 4 << 20
-	maxSettleTime         = 2 * time.Minute
 )
 
 // processUsage holds the totals of one process since it started.
@@ -120,29 +116,6 @@ func (m *usageMeter) startWindow(ctx context.Context) (endWindow func() (first, 
 		sampler.Wait()
 		return first, m.takeSnapshot()
 	})
-}
-
-// waitUntilSettled returns how long the nodes kept writing, at most about maxSettleTime.
-func (s *session) waitUntilSettled(ctx context.Context) (time.Duration, error) {
-	s.readStatus(ctx)
-	startTime, previous := time.Now(), s.counters.getUsage()
-	for {
-		elapsed := time.Since(startTime)
-		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
-			return 0, err
-		}
-		s.readStatus(ctx)
-		current := s.counters.getUsage()
-		writtenBytes := current.sumDiskBytes() - previous.sumDiskBytes()
-		if writtenBytes < settledBytesPerSecond*max(current.countProcesses(launcher.RoleStore)/3, 1) {
-			return elapsed.Round(time.Second), nil
-		}
-		if elapsed >= maxSettleTime {
-			s.Logf("The cluster has not settled within %s: it still writes %d bytes a second", maxSettleTime, writtenBytes)
-			return elapsed.Round(time.Second), nil
-		}
-		previous = current
-	}
 }
 
 func (s usageSnapshot) countProcesses(role launcher.Role) (count int64) {

@@ -38,7 +38,7 @@ func TestDemoPasses(t *testing.T) {
 func TestBenchPassesAndEndsWithHeadline(t *testing.T) {
 	t.Parallel()
 	outputFile := filepath.Join(t.TempDir(), "result.json")
-	stdout := runInTemporaryDirectory(t, "bench", "--preload", "600", "--rate", "100", "--query-rate", "50", "--duration", "3s", "--output", outputFile)
+	stdout := runInTemporaryDirectory(t, "bench", "--preload", "600", "--rate", "100", "--query-rate", "50", "--duration", "3s", "--gc-retention", "3s", "--output", outputFile)
 	text, err := os.ReadFile(outputFile)
 	require.NoError(t, err)
 	report := decodeJSON[bench.Report](t, string(text))
