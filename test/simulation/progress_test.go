@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/test/faults/operator"
 )
@@ -40,6 +42,15 @@ var sustainedFaults = []struct {
 	{"sustained_isolation", func(f *fault) ([]*process, func()) {
 		targets := []*process{f.drawRecoveredNode()}
 		return targets, f.blockLinks(targets, f.processes)
+	}},
+	{"sustained_full_disk", func(f *fault) ([]*process, func()) {
+		targets := f.drawProcesses(1, roleStore)
+		setFreeBytes := func(freeBytes uint64) {
+			targets[0].node.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: 1 << 40})
+		}
+		// These are the levels "full" and "exhausted" of the least reserve.
+		setFreeBytes(operator.Choose[uint64](f.random, 100<<20, 20<<20))
+		return targets, func() { setFreeBytes(1 << 39) }
 	}},
 	{"sustained_link_cut", func(f *fault) ([]*process, func()) {
 		node, peer := f.drawLink()

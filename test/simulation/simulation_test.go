@@ -36,9 +36,11 @@ const (
 	// progressTimeout is the time that each step has once all faults are healed.
 	progressTimeout = time.Minute
 	// maxRunDuration ends a run in which a process does not stop.
-	maxRunDuration       = 20 * progressTimeout
-	supervisionInterval  = 100 * time.Millisecond
-	historyDirectoryName = "history"
+	maxRunDuration      = 20 * progressTimeout
+	supervisionInterval = 100 * time.Millisecond
+	// A run allocates about 60 MB in heapCollectionInterval.
+	heapCollectionInterval = 4 * time.Second
+	historyDirectoryName   = "history"
 )
 
 // simulation is the run of one seed: a cluster, its load and its faults.
@@ -79,7 +81,7 @@ func executeSeed(t *testing.T, seed uint64, directory string) {
 	defer logFile.Close()
 	s := &simulation{
 		config: drawConfig(rand.New(rand.NewPCG(seed, configStream))), seed: seed, directory: directory,
-		logger: slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: logLevel})), counts: map[string]int{},
+		logger: slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: slog.LevelDebug})), counts: map[string]int{},
 	}
 	var lastRandomValue uint64
 	synctest.Test(t, func(t *testing.T) {
@@ -92,6 +94,7 @@ func executeSeed(t *testing.T, seed uint64, directory string) {
 		t.Cleanup(func() { time.Sleep(progressTimeout) })
 		startTime := time.Now()
 		go s.superviseProcesses(t.Context())
+		go rpc.Repeat(t.Context(), heapCollectionInterval, simruntime.CollectGarbage)
 		s.createProcesses(t)
 		s.connectHarness(t)
 		s.startCluster()
@@ -106,7 +109,6 @@ func executeSeed(t *testing.T, seed uint64, directory string) {
 func (s *simulation) superviseProcesses(ctx context.Context) {
 	startTime := time.Now()
 	rpc.Repeat(ctx, supervisionInterval, func() {
-		simruntime.CollectGarbage()
 		for _, p := range s.processes {
 			if p.HasExited() {
 				s.abort(fmt.Errorf("%s exited by itself: %w", p.name, p.WaitForExit()))

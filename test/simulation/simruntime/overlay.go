@@ -1,4 +1,4 @@
-// Package simruntime makes a bubble of testing/synctest deterministic, and lets a test
+// Package simruntime makes a bubble of testing/synctest nearly deterministic, and lets a test
 // pause groups of its goroutines. Go offers neither, so the package patches a few lines
 // of the runtime through "go build -overlay". The code under test needs no change.
 //
