@@ -164,7 +164,7 @@ func (c *child) runNode(ctx context.Context) error {
 	// The coordinator's log grows slowly, and must be truncated too.
 	config.LogRetentionBytes /= 64
 	if runSeed := c.Seed >> 32; runSeed%2 == 0 {
-		config.ServerOptions = append(config.ServerOptions, grpc.ChainStreamInterceptor(multiplyOracleLoad))
+		config.ServerOptions = append(config.ServerOptions, grpc.ChainStreamInterceptor(network.MultiplyOracleLoad))
 	}
 	return coordinator.Run(ctx, coordinator.Config{
 		Node: config, Peers: c.Coordinators, ReplicaCount: c.ReplicaCount, Retention: retention, DeadStoreTimeout: deadStoreTimeout,

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/test/faults/network"
+	"github.com/cutwater/cutwater/test/faults/operator"
 )
 
 const (
@@ -34,7 +35,7 @@ func (r *run) injectDiskFaults(faultContext context.Context, faults []fault) err
 			return nil
 		}
 		if needsRepair && f.Kind != faultForeignDisk {
-			if retryUntilSuccess(faultContext, r.checkStoresRepaired) != nil {
+			if operator.RetryUntilSuccess(faultContext, r.CheckStoresRepaired) != nil {
 				return nil
 			}
 			r.logger.Info("stores are repaired")
@@ -204,7 +205,7 @@ func createForeignDisk(ctx context.Context, runDirectory string, diskRole role, 
 		return "", err
 	}
 	defer foreignClient.Close()
-	return foreign.listProcesses(diskRole)[0].config.DataDirectory, retryUntilSuccess(ctx, func(ctx context.Context) error {
+	return foreign.listProcesses(diskRole)[0].config.DataDirectory, operator.RetryUntilSuccess(ctx, func(ctx context.Context) error {
 		_, err := foreignClient.Update(ctx, func(transaction client.ReadWriter) error {
 			transaction.Add(client.Key{Table: "foreign", Column: "count"}, 1)
 			return nil

@@ -111,7 +111,7 @@ func (r *run) checkAllDisksFull() error {
 	if err = errors.Join(err, r.crawl.TryReads(r.ctx)); err != nil {
 		return err
 	}
-	if err := r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.checkCollected(ctx, uint64(timestamp)) }); err != nil {
+	if err := r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.CheckCollected(ctx, uint64(timestamp)) }); err != nil {
 		return err
 	}
 	removeLimits()

@@ -9,6 +9,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/test/faults/network"
+	"github.com/cutwater/cutwater/test/faults/operator"
 )
 
 // slowLinkBytesPerSecond is less than a store needs to lead shards under the light load.
@@ -120,7 +121,7 @@ func (r *run) findBusiestProcess(processRole role, excludedName string) (name st
 	err = r.waitForProgress("find a "+string(processRole), func(ctx context.Context) error {
 		names, err := r.rankProcesses(ctx, processRole)
 		if names = slices.DeleteFunc(names, func(name string) bool { return name == excludedName }); len(names) == 0 {
-			return errors.Join(errNoCandidate, err)
+			return errors.Join(operator.ErrNoCandidate, err)
 		}
 		name = names[0]
 		return err
@@ -139,7 +140,7 @@ func (r *run) rankProcesses(ctx context.Context, processRole role) (names []stri
 	case roleGateway:
 		names = []string{gatewayName}
 	case roleCoordinator:
-		_, err = r.getClusterStatus(ctx)
+		_, err = r.GetStatus(ctx)
 		names = append([]string{r.getCoordinatorLeader()}, r.cluster.layout.listNames(roleCoordinator)...)
 	case roleStore:
 		for _, shard := range status.Shards {

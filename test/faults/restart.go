@@ -37,5 +37,5 @@ func (r *run) checkRestartWhileDown(nodeRole role, kind faultKind) error {
 		return err
 	}
 	// The next sustained fault must be the only one.
-	return r.waitForProgress("repair stores", r.checkStoresRepaired)
+	return r.waitForProgress("repair stores", r.CheckStoresRepaired)
 }

@@ -2,31 +2,28 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/test/faults/history"
+	"github.com/cutwater/cutwater/test/faults/operator"
 	"github.com/cutwater/cutwater/test/faults/workload"
 )
 
 const (
 	// A run must inject a fault per maxFaultInterval on average: five in a minute.
 	maxFaultInterval = 12 * time.Second
-	// maxPrintedAnomalies applies to each check.
-	maxPrintedAnomalies = 3
 )
 
 // requiredChecks must each be evaluated in a run, or it has shown nothing.
 var requiredChecks = []string{
 	history.CheckSnapshotRead, history.CheckCounterSum, history.CheckWriteConflict, history.CheckBankTotal, history.CheckTimestampOrder,
 	history.CheckExactlyOnce, history.CheckWatermark, workload.CheckIngest, workload.CheckQueryAfterWait, workload.CheckVerify,
-	workload.CheckExport, workload.CheckFinalViews, workload.CheckFeedBatch, workload.CheckFeedExport, checkReplicas, history.CheckReadLock, workload.CheckQueueTotals,
+	workload.CheckExport, workload.CheckFinalViews, workload.CheckFeedBatch, workload.CheckFeedExport, operator.CheckReplicas, history.CheckReadLock, workload.CheckQueueTotals,
 	history.CheckRestoredRead, workload.CheckRestoredViews, workload.CheckRestoredQueueTotals,
 }
 
@@ -98,20 +95,5 @@ func checkRunDirectory(directory string, sum totals) error {
 	}
 	report := history.Check(events, workload.GetSchema())
 	sum.add(totals{"checks": report.CheckCounts, "transactions": report.OutcomeCounts, "store events": eventCounts})
-	var lines []string
-	anomalyCounts := map[string]int{}
-	for _, anomaly := range report.Anomalies {
-		if anomalyCounts[anomaly.Check]++; anomalyCounts[anomaly.Check] <= maxPrintedAnomalies {
-			lines = append(lines, anomaly.String())
-		}
-	}
-	if len(lines) > 0 {
-		return fmt.Errorf("anomalies: %v\n%s", anomalyCounts, strings.Join(lines, "\n"))
-	}
-	for _, check := range requiredChecks {
-		if report.CheckCounts[check] == 0 {
-			err = errors.Join(err, fmt.Errorf("check %q was never evaluated", check))
-		}
-	}
-	return err
+	return report.GetError(requiredChecks)
 }

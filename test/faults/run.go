@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,9 +22,9 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/faults/history"
 	"github.com/cutwater/cutwater/test/faults/network"
+	"github.com/cutwater/cutwater/test/faults/operator"
 	"github.com/cutwater/cutwater/test/faults/workload"
 )
 
@@ -47,6 +46,7 @@ type runOptions struct {
 // run is one seed: a cluster, its load and its faults.
 type run struct {
 	runOptions
+	*operator.Operator
 	seed      uint64
 	directory string
 	// ctx ends at the first crash or failed step, with that error as its cause.
@@ -55,15 +55,14 @@ type run struct {
 	// startTime is when the load and the schedule begin.
 	startTime time.Time
 
-	logger     *slog.Logger
-	cluster    *cluster
-	client     *client.Client
-	router     *routing.Router
-	recorder   *history.Recorder
-	storage    *workload.Storage
-	crawl      *workload.Crawl
-	feed       *workload.FeedConsumer
-	lastStatus atomic.Pointer[pb.ClusterStatus]
+	logger   *slog.Logger
+	cluster  *cluster
+	client   *client.Client
+	router   *routing.Router
+	recorder *history.Recorder
+	storage  *workload.Storage
+	crawl    *workload.Crawl
+	feed     *workload.FeedConsumer
 	// operatorTasks are the backfill and the backup. They end with ctx at the latest.
 	operatorTasks sync.WaitGroup
 
@@ -105,6 +104,10 @@ func (r *run) execute() (err error) {
 		return err
 	}
 	defer gateway.Close()
+	r.Operator = &operator.Operator{
+		Client: r.client, Router: r.router, Recorder: r.recorder, Logger: r.logger, ReplicaCount: r.cluster.replicaCount,
+		MaxShardCount: maxForcedShardCount, StoreNames: r.cluster.layout.listNames(roleStore), ReadFile: r.readNodeFile,
+	}
 	r.storage = &workload.Storage{Client: r.client, Recorder: r.recorder}
 	r.crawl = &workload.Crawl{Gateway: gateway, Recorder: r.recorder, Directory: r.directory}
 	r.feed = &workload.FeedConsumer{Crawl: r.crawl, Retention: retention}
@@ -132,7 +135,7 @@ func (r *run) startCluster() error {
 	return errors.Join(
 		r.waitForProgress("register the observers", func(ctx context.Context) error { return observer.Register(ctx, r.client, r.storage.ListObservers()...) }),
 		r.waitForProgress("start the gateway", r.crawl.Gateway.CheckReady),
-		r.waitForProgress("start the stores", r.checkStoresRepaired),
+		r.waitForProgress("start the stores", r.CheckStoresRepaired),
 		forEachProcess(r.cluster.listProcesses(roleWorker, roleClient), (*process).start),
 	)
 }
@@ -165,7 +168,7 @@ func (r *run) injectFaultsUnderLoad() error {
 	faults.Go(func() { r.failOnError(r.injectDiskFaults(faultContext, plan.storeDiskFaults)) })
 	faults.Go(func() { r.failOnError(r.injectDiskFaults(faultContext, plan.coordinatorDiskFaults)) })
 	for index := range uint64(2) {
-		faults.Go(func() { r.forceTopologyChanges(faultContext, rand.New(rand.NewPCG(r.seed, 1+index))) })
+		faults.Go(func() { r.ForceTopologyChanges(faultContext, rand.New(rand.NewPCG(r.seed, 1+index)), r.countFault) })
 	}
 	faults.Wait()
 	r.logger.Info("all faults are healed")
@@ -176,10 +179,10 @@ func (r *run) injectFaultsUnderLoad() error {
 		return err
 	})
 	if err == nil {
-		err = r.waitForProgress("repair the stores", r.checkStoresRepaired)
+		err = r.waitForProgress("repair the stores", r.CheckStoresRepaired)
 	}
 	if err == nil {
-		err = r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.checkCollected(ctx, uint64(healedTimestamp)) })
+		err = r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.CheckCollected(ctx, uint64(healedTimestamp)) })
 	}
 	if err == nil && len(plan.coordinatorDiskFaults) > 0 {
 		name := plan.coordinatorDiskFaults[0].Targets[0]
@@ -221,9 +224,9 @@ func (r *run) recordFinalState() error {
 			return r.crawl.CheckFinalViews(ctx)
 		},
 		func() error { return r.terminateProcesses(roleWorker, roleGateway) },
-		func() error { return r.waitForProgress("release all locks", r.checkUnlocked) },
+		func() error { return r.waitForProgress("release all locks", r.CheckUnlocked) },
 		func() error { return r.waitForProgress("read the final state", r.storage.RecordFinalState) },
-		func() error { return r.waitForProgress("compare the replicas", r.checkStoresRepaired) },
+		func() error { return r.waitForProgress("compare the replicas", r.CheckStoresRepaired) },
 		func() error { return r.terminateProcesses(roleStore, roleCoordinator) },
 	)
 }
@@ -264,7 +267,7 @@ func (r *run) saveDiagnostics() {
 	if status, err := r.client.GetStatus(ctx); err == nil {
 		_ = writeJSONFile(filepath.Join(r.directory, "status.json"), status)
 	}
-	_ = os.WriteFile(filepath.Join(r.directory, "shards.txt"), []byte(prototext.Format(r.lastStatus.Load())), 0o644)
+	_ = os.WriteFile(filepath.Join(r.directory, "shards.txt"), []byte(prototext.Format(r.GetLastStatus())), 0o644)
 	ctx, cancel = context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	for _, p := range r.cluster.processes {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/test/faults/operator"
 )
 
 const (
@@ -61,7 +62,7 @@ func (r *run) injectSustainedFaults() error {
 // ingest, index and query a page, and to commit to every table. Garbage collection must
 // advance too.
 func (r *run) checkProgress() error {
-	ctx, cancel := context.WithTimeout(r.ctx, recoveryDuration+attemptTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, recoveryDuration+operator.AttemptTimeout)
 	defer cancel()
 	recoveryTime := time.Now().Add(recoveryDuration)
 	faultTimestamp, err := r.client.AllocateTimestamp(ctx)
@@ -85,5 +86,5 @@ func (r *run) checkProgress() error {
 			return fmt.Errorf("no progress in transactions: %w", err)
 		}
 	}
-	return r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.checkCollected(ctx, uint64(faultTimestamp)) })
+	return r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.CheckCollected(ctx, uint64(faultTimestamp)) })
 }

@@ -19,7 +19,8 @@ const (
 	topologyTimeout = 3 * time.Second
 )
 
-var errNoCandidate = errors.New("the shard map has no candidate for the operation")
+// ErrNoCandidate reports that no shard or store suits an operation.
+var ErrNoCandidate = errors.New("the shard map has no candidate for the operation")
 
 // ForceTopologyChanges splits, merges and moves shards and transfers their
 // leaderships, in competition with the balancer, until ctx ends. It calls countFault for
@@ -60,7 +61,7 @@ func (o *Operator) ForceTopologyChanges(ctx context.Context, random *rand.Rand, 
 func (o *Operator) moveRandomReplica(ctx context.Context, random *rand.Rand, status *pb.ClusterStatus, shard *pb.ShardDescriptor) error {
 	target := Choose(random, status.Stores...)
 	if target.State != "live" || shard.Membership.FindNode(target.Store.NodeId) != nil {
-		return errNoCandidate
+		return ErrNoCandidate
 	}
 	return o.moveReplica(ctx, shard, Choose(random, shard.Membership.Members...).NodeId, target.Store.NodeId)
 }
@@ -79,7 +80,7 @@ func (o *Operator) mergeShards(ctx context.Context, shards []*pb.ShardStatus) er
 		shards = shards[1:]
 	}
 	if len(shards) < 2 {
-		return errNoCandidate
+		return ErrNoCandidate
 	}
 	left, right := shards[0].Report.Shard, shards[1].Report.Shard
 	missing, surplus := listExclusiveNodes(left, right), listExclusiveNodes(right, left)
@@ -95,7 +96,7 @@ func (o *Operator) mergeShards(ctx context.Context, shards []*pb.ShardStatus) er
 			return err
 		}
 		if len(current) == 0 || current[0].Id != right.Id {
-			return errNoCandidate
+			return ErrNoCandidate
 		}
 		right = current[0]
 	}
