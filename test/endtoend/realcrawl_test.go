@@ -20,11 +20,12 @@ func TestRealCrawlIsIngestedQueriedAndVerified(t *testing.T) {
 	if corpusDirectory == "" {
 		t.Skip("CUTWATER_CORPUS_DIR is not set")
 	}
-	const livePageCount, deletionCount, redirectCount = 94, 40, 7
+	// The documents are 36 of text/plain and 9 of text/xml.
+	const livePageCount, deletionCount, redirectCount, documentCount = 94, 40, 7, 45
 	const target, source, inlinkCount = "http://www.archive.org/about/faqs.php", "http://www.archive.org/about/credits.php", 80
 	c := startCluster(t)
 	result := decodeJSON[ingestResult](t, c.runClient(t, nil, "ingest", filepath.Join(corpusDirectory, "heritrix-blackbook.warc.gz")))
-	require.Equal(t, ingestResult{Committed: livePageCount + deletionCount + redirectCount}, result)
+	require.Equal(t, ingestResult{Committed: livePageCount + deletionCount + redirectCount + documentCount}, result)
 	c.runClient(t, nil, "wait")
 
 	require.EqualValues(t, inlinkCount, decodeJSON[api.CountResponse](t, c.runClient(t, nil, "count", "HTTP://WWW.archive.org:80/about/faqs.php#top")).Count)
