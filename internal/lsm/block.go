@@ -42,11 +42,19 @@ func sealBlock(buffer []byte, start int, encoding byte) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoliTable))
 }
 
+func verifyBlock(block []byte) error {
+	end := len(block) - blockTrailerBytes
+	if end < 0 || crc32.Checksum(block[:end+1], castagnoliTable) != binary.LittleEndian.Uint32(block[end+1:]) {
+		return errors.New("checksum mismatch")
+	}
+	return nil
+}
+
 // openBlock returns the payload of block, which aliases either it or *scratch.
 func openBlock(block []byte, scratch *[]byte) (payload []byte, err error) {
 	end := len(block) - blockTrailerBytes
-	if end < 0 || crc32.Checksum(block[:end+1], castagnoliTable) != binary.LittleEndian.Uint32(block[end+1:]) {
-		return nil, errors.New("checksum mismatch")
+	if err := verifyBlock(block); err != nil {
+		return nil, err
 	}
 	if block[end] == encodingPlain {
 		return block[:end], nil

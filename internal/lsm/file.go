@@ -43,6 +43,14 @@ type section struct {
 	cacheElement *list.Element
 }
 
+func (s *section) appendIndexEntry(fileIndex []byte) []byte {
+	fileIndex = append(binary.AppendUvarint(fileIndex, uint64(len(s.separator))), s.separator...)
+	for _, field := range []uint64{uint64(s.dataLength), uint64(s.indexLength), uint64(s.usage.KeyCount), uint64(s.usage.ByteCount), s.maxTimestamp} {
+		fileIndex = binary.AppendUvarint(fileIndex, field)
+	}
+	return fileIndex
+}
+
 func (f *file) readFileIndex() error {
 	info, err := f.handle.Stat()
 	if err != nil {

@@ -119,10 +119,8 @@ func (w *FileWriter) endSection() {
 	w.data = sealBlock(appendFilter(w.data, w.groupHashes), dataLength, encodingPlain)
 
 	separator := w.separators[:binary.LittleEndian.Uint32(w.ends[4:])]
-	w.fileIndex = append(binary.AppendUvarint(w.fileIndex, uint64(len(separator))), separator...)
-	for _, field := range []uint64{uint64(dataLength), uint64(len(w.data) - dataLength), uint64(w.usage.KeyCount), uint64(w.usage.ByteCount), w.maxTimestamp} {
-		w.fileIndex = binary.AppendUvarint(w.fileIndex, field)
-	}
+	ended := section{separator: separator, dataLength: dataLength, indexLength: len(w.data) - dataLength, usage: w.usage, maxTimestamp: w.maxTimestamp}
+	w.fileIndex = ended.appendIndexEntry(w.fileIndex)
 	w.summary.Total = w.summary.Total.Add(w.usage)
 	w.write(w.data)
 	w.data, w.ends, w.separators, w.groupHashes = w.data[:0], w.ends[:0], w.separators[:0], w.groupHashes[:0]

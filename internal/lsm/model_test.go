@@ -24,6 +24,8 @@ type treeModel struct {
 	*fixture
 	tree *Tree
 	keys map[string]bool
+	// receiver keeps its files from one transfer to the next.
+	receiver *Receiver
 }
 
 func (m *treeModel) listKeys(isSelected func(key string) bool) []string {
@@ -119,6 +121,14 @@ func (m *treeModel) split(t *rapid.T) {
 	maps.DeleteFunc(m.keys, func(key string, _ bool) bool { return side != 2 && (key < boundary) != (side == 0) })
 }
 
+func (m *treeModel) transfer(t *rapid.T) {
+	view := m.tree.OpenView()
+	defer view.Close()
+	received := treeModel{tree: finishTransfer(t, m.tree.NewSender(1, m.receiver.GetInventory(), m.receiver), m.receiver, view), keys: m.keys}
+	defer received.tree.Close()
+	received.check(t)
+}
+
 // checkSeeks reuses one iterator, in both directions.
 func (m *treeModel) checkSeeks(t *rapid.T, view *View) {
 	lower, upper := "", string(highestKey)
@@ -162,14 +172,18 @@ func TestTreeMatchesSet(t *testing.T) {
 		f := openFixture(t, vfs.NewMem())
 		f.directory.options.PartitionBytes = rapid.SampledFrom([]int64{500, 3000, 1 << 30}).Draw(t, "partition bytes")
 		m := &treeModel{fixture: f, tree: f.directory.NewTree(nil), keys: map[string]bool{}}
+		target := openFixture(t, vfs.NewMem())
+		m.receiver = target.directory.NewReceiver(context.Background())
 		m.tree.ExpectReads(rapid.Bool().Draw(t, "is read"))
 		t.Repeat(map[string]func(*rapid.T){
-			"": m.check, "add": m.addBatch, "add again": m.addBatch, "collect": m.collect, "split": m.split, "compact": m.compactDuringFlush,
+			"": m.check, "add": m.addBatch, "add again": m.addBatch, "collect": m.collect, "split": m.split, "compact": m.compactDuringFlush, "transfer": m.transfer,
 			"freeze": func(*rapid.T) { m.tree.Freeze() },
 			"flush":  func(*rapid.T) { m.flush(m.tree) },
 			"merge":  func(*rapid.T) { m.compact(m.tree.PlanMerge()) },
 		})
 		m.tree.Close()
+		m.receiver.Close()
+		require.Empty(t, target.listFiles())
 		require.Empty(t, f.listFiles())
 		require.Zero(t, f.directory.GetMemtableBytes())
 		require.Zero(t, f.directory.cache.byteCount)

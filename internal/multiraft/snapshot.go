@@ -1,10 +1,12 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +32,10 @@ type Snapshot struct {
 	Applied raftlog.Position
 	// State becomes the state of the SnapshotHeader.
 	State []byte
+	// WriteBulk, if not nil, first sends about BulkBytes that need no position, so the log is
+	// not kept for that time. It then moves the snapshot to a later index, which it returns.
+	WriteBulk func(resumeToken []byte, send func(chunk []byte) error) (appliedIndex uint64, err error)
+	BulkBytes int64
 	// WriteChunks passes the rest to send, which does not retain its argument.
 	WriteChunks func(send func(chunk []byte) error) error
 	Close       func()
@@ -43,6 +49,12 @@ type SnapshotSink interface {
 	Install() error
 	// Close is called last, whether or not the transfer succeeded.
 	Close()
+}
+
+// ResumableSink is a SnapshotSink that may have a part of the bulk already.
+type ResumableSink interface {
+	// GetResumeToken returns the argument of Snapshot.WriteBulk.
+	GetResumeToken() []byte
 }
 
 // GetSnapshotTarget returns the replica and the position of a snapshot.
@@ -64,7 +76,8 @@ func (g *Group) seedAbsentVoter(replicaID uint64) {
 func (g *Group) startSnapshot(replicaID uint64) {
 	h := g.host
 	g.snapshotSendCount++
-	g.snapshotIndexes[replicaID] = g.appliedIndex
+	// The entries after the last snapshot stay until the replica accepts another.
+	g.snapshotIndexes[replicaID] = cmp.Or(g.snapshotIndexes[replicaID], g.appliedIndex)
 	nodeID := g.probe.FindNodeID(replicaID)
 	g.tasks.Add(1)
 	h.tasks.Go(func() {
@@ -76,6 +89,9 @@ func (g *Group) startSnapshot(replicaID uint64) {
 		}
 		g.post(func() {
 			g.snapshotSendCount--
+			if status == raft.SnapshotFailure {
+				g.snapshotIndexes[replicaID] = g.appliedIndex
+			}
 			g.node.ReportSnapshot(replicaID, status)
 		})
 	})
@@ -108,15 +124,18 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
 	if err != nil {
 		return err
 	}
+	log, _ := config.Log.GetState(g.id)
 	// The status of the stream, which Recv returns, explains a failed Send.
 	_ = stream.Send(&pb.SnapshotChunk{Header: &pb.SnapshotHeader{
 		ClusterId: config.ClusterID, ToNodeId: nodeID, GroupId: g.id.Group, ToReplicaId: replicaID,
 		AppliedTerm: snapshot.Applied.Term, AppliedIndex: snapshot.Applied.Index, State: snapshot.State,
+		LogBaseTerm: log.Base.Term, LogBaseIndex: log.Base.Index, BulkBytes: snapshot.BulkBytes,
 	}})
-	if _, err := stream.Recv(); err != nil {
+	receipt, err := stream.Recv()
+	if err != nil {
 		return ignoreEOF(err)
 	}
-	err = snapshot.WriteChunks(func(chunk []byte) error {
+	err = g.writeSnapshot(snapshot, replicaID, receipt.ResumeToken, func(chunk []byte) error {
 		stallTimer.Reset(snapshotStallTimeout)
 		return stream.Send(&pb.SnapshotChunk{Data: chunk})
 	})
@@ -126,6 +145,25 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
 	_ = stream.Send(&pb.SnapshotChunk{IsLast: true})
 	_, err = stream.Recv()
 	return ignoreEOF(err)
+}
+
+func (g *Group) writeSnapshot(snapshot *Snapshot, replicaID uint64, resumeToken []byte, send func([]byte) error) (err error) {
+	appliedIndex := snapshot.Applied.Index
+	if snapshot.WriteBulk != nil {
+		g.post(func() { g.snapshotIndexes[replicaID] = math.MaxUint64 })
+		if appliedIndex, err = snapshot.WriteBulk(resumeToken, send); err != nil {
+			return err
+		}
+	}
+	g.post(func() { g.snapshotIndexes[replicaID] = appliedIndex })
+	return snapshot.WriteChunks(send)
+}
+
+// needsSnapshot reports whether appends cannot bring the header's replica up to date. A leader
+// does not know that of a replica whose transfer outlasted the log, or came from another leader.
+func (h *Host) needsSnapshot(header *pb.SnapshotHeader) bool {
+	id, applied := GetSnapshotTarget(header)
+	return !h.HasPosition(id, applied) && (header.LogBaseIndex == 0 || !h.HasPosition(id, raftlog.Position{Term: header.LogBaseTerm, Index: header.LogBaseIndex}))
 }
 
 func ignoreEOF(err error) error {
@@ -143,7 +181,7 @@ func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotCh
 	}
 	header := chunk.GetHeader()
 	host, err := s.getHost(header.GetClusterId(), header.GetToNodeId())
-	if err != nil || host.HasPosition(GetSnapshotTarget(header)) {
+	if err != nil || !host.needsSnapshot(header) {
 		return err
 	}
 	sink, err := host.config.Owner.ReceiveSnapshot(header)
@@ -151,7 +189,11 @@ func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotCh
 		return err
 	}
 	defer sink.Close()
-	if err := stream.Send(&pb.RaftReceipt{}); err != nil {
+	receipt := &pb.RaftReceipt{}
+	if resumable, isResumable := sink.(ResumableSink); isResumable {
+		receipt.ResumeToken = resumable.GetResumeToken()
+	}
+	if err := stream.Send(receipt); err != nil {
 		return err
 	}
 	for {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -50,7 +51,9 @@ func (c *compactionScheduler) runRound(replicas []replicaStatus) {
 	// A collection makes a merge needless, and so comes first. But it takes long, so the two
 	// alternate in a replica, and one slot stays free for merges.
 	for _, collection := range c.due {
-		if r := c.surveyed[collection.shardIndex].replica; isAvailable[r] && len(c.slots) < cap(c.slots)-1 && (!r.wasCollecting || !r.survey.needsMerge) {
+		r := c.surveyed[collection.shardIndex].replica
+		isPaused := r.transferCount.Load() > 0 && c.garbageShare == maxGarbageShare
+		if isAvailable[r] && !isPaused && len(c.slots) < cap(c.slots)-1 && (!r.wasCollecting || !r.survey.needsMerge) {
 			keys := c.listDueKeys(collection.shardIndex)
 			start(r, true, func() error { return r.collectPartitions(keys...) })
 		}
@@ -81,19 +84,28 @@ func (c *compactionScheduler) surveyPartitions(replicas []replicaStatus) {
 		r.survey = newShardSurvey(collector.Timestamp, r.tree.DescribePartitions(collector))
 		surveys[index] = r.survey
 		for _, p := range r.survey.partitions {
-			totals.diskBytes, totals.garbageBytes = totals.diskBytes+p.DiskBytes, totals.garbageBytes+p.GarbageBytes
+			totals.addPartition(p)
 		}
 	}
 	c.due = selectCollections(surveys, garbageShare)
 	for _, collection := range c.due {
-		totals.pendingBytes += collection.Total.ByteCount
+		if !collection.NeedsInspection && !collection.NeedsMerge {
+			totals.pendingBytes += collection.Total.ByteCount
+		}
 	}
 	c.compactionTotals.Store(&totals)
 }
 
-// compactionTotals sums a survey, for the metrics. pendingBytes is the size before compression
-// of the partitions whose collection is due or running.
-type compactionTotals struct{ diskBytes, garbageBytes, pendingBytes int64 }
+// compactionTotals sums a survey, for the metrics.
+type compactionTotals struct{ partitionCount, diskBytes, garbageBytes, unexaminedBytes, pendingBytes int64 }
+
+func (t *compactionTotals) addPartition(p lsm.PartitionStatus) {
+	t.partitionCount++
+	t.diskBytes, t.garbageBytes, t.unexaminedBytes = t.diskBytes+p.DiskBytes, t.garbageBytes+p.GarbageBytes, t.unexaminedBytes+p.Unexamined.ByteCount
+	if p.NeedsInspection || p.NeedsMerge {
+		t.pendingBytes += p.Total.ByteCount
+	}
+}
 
 // listDueKeys returns the shard's partitions with the most garbage, as many as one compaction takes.
 func (c *compactionScheduler) listDueKeys(shardIndex int) (keys [][]byte) {
@@ -107,6 +119,16 @@ func (c *compactionScheduler) listDueKeys(shardIndex int) (keys [][]byte) {
 		}
 	}
 	return keys
+}
+
+// pauseCollections keeps the replica from replacing the files that a transfer has sent, unless
+// its disk is low.
+func (r *replica) pauseCollections() (resume func()) {
+	r.transferCount.Add(1)
+	return func() {
+		r.transferCount.Add(-1)
+		queue.Signal(r.store.storageSignal)
+	}
 }
 
 func (s *store) newCompactionLagFailure() error {

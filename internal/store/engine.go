@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
@@ -22,7 +23,10 @@ const (
 // a replica's Raft log is truncated only up to its checkpoint.
 type engine struct {
 	directory *lsm.Directory
-	catalog   *catalog
+	// directoryID is that of an lsm.Inventory.
+	directoryID uint64
+	catalog     *catalog
+	staged      stagingTable
 	// compactionTotals is nil until the first storage round.
 	compactionTotals atomic.Pointer[compactionTotals]
 }
@@ -34,6 +38,7 @@ func (s *store) openEngine() (err error) {
 			err = fmt.Errorf("open the data engine in %s: %w", path, err)
 		}
 	}()
+	s.directoryID = rand.Uint64()
 	options := lsm.Options{
 		FS: s.FS, Path: s.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: s.Disk,
 		CacheBytes: s.config.MemoryBytes / 4, PartitionBytes: s.config.SplitBytes,
@@ -53,9 +58,9 @@ func (s *store) openEngine() (err error) {
 func (e *engine) closeEngine() error { return errors.Join(e.catalog.close(), e.directory.Close()) }
 
 // checkEngineError stops the node after a failed read or write of its disk. A
-// write that the disk budget refused has not failed, and can be repeated.
+// write that the disk budget refused has not failed, and can be repeated, as can a transfer.
 func (s *store) checkEngineError(err error) error {
-	if err == nil || errors.Is(err, diskspace.ErrNoSpace) {
+	if err == nil || errors.Is(err, diskspace.ErrNoSpace) || errors.Is(err, lsm.ErrIncompleteTransfer) {
 		return err
 	}
 	if !errors.Is(err, multiraft.ErrStopped) && !errors.Is(err, context.Canceled) {

@@ -39,6 +39,8 @@ type fixture struct {
 	disk      *vfs.MemFS
 	injector  atomic.Pointer[func(errorfs.Op) error]
 	stopStore func()
+	// splitBytes takes effect at the next start.
+	splitBytes int64
 	// lastTimestamp is that of the last commit.
 	lastTimestamp uint64
 }
@@ -73,7 +75,7 @@ func (f *fixture) startStore() {
 	started, result := make(chan *store), make(chan error, 1)
 	go func() {
 		result <- node.Run(ctx, config, "store", func(ctx context.Context, n *node.Node) error {
-			s := newStore(ctx, n, Config{MemoryBytes: testMemoryBytes})
+			s := newStore(ctx, n, Config{MemoryBytes: testMemoryBytes, SplitBytes: f.splitBytes})
 			s.router = new(routing.Router)
 			if err := s.openEngine(); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -64,12 +65,13 @@ func (s *store) publishMetrics(heartbeats *heartbeater) {
 
 func (s *store) readReplicaMetrics(scrape monitor.Scrape, now, startTime time.Time) {
 	replicas := s.listReplicas()
-	var byteCount int64
+	var byteCount, unflushedBytes int64
 	var maxRunCount int
 	var safePointAge time.Duration
 	for _, r := range replicas {
 		status := r.tree.GetStatus()
 		byteCount, maxRunCount = byteCount+status.Total.ByteCount, max(maxRunCount, status.RunCount)
+		unflushedBytes += status.Unflushed.ByteCount
 		safePointTime := startTime
 		if safePoint := r.state.Load().SafePoint; safePoint != 0 {
 			safePointTime = pb.GetTimestampTime(safePoint)
@@ -80,7 +82,13 @@ func (s *store) readReplicaMetrics(scrape monitor.Scrape, now, startTime time.Ti
 	scrape.AddGauge("store_leaders", "Shards that the store leads.", float64(len(s.listLeaders())))
 	scrape.AddGauge("store_leaderless_replicas", "Replicas that have not heard from a leader lately.", float64(countLeaderless(replicas)))
 	scrape.AddGauge("store_data_bytes", "Size of all replicas before compression.", float64(byteCount))
-	scrape.AddGauge("store_max_sorted_runs", "Sorted runs of the replica that has the most.", float64(maxRunCount))
+	scrape.AddGauge("store_max_sorted_runs", "Sorted runs of the partition that has the most.", float64(maxRunCount))
+	totals := cmp.Or(s.compactionTotals.Load(), &compactionTotals{})
+	scrape.AddGauge("store_partitions", "Partitions of all replicas.", float64(totals.partitionCount))
+	scrape.AddGauge("store_run_file_bytes", "Size of the run files of all replicas.", float64(totals.diskBytes))
+	scrape.AddGauge("store_garbage_bytes", "Estimated part of the run files that collections would free.", float64(totals.garbageBytes))
+	scrape.AddGauge("store_unexamined_bytes", "Writes that a stored safe point has yet to pass, before compression.", float64(totals.unexaminedBytes+unflushedBytes))
+	scrape.AddGauge("store_pending_compaction_bytes", "Size before compression of the partitions whose estimate, merge or collection is due or running.", float64(totals.pendingBytes))
 	scrape.AddGauge("store_memtable_bytes", "Memory of all memtables.", float64(s.directory.GetMemtableBytes()))
 	scrape.AddGauge("store_prewrite_bytes", "Size of the prewrites being served.", float64(s.prewriteBytes.Load()))
 	scrape.AddGauge("store_safe_point_age_seconds", "Age of the oldest garbage collection safe point of a replica; before the first, the store's uptime.", safePointAge.Seconds())

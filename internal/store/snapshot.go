@@ -2,11 +2,11 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -16,52 +16,15 @@ import (
 
 const maxConcurrentSnapshots = 4
 
-// OpenSnapshot implements multiraft.StateMachine. A chunk is a sequence of
-// the entries of a shardView, each prefixed by its lengths.
-func (r *replica) OpenSnapshot() (*multiraft.Snapshot, error) {
-	view, err := r.openView()
-	if err != nil {
-		return nil, err
-	}
-	writeChunks := func(send func([]byte) error) error {
-		var chunk []byte
-		err := view.visitEntries(func(key, value []byte) (err error) {
-			if chunk = appendEntry(chunk, key, value); len(chunk) >= multiraft.SnapshotChunkBytes {
-				chunk, err = chunk[:0], send(chunk)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return send(chunk)
-	}
-	return &multiraft.Snapshot{Applied: multiraft.GetAppliedPosition(view.State), State: pb.MustMarshal(view.State), WriteChunks: writeChunks, Close: view.Close}, nil
-}
-
-func appendEntry(chunk, key, value []byte) []byte {
-	chunk = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(chunk, uint32(len(key))), uint32(len(value)))
-	return append(append(chunk, key...), value...)
-}
-
-func cutEntry(chunk []byte) (key, value, rest []byte, err error) {
-	if len(chunk) >= 8 {
-		keyLength, valueLength := int(binary.BigEndian.Uint32(chunk)), int(binary.BigEndian.Uint32(chunk[4:]))
-		if chunk = chunk[8:]; keyLength > 0 && keyLength+valueLength <= len(chunk) {
-			return chunk[:keyLength], chunk[keyLength:][:valueLength], chunk[keyLength+valueLength:], nil
-		}
-	}
-	return nil, nil, nil, errors.New("snapshot chunk is malformed")
-}
-
-// snapshotSink writes a snapshot as one run, which one edit of the catalog then
-// puts in place of whatever the store held for those rows.
+// snapshotSink stores the chunks of a snapshotSource. One edit of the catalog then puts
+// them in place of whatever the store held for those rows.
 type snapshotSink struct {
-	store      *store
-	id         raftlog.ID
-	checkpoint *pb.Checkpoint
-	// writer is nil once it has been finished.
-	writer *lsm.FileWriter
+	store *store
+	id    raftlog.ID
+	// checkpoint has the state of the header, until the sender's final one arrives.
+	checkpoint  *pb.Checkpoint
+	staging     *staging
+	resumeToken []byte
 }
 
 // ReceiveSnapshot implements multiraft.Owner.
@@ -82,8 +45,52 @@ func (s *store) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSi
 	default:
 		return nil, errors.New("store is receiving too many snapshots")
 	}
-	sink.writer = s.directory.CreateFile(s.ctx, sink.checkpoint.State.SafePoint)
+	if err := sink.beginStaging(header.BulkBytes); err != nil {
+		sink.Close()
+		return nil, err
+	}
 	return sink, nil
+}
+
+func (sink *snapshotSink) beginStaging(bulkBytes int64) (err error) {
+	s := sink.store
+	var missingBytes int64
+	if sink.staging, missingBytes, err = s.staged.begin(sink.id.Group, bulkBytes, s.directory.NewReceiver(s.ctx)); err != nil {
+		return err
+	}
+	if err := s.Disk.CheckSpace(diskspace.Snapshot, missingBytes); err != nil {
+		sink.staging.discard()
+		sink.destroyCopyWithoutSpace(bulkBytes)
+		return err
+	}
+	return sink.useReceiver(0, func(receiver *lsm.Receiver) error {
+		receiver.DiscardUnfinished()
+		sink.resumeToken = pb.MustMarshal(encodeInventory(receiver.GetInventory()))
+		return nil
+	})
+}
+
+// destroyCopyWithoutSpace deletes the replica that the snapshot would replace, if the disk
+// holds only one of the two. The sender's log no longer reaches that replica, so a majority
+// has committed more than it has. It returns like the replica of an empty disk.
+func (sink *snapshotSink) destroyCopyWithoutSpace(bulkBytes int64) {
+	s := sink.store
+	lackingBytes := bulkBytes - s.Disk.GetSpareBytes(diskspace.Snapshot)
+	if r := s.findShardReplica(sink.checkpoint.State.Shard); r != nil && lackingBytes > 0 && lackingBytes <= r.tree.GetStatus().DiskBytes {
+		s.destroyReplica(r, 0, nil, func() bool { return s.findAbsorber(r) == nil && !r.isSalvageSource.Load() })
+	}
+}
+
+// GetResumeToken implements multiraft.ResumableSink.
+func (sink *snapshotSink) GetResumeToken() []byte { return sink.resumeToken }
+
+// useReceiver gives the space back at once if it has run out.
+func (sink *snapshotSink) useReceiver(byteCount int, use func(*lsm.Receiver) error) error {
+	err := sink.staging.useReceiver(byteCount, use)
+	if errors.Is(err, diskspace.ErrNoSpace) {
+		sink.staging.discard()
+	}
+	return err
 }
 
 // listReplaced returns the local replicas that the snapshot overlaps, or an error
@@ -108,7 +115,31 @@ func (sink *snapshotSink) listReplaced() ([]*replica, error) {
 }
 
 // WriteChunk implements multiraft.SnapshotSink.
-func (sink *snapshotSink) WriteChunk(chunk []byte) error {
+func (sink *snapshotSink) WriteChunk(data []byte) error {
+	var chunk pb.ShardChunk
+	if err := chunk.UnmarshalVTUnsafe(data); err != nil {
+		return err
+	}
+	return sink.useReceiver(len(data), func(receiver *lsm.Receiver) (err error) {
+		switch content := chunk.Content.(type) {
+		case *pb.ShardChunk_NeededFiles:
+			err = receiver.SelectFiles(decodeInventory(content.NeededFiles.CloneVT()))
+		case *pb.ShardChunk_Sections:
+			err = receiver.WriteSections(content.Sections)
+		case *pb.ShardChunk_FileEnd:
+			err = receiver.FinishFile(content.FileEnd.FileNumber, content.FileEnd.FileIndex)
+		case *pb.ShardChunk_Checkpoint:
+			final := content.Checkpoint.CloneVT()
+			lower, _ := getDataSpan(final.State.Shard)
+			sink.checkpoint.State, err = final.State, receiver.OpenPartitions(decodeRuns(final.Runs), lower)
+		case *pb.ShardChunk_Entries:
+			return sink.addEntries(receiver, content.Entries)
+		}
+		return sink.store.checkEngineError(err)
+	})
+}
+
+func (sink *snapshotSink) addEntries(receiver *lsm.Receiver, chunk []byte) error {
 	for len(chunk) > 0 {
 		key, value, rest, err := cutEntry(chunk)
 		if err != nil {
@@ -121,7 +152,7 @@ func (sink *snapshotSink) WriteChunk(chunk []byte) error {
 		case mvcc.Keyspace(key[0]) == mvcc.KeyspaceNotifications:
 			sink.checkpoint.NotificationKeys = append(sink.checkpoint.NotificationKeys, bytes.Clone(key))
 		default:
-			err = sink.store.checkEngineError(sink.writer.Add(key, value))
+			err = sink.store.checkEngineError(receiver.AddEntry(key, value))
 		}
 		if err != nil {
 			return err
@@ -133,9 +164,17 @@ func (sink *snapshotSink) WriteChunk(chunk []byte) error {
 
 // Install implements multiraft.SnapshotSink.
 func (sink *snapshotSink) Install() error {
+	err := sink.useReceiver(0, sink.installPartitions)
+	if err == nil {
+		sink.staging.discard()
+	}
+	return err
+}
+
+func (sink *snapshotSink) installPartitions(receiver *lsm.Receiver) error {
 	s := sink.store
-	runs, err := sink.writer.Finish(getDataSpan(sink.checkpoint.State.Shard))
-	sink.writer = nil
+	_, upper := getDataSpan(sink.checkpoint.State.Shard)
+	runs, err := receiver.Finish(upper)
 	if err != nil {
 		return s.checkEngineError(err)
 	}
@@ -145,7 +184,7 @@ func (sink *snapshotSink) Install() error {
 		if err != nil {
 			return err
 		}
-		return s.checkEngineError(sink.replaceReplicas(replaced, lsm.Partitions{{Runs: runs}}[:len(runs)]))
+		return s.checkEngineError(sink.replaceReplicas(replaced, runs))
 	})
 }
 
@@ -185,8 +224,8 @@ func (sink *snapshotSink) replaceReplicas(replaced []*replica, runs lsm.Partitio
 
 // Close implements multiraft.SnapshotSink.
 func (sink *snapshotSink) Close() {
-	if sink.writer != nil {
-		sink.writer.Abort()
+	if sink.staging != nil {
+		sink.staging.suspend()
 	}
 	<-sink.store.snapshotSlots
 }

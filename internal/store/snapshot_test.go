@@ -2,38 +2,202 @@ package store
 
 import (
 	"io"
-	"strings"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// gRPC reports io.EOF to the sender of a stream that its receiver has ended.
-func TestBrokenSnapshotStreamLeavesSenderRunning(t *testing.T) {
-	f := startFixture(t)
-	f.setCells(strings.Repeat("x", multiraft.SnapshotChunkBytes), "a")
+func (f *fixture) openSnapshot() *multiraft.Snapshot {
 	snapshot, err := f.getReplica("a").OpenSnapshot()
-	require.NoError(t, err)
-	defer snapshot.Close()
-	require.ErrorIs(t, snapshot.WriteChunks(func([]byte) error { return io.EOF }), io.EOF)
-	require.NoError(t, f.ctx.Err())
+	require.NoError(f.t, err)
+	return snapshot
 }
 
-func TestInterruptedSnapshotLeavesNoFile(t *testing.T) {
-	f := startFixture(t)
-	f.setCells(newIncompressibleValue(300<<10), "a", "b")
-	snapshot, err := f.getReplica("a").OpenSnapshot()
-	require.NoError(t, err)
+func (f *fixture) offerSnapshot(snapshot *multiraft.Snapshot) (multiraft.SnapshotSink, error) {
+	return f.ReceiveSnapshot(&pb.SnapshotHeader{GroupId: 1, ToReplicaId: 1, State: snapshot.State, BulkBytes: snapshot.BulkBytes})
+}
+
+// transferSnapshot sends the first shard to its own store, with a call of intercept before each chunk.
+func (f *fixture) transferSnapshot(intercept func(chunk []byte) error) error {
+	snapshot := f.openSnapshot()
 	defer snapshot.Close()
-	sink, err := f.ReceiveSnapshot(&pb.SnapshotHeader{GroupId: 1, ToReplicaId: 1, State: snapshot.State})
+	sink, err := f.offerSnapshot(snapshot)
+	require.NoError(f.t, err)
+	defer sink.Close()
+	send := func(chunk []byte) error {
+		if err := intercept(chunk); err != nil {
+			return err
+		}
+		return sink.WriteChunk(chunk)
+	}
+	if _, err = snapshot.WriteBulk(sink.(multiraft.ResumableSink).GetResumeToken(), send); err == nil {
+		err = snapshot.WriteChunks(send)
+	}
+	if err != nil {
+		return err
+	}
+	return sink.Install()
+}
+
+func passChunk([]byte) error { return nil }
+
+// failAfterChunks reports io.EOF, as gRPC does to the sender of a stream that its receiver has ended.
+func failAfterChunks(chunkCount int) func([]byte) error {
+	return func([]byte) error {
+		if chunkCount--; chunkCount < 0 {
+			return io.EOF
+		}
+		return nil
+	}
+}
+
+// writeFiles flushes a file with one value of byteCount for each row.
+func (f *fixture) writeFiles(byteCount int, rows ...string) {
+	for _, row := range rows {
+		f.setCells(newIncompressibleValue(byteCount), row)
+		require.NoError(f.t, f.getReplica(row).writeCheckpoint())
+	}
+}
+
+func TestBrokenSnapshotStreamLeavesSenderRunningAndResumes(t *testing.T) {
+	f := startFixture(t)
+	f.writeFiles(10_000, "a", "b", "c")
+	f.setCells("x", "d")
+	expected := f.listVersions("a")
+	// The inventory, two whole files, and the sections of the third.
+	require.ErrorIs(t, f.transferSnapshot(failAfterChunks(6)), io.EOF)
+	require.NoError(t, f.ctx.Err())
+	f.waitForFileCount(3 + 2)
+	sentBytes := 0
+	require.NoError(t, f.transferSnapshot(func(chunk []byte) error {
+		sentBytes += len(chunk)
+		return nil
+	}))
+	require.InDelta(t, 10_000, sentBytes, 1000)
+	f.waitForFileCount(4)
+	require.Equal(t, expected, f.listVersions("a"))
+}
+
+func TestInterruptedSnapshotLeavesNoFileOnceItExpires(t *testing.T) {
+	f := startFixture(t)
+	f.writeFiles(100, "a")
+	f.setCells(newIncompressibleValue(multiraft.SnapshotChunkBytes/2), "b", "c", "d")
+	chunkCount := 0
+	for ; f.transferSnapshot(failAfterChunks(chunkCount)) != nil; chunkCount++ {
+		require.NoError(t, f.ctx.Err())
+		f.staged.byShard[1].discard()
+		f.waitForFileCount(1)
+	}
+	require.Greater(t, chunkCount, 6)
+}
+
+func TestPowerLossAtEachStepOfTransferLeavesOldOrNewReplica(t *testing.T) {
+	f := startFixture(t)
+	f.writeFiles(10, "a", "b")
+	oldVersions := f.listVersions("a")
+	f.createPendingState("c")
+	newVersions := f.listVersions("a")
+	var mutex sync.Mutex
+	var disks []*vfs.MemFS
+	f.injector.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mutex.Lock()
+			defer mutex.Unlock()
+			disks = append(disks, f.disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))
+	require.NoError(t, f.transferSnapshot(passChunk))
+	f.stopStore()
+	f.injector.Store(nil)
+	newCount := 0
+	for _, f.disk = range disks {
+		f.startStore()
+		versions := f.listVersions("a")
+		if len(versions) == len(newVersions) {
+			require.Equal(t, newVersions, versions)
+			f.requirePendingState("c")
+			newCount++
+		} else {
+			require.Equal(t, oldVersions, versions)
+			require.Zero(t, newCount)
+		}
+		f.waitForFileCount(len(versions))
+		f.stopStore()
+	}
+	require.True(t, newCount > 0 && newCount < len(disks), "%d of %d disks have the snapshot", newCount, len(disks))
+}
+
+// The bulk has a cell and a delta of which the source later keeps no trace: neither the
+// tombstone, nor a rollup of the zero sum.
+func TestCollectionBetweenPassesOfTransferRevivesNothing(t *testing.T) {
+	f := startFixture(t)
+	addToCounter := func(delta int64) {
+		f.applyCommand("b", f.newCommit("b", mvcc.OperationAdd, string(mvcc.Vector{delta}.AppendEncoded(nil))))
+	}
+	addToCounter(5)
+	f.writeFiles(10, "a")
+	collect := sync.OnceFunc(func() {
+		addToCounter(-5)
+		f.applyCommand("a", f.newCommit("a", mvcc.OperationDelete, ""))
+		f.setCells("collected", "c")
+		f.advanceSafePoint("a")
+		lateCommit := f.newCommit("d", mvcc.OperationSet, "late")
+		f.setCells("flushed", "e")
+		require.NoError(t, f.getReplica("a").collectGarbage())
+		f.applyCommand("d", lateCommit)
+	})
+	require.NoError(t, f.transferSnapshot(func(data []byte) error {
+		var chunk pb.ShardChunk
+		require.NoError(t, chunk.UnmarshalVT(data))
+		if chunk.GetFileEnd() != nil {
+			collect()
+		}
+		return nil
+	}))
+	f.cyclePower()
+	require.Equal(t, []string{"c=collected", "d=late", "e=flushed"}, f.listVersions("a"))
+}
+
+func TestSecondTransferReplacesOnlyAnIdleOne(t *testing.T) {
+	f := startFixture(t)
+	first, err := f.offerSnapshot(f.openSnapshot())
 	require.NoError(t, err)
-	require.NoError(t, snapshot.WriteChunks(sink.WriteChunk))
-	f.waitForFileCount(1)
-	sink.Close()
-	f.waitForFileCount(0)
+	defer first.Close()
+	staged := first.(*snapshotSink).staging
+	require.ErrorIs(t, staged.useReceiver(0, func(*lsm.Receiver) error {
+		_, err := f.offerSnapshot(f.openSnapshot())
+		return err
+	}), errTransferReplaced)
+	staged.idleTime = staged.idleTime.Add(-senderIdleTimeout)
+	require.NoError(t, f.transferSnapshot(passChunk))
+	require.ErrorIs(t, first.WriteChunk(nil), errTransferReplaced)
+	require.ErrorIs(t, first.Install(), errTransferReplaced)
+}
+
+func TestLaggingCopyIsDestroyedOnlyIfThatMakesRoomForItsSnapshot(t *testing.T) {
+	f := startFixture(t)
+	f.writeFiles(1<<20, "a")
+	snapshot := f.openSnapshot()
+	// A snapshot leaves half of the reserve, 64 MiB.
+	for _, availableBytes := range []int64{63 << 20, 64<<20 + 1000} {
+		require.NotNil(t, f.getReplica("a"))
+		f.setAvailableBytes(availableBytes)
+		_, err := f.offerSnapshot(snapshot)
+		require.ErrorIs(t, err, diskspace.ErrNoSpace)
+	}
+	require.Nil(t, f.getReplica("a"))
+	require.False(t, f.IsRemoved(raftlog.ID{Group: 1, Replica: 1}))
 }
 
 func TestInstalledSnapshotIsDurableAndReplacesTheFiles(t *testing.T) {
@@ -41,20 +205,12 @@ func TestInstalledSnapshotIsDurableAndReplacesTheFiles(t *testing.T) {
 	f.setCells("old", "a")
 	require.NoError(t, f.getReplica("a").writeCheckpoint())
 	f.setCells("new", "a", "b")
-	f.advanceSafePoint("a")
 	f.createPendingState("c")
-	snapshot, err := f.getReplica("a").OpenSnapshot()
-	require.NoError(t, err)
-	sink, err := f.ReceiveSnapshot(&pb.SnapshotHeader{GroupId: 1, ToReplicaId: 1, State: snapshot.State})
-	require.NoError(t, err)
-	require.NoError(t, snapshot.WriteChunks(sink.WriteChunk))
-	snapshot.Close()
-	require.NoError(t, sink.Install())
-	sink.Close()
-	f.waitForFileCount(1)
+	require.NoError(t, f.transferSnapshot(passChunk))
+	f.waitForFileCount(2)
 	require.Zero(t, f.directory.GetMemtableBytes())
 	f.cyclePower()
-	require.Equal(t, []string{"a=new", "b=new", "c=notified"}, f.listVersions("a"))
+	require.Equal(t, []string{"a=new", "a=old", "b=new", "c=notified"}, f.listVersions("a"))
 	f.requirePendingState("c")
 }
 
@@ -62,9 +218,14 @@ func TestInstalledSnapshotIsDurableAndReplacesTheFiles(t *testing.T) {
 // before entries that the log may no longer have.
 func TestSnapshotThatTheLogHasPassedIsNotInstalled(t *testing.T) {
 	f := startFixture(t)
-	sink, err := f.ReceiveSnapshot(&pb.SnapshotHeader{GroupId: 1, ToReplicaId: 1, State: pb.MustMarshal(f.getReplica("a").state.Load())})
+	snapshot := f.openSnapshot()
+	defer snapshot.Close()
+	sink, err := f.offerSnapshot(snapshot)
 	require.NoError(t, err)
 	defer sink.Close()
+	_, err = snapshot.WriteBulk(nil, sink.WriteChunk)
+	require.NoError(t, err)
+	require.NoError(t, snapshot.WriteChunks(sink.WriteChunk))
 	f.setCells("x", "a")
 	require.NoError(t, f.getReplica("a").writeCheckpoint())
 	require.NoError(t, sink.Install())

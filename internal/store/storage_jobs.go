@@ -33,6 +33,8 @@ const (
 // decides on its own, so replicas hold the same answers but not the same keys.
 type storageJobs struct {
 	needsCheckpoint, isFlushing, isCompacting atomic.Bool
+	// transferCount is the number of snapshots whose bulk is being sent.
+	transferCount atomic.Int32
 	// These belong to runStorageJobs.
 	survey        shardSurvey
 	wasCollecting bool

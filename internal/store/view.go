@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -31,9 +33,8 @@ func (r *replica) openViewLocked() *shardView {
 	return &shardView{View: r.tree.OpenView(), Checkpoint: r.writer.GetCheckpoint(r.state.Load()), store: r.store}
 }
 
-// visitEntries visits the locks, the notifications and the versions that are not
-// garbage. The sequence is the same on every replica at one applied index.
-func (v *shardView) visitEntries(visit lsm.Visitor) error {
+// visitPendingEntries visits the locks and the notifications.
+func (v *shardView) visitPendingEntries(visit lsm.Visitor) error {
 	slices.SortFunc(v.Locks, func(first, second *pb.LockRecord) int {
 		return cmp.Or(cmp.Compare(first.StartTimestamp, second.StartTimestamp), bytes.Compare(first.Rows, second.Rows))
 	})
@@ -48,6 +49,15 @@ func (v *shardView) visitEntries(visit lsm.Visitor) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// visitEntries visits the locks, the notifications and the versions that are not
+// garbage. The sequence is the same on every replica at one applied index.
+func (v *shardView) visitEntries(visit lsm.Visitor) error {
+	if err := v.visitPendingEntries(visit); err != nil {
+		return err
+	}
 	var visitError error
 	err := mvcc.NewGarbageFilter(v.State.SafePoint)(v.View, func(key, value []byte) error {
 		visitError = visit(key, value)
@@ -57,4 +67,19 @@ func (v *shardView) visitEntries(visit lsm.Visitor) error {
 		return visitError
 	}
 	return v.store.checkEngineError(err)
+}
+
+func appendEntry(chunk, key, value []byte) []byte {
+	chunk = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(chunk, uint32(len(key))), uint32(len(value)))
+	return append(append(chunk, key...), value...)
+}
+
+func cutEntry(chunk []byte) (key, value, rest []byte, err error) {
+	if len(chunk) >= 8 {
+		keyLength, valueLength := int(binary.BigEndian.Uint32(chunk)), int(binary.BigEndian.Uint32(chunk[4:]))
+		if chunk = chunk[8:]; keyLength > 0 && keyLength+valueLength <= len(chunk) {
+			return chunk[:keyLength], chunk[keyLength:][:valueLength], chunk[keyLength+valueLength:], nil
+		}
+	}
+	return nil, nil, nil, errors.New("snapshot chunk is malformed")
 }

@@ -241,7 +241,10 @@ func (x *RaftBatch) GetReceivedFlushId() uint64 {
 }
 
 type RaftReceipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the answer to a snapshot's header: what the receiver has kept of earlier transfers,
+	// as defined by the state machine.
+	ResumeToken   []byte `protobuf:"bytes,1,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +277,13 @@ func (x *RaftReceipt) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RaftReceipt.ProtoReflect.Descriptor instead.
 func (*RaftReceipt) Descriptor() ([]byte, []int) {
 	return file_cutwater_raft_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RaftReceipt) GetResumeToken() []byte {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return nil
 }
 
 // RaftMessage is a raftpb.Message with its group, a recovery message or a probe.
@@ -749,7 +759,12 @@ type SnapshotHeader struct {
 	AppliedTerm  uint64                 `protobuf:"varint,5,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	AppliedIndex uint64                 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Defined by the state machine.
-	State         []byte `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	// The last entry that the sender's log has dropped. A receiver that has it needs no snapshot.
+	LogBaseTerm  uint64 `protobuf:"varint,8,opt,name=log_base_term,json=logBaseTerm,proto3" json:"log_base_term,omitempty"`
+	LogBaseIndex uint64 `protobuf:"varint,9,opt,name=log_base_index,json=logBaseIndex,proto3" json:"log_base_index,omitempty"`
+	// About how much disk space the snapshot needs.
+	BulkBytes     int64 `protobuf:"varint,10,opt,name=bulk_bytes,json=bulkBytes,proto3" json:"bulk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +846,27 @@ func (x *SnapshotHeader) GetState() []byte {
 		return x.State
 	}
 	return nil
+}
+
+func (x *SnapshotHeader) GetLogBaseTerm() uint64 {
+	if x != nil {
+		return x.LogBaseTerm
+	}
+	return 0
+}
+
+func (x *SnapshotHeader) GetLogBaseIndex() uint64 {
+	if x != nil {
+		return x.LogBaseIndex
+	}
+	return 0
+}
+
+func (x *SnapshotHeader) GetBulkBytes() int64 {
+	if x != nil {
+		return x.BulkBytes
+	}
+	return 0
 }
 
 type SnapshotChunk struct {
@@ -998,8 +1034,9 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"to_node_id\x18\x03 \x01(\x06R\btoNodeId\x121\n" +
 	"\bmessages\x18\x04 \x03(\v2\x15.cutwater.RaftMessageR\bmessages\x12!\n" +
 	"\fhas_received\x18\x05 \x01(\bR\vhasReceived\x12*\n" +
-	"\x11received_flush_id\x18\x06 \x01(\x04R\x0freceivedFlushId\"\r\n" +
-	"\vRaftReceipt\"\x81\x04\n" +
+	"\x11received_flush_id\x18\x06 \x01(\x04R\x0freceivedFlushId\"0\n" +
+	"\vRaftReceipt\x12!\n" +
+	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\"\x81\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1045,7 +1082,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"match_term\x18\b \x01(\x04R\tmatchTerm\x12\x1f\n" +
 	"\vmatch_index\x18\t \x01(\x04R\n" +
 	"matchIndex\x12\x19\n" +
-	"\bwon_term\x18( \x01(\x04R\awonTerm\"\xea\x01\n" +
+	"\bwon_term\x18( \x01(\x04R\awonTerm\"\xd3\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +
@@ -1055,7 +1092,12 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\rto_replica_id\x18\x04 \x01(\x04R\vtoReplicaId\x12!\n" +
 	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x14\n" +
-	"\x05state\x18\a \x01(\fR\x05state\"n\n" +
+	"\x05state\x18\a \x01(\fR\x05state\x12\"\n" +
+	"\rlog_base_term\x18\b \x01(\x04R\vlogBaseTerm\x12$\n" +
+	"\x0elog_base_index\x18\t \x01(\x04R\flogBaseIndex\x12\x1d\n" +
+	"\n" +
+	"bulk_bytes\x18\n" +
+	" \x01(\x03R\tbulkBytes\"n\n" +
 	"\rSnapshotChunk\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +

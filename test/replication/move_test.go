@@ -84,7 +84,7 @@ func TestInterruptedSnapshotDoesNotStopItsSender(t *testing.T) {
 		f.transferLeader(leftRow, source)
 		// More than the stream's flow-control window, so that a send sees the failure.
 		for index := range 24 {
-			f.setCell(leftRow+strings.Repeat("x", index), strings.Repeat("x", multiraft.SnapshotChunkBytes))
+			f.setCell(leftRow+strings.Repeat("x", index), newIncompressibleValue(multiraft.SnapshotChunkBytes))
 		}
 		isFullChunk := func(m message) bool { return len(m.chunk.GetData()) >= multiraft.SnapshotChunkBytes }
 		finishSnapshot, attemptCount := f.addFilter(isFullChunk), f.countMessages(isFullChunk)

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// snapshotSource sends a replica as pb.ShardChunks. It implements lsm.FileSink.
+type snapshotSource struct {
+	replica *replica
+	files   *lsm.Sender
+	// view is nil until the bulk has been sent.
+	view *shardView
+	send func(chunk []byte) error
+	// sendError tells a failure of the connection from one of the engine.
+	sendError error
+}
+
+// OpenSnapshot implements multiraft.StateMachine. It writes nothing, and so works on a full disk.
+func (r *replica) OpenSnapshot() (snapshot *multiraft.Snapshot, err error) {
+	err = r.betweenBatches(func() {
+		source, state, tree := &snapshotSource{replica: r}, r.state.Load(), r.tree.GetStatus()
+		snapshot = &multiraft.Snapshot{
+			Applied: multiraft.GetAppliedPosition(state), State: pb.MustMarshal(state), BulkBytes: tree.DiskBytes,
+			WriteBulk: source.writeBulk, WriteChunks: source.writeView, Close: source.close,
+		}
+	})
+	return snapshot, err
+}
+
+func (s *snapshotSource) writeBulk(resumeToken []byte, send func([]byte) error) (appliedIndex uint64, err error) {
+	var held pb.FileInventory
+	if err := held.UnmarshalVT(resumeToken); err != nil {
+		return 0, err
+	}
+	defer s.replica.pauseCollections()()
+	s.send, s.files = send, s.replica.tree.NewSender(s.replica.store.directoryID, decodeInventory(&held), s)
+	if err := s.checkError(s.files.SendBulk()); err != nil {
+		return 0, err
+	}
+	if s.view, err = s.replica.openView(); err != nil {
+		return 0, err
+	}
+	return s.view.State.AppliedIndex, nil
+}
+
+func (s *snapshotSource) writeView(send func([]byte) error) error {
+	s.send = send
+	var entries []byte
+	addEntry := func(key, value []byte) (err error) {
+		if entries = appendEntry(entries, key, value); len(entries) >= multiraft.SnapshotChunkBytes {
+			entries, err = entries[:0], s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_Entries{Entries: entries}})
+		}
+		return err
+	}
+	checkpoint := &pb.TransferCheckpoint{State: s.view.State, Runs: encodeRuns(s.view.Partitions)}
+	for _, step := range []func() error{
+		func() error { return s.files.SendView(s.view.View) },
+		func() error {
+			return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_Checkpoint{Checkpoint: checkpoint}})
+		},
+		func() error { return s.view.visitPendingEntries(addEntry) },
+		func() error { return s.view.VisitUnflushed(addEntry) },
+		func() error { return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_Entries{Entries: entries}}) },
+	} {
+		if err := step(); err != nil {
+			return s.checkError(err)
+		}
+	}
+	return nil
+}
+
+func (s *snapshotSource) close() {
+	if s.view != nil {
+		s.view.Close()
+	}
+}
+
+func (s *snapshotSource) checkError(err error) error {
+	if s.sendError != nil {
+		return s.sendError
+	}
+	return s.replica.store.checkEngineError(err)
+}
+
+func (s *snapshotSource) sendChunk(chunk *pb.ShardChunk) error {
+	s.sendError = s.send(pb.MustMarshal(chunk))
+	return s.sendError
+}
+
+// SelectFiles implements lsm.FileSink.
+func (s *snapshotSource) SelectFiles(needed lsm.Inventory) error {
+	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_NeededFiles{NeededFiles: encodeInventory(needed)}})
+}
+
+// WriteSections implements lsm.FileSink.
+func (s *snapshotSource) WriteSections(data []byte) error {
+	for part := range slices.Chunk(data, multiraft.SnapshotChunkBytes) {
+		if err := s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_Sections{Sections: part}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FinishFile implements lsm.FileSink.
+func (s *snapshotSource) FinishFile(number uint64, fileIndex []byte) error {
+	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileEnd{FileEnd: &pb.FileEnd{FileNumber: number, FileIndex: fileIndex}}})
+}
+
+func encodeInventory(inventory lsm.Inventory) *pb.FileInventory {
+	return &pb.FileInventory{DirectoryId: inventory.DirectoryID, Sections: inventory.Sections}
+}
+
+func decodeInventory(inventory *pb.FileInventory) lsm.Inventory {
+	return lsm.Inventory{DirectoryID: inventory.GetDirectoryId(), Sections: inventory.GetSections()}
+}
