@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,9 @@ const (
 	// gapSkipSteps is about how many steps take as long as skipping one gap.
 	gapSkipSteps = 512
 	maxGapCount  = 128
+
+	// allCellsSelector is that of a scan of all columns that are not reserved.
+	allCellsSelector = string(rune(FamilyCell))
 )
 
 // gap is a span of whole rows in which a scan found nothing. Whatever exists there at
@@ -31,6 +35,15 @@ func (g *gap) overlaps(selector string, lower, upper []byte) bool {
 	return g.selector == selector && bytes.Compare(g.lower, upper) < 0 && bytes.Compare(g.upper, lower) > 0
 }
 
+// covers reports whether the scan that found the gap has read all that selector reads.
+func (g *gap) covers(selector []byte) bool {
+	return g.selector == string(selector) || (g.selector == string(selector[:1]) && selector[1] != ReservedColumnPrefix)
+}
+
+func (g *gap) clip(lower, upper []byte) {
+	g.lower, g.upper = slices.MaxFunc([][]byte{g.lower, lower}, bytes.Compare), slices.MinFunc([][]byte{g.upper, upper}, bytes.Compare)
+}
+
 // Gaps remembers where scans of one shard stepped over many deleted cells, so that
 // later scans read only what was written there since. Deleted cells otherwise slow
 // every scan until garbage collection. A gap stays true whichever replica leads, and
@@ -40,6 +53,9 @@ type Gaps struct {
 	// gaps is in the order of addition. Those of one selector are disjoint. The slice
 	// is replaced, never modified.
 	gaps []gap
+	// unsavedStepCount is the cost of finding the gaps since the last TakeUnsaved.
+	unsavedStepCount int
+	samples          []DeletionSample
 	// generation counts the calls of Clear.
 	generation atomic.Uint64
 }
@@ -47,9 +63,13 @@ type Gaps struct {
 // GetGeneration returns the value for ScanOptions.GapGeneration.
 func (g *Gaps) GetGeneration() uint64 { return g.generation.Load() }
 
-// CopyFrom replaces the gaps by those of other, unless Clear has been called.
+// CopyFrom replaces the gaps by those of other, unless Clear has been called, and adds
+// its samples.
 func (g *Gaps) CopyFrom(other *Gaps) {
-	gaps := other.listAll()
+	other.mutex.Lock()
+	gaps, samples := other.gaps, slices.Clone(other.samples)
+	other.mutex.Unlock()
+	g.AddSamples(samples)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.GetGeneration() == 0 {
@@ -109,16 +129,28 @@ func (g *Gaps) add(added gap, generation uint64) {
 	g.gaps = append(kept[max(0, len(kept)+1-maxGapCount):], added)
 }
 
-// list returns the parts of the gaps that a scan can use, in key order.
+// addFound is add for the result of a scan.
+func (g *Gaps) addFound(found foundGap) {
+	g.add(found.gap, found.generation)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if found.stepCount >= minGapSteps {
+		g.unsavedStepCount += found.stepCount
+	}
+}
+
+// list returns the parts of the gaps that a scan can use, in key order. Those of
+// different selectors may overlap, and the newer is then first.
 func (g *Gaps) list(selector []byte, span lsm.IteratorOptions, timestamp uint64) (usable []gap) {
 	for _, candidate := range g.listAll() {
-		if candidate.firstTimestamp <= timestamp && candidate.overlaps(string(selector), span.Lower, span.Upper) {
-			candidate.lower = slices.MaxFunc([][]byte{candidate.lower, span.Lower}, bytes.Compare)
-			candidate.upper = slices.MinFunc([][]byte{candidate.upper, span.Upper}, bytes.Compare)
+		if candidate.firstTimestamp <= timestamp && candidate.covers(selector) && candidate.overlaps(candidate.selector, span.Lower, span.Upper) {
+			candidate.clip(span.Lower, span.Upper)
 			usable = append(usable, candidate)
 		}
 	}
-	slices.SortFunc(usable, func(first, second gap) int { return bytes.Compare(first.lower, second.lower) })
+	slices.SortFunc(usable, func(first, second gap) int {
+		return cmp.Or(bytes.Compare(first.lower, second.lower), cmp.Compare(second.lastTimestamp, first.lastTimestamp))
+	})
 	return usable
 }
 
@@ -214,7 +246,7 @@ func (s *gapScan) endEmptyRows(upper []byte) {
 		bytes.Compare(lower, s.entered.lower) <= 0 && bytes.Compare(upper, s.entered.upper) >= 0
 	if s.emptySteps >= minGapSteps || isRenewal {
 		found := gap{string(s.selector), bytes.Clone(lower), bytes.Clone(upper), s.deletionTimestamp, lastTimestamp}
-		s.reader.foundGaps = append(s.reader.foundGaps, foundGap{s.options.Gaps, s.options.GapGeneration, found})
+		s.reader.foundGaps = append(s.reader.foundGaps, foundGap{s.options.Gaps, s.options.GapGeneration, s.emptySteps, found})
 	}
 }
 
@@ -222,6 +254,7 @@ func (s *gapScan) endEmptyRows(upper []byte) {
 type foundGap struct {
 	gaps       *Gaps
 	generation uint64
+	stepCount  int
 	gap
 }
 

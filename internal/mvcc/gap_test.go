@@ -176,3 +176,15 @@ func TestClearDiscardsGapsThatAreAddedOrCopiedLate(t *testing.T) {
 	gaps.add(found, gaps.GetGeneration())
 	require.Len(t, gaps.gaps, 1)
 }
+
+func TestGapOfAllColumnsHidesNoReservedColumn(t *testing.T) {
+	t.Parallel()
+	const column = "\xffreserved"
+	m, gaps := newEngineWithDeletedRows(t, 2*minGapSteps), &Gaps{}
+	m.commitMutation("group\x0000100", Mutation{Operation: OperationSet, Column: []byte(column), Value: []byte{}})
+	for _, scannedColumn := range []string{"", column} {
+		cellCount, err := m.tryScan(gaps, scannedColumn)
+		require.NoError(t, err)
+		require.Equal(t, 1, cellCount, "column %q", scannedColumn)
+	}
+}

@@ -67,7 +67,7 @@ func (r *Reader) Close() error {
 	}
 	if err = cmp.Or(err, r.err); err == nil {
 		for _, found := range r.foundGaps {
-			found.gaps.add(found.gap, found.generation)
+			found.gaps.addFound(found)
 		}
 	}
 	return err

@@ -26,6 +26,8 @@ type Release struct {
 	Notifications                 []Notification
 	// HasReadLocks reports that a read lock was committed.
 	HasReadLocks bool
+	// Deletions is for Gaps.AddSamples.
+	Deletions []DeletionSample
 }
 
 // Writer applies the effects of commands to the rows of one shard, without reading
@@ -35,8 +37,9 @@ type Writer struct {
 	Tree  *lsm.Tree
 	Locks LockTable
 
-	notificationKeys map[string]struct{}
-	key              []byte
+	notificationKeys       map[string]struct{}
+	key                    []byte
+	unsampledDeletionCount int
 }
 
 // NewWriter returns a writer with the locks and notifications of a checkpoint.
@@ -149,6 +152,7 @@ func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.O
 				w.setVersion(FamilyCell, mutation, timestamp, kindValue)
 			case OperationDelete:
 				w.setVersion(FamilyCell, mutation, timestamp, kindTombstone)
+				w.sampleDeletion(release, row, timestamp)
 			case OperationCopy:
 				w.setVersion(FamilyCell, mutation, timestamp, kindReference)
 			case OperationAdd:

@@ -63,7 +63,7 @@ func (a *applier) begin() {
 	a.state = &pb.ShardState{
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
-		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, Spills: old.Spills,
+		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, Spills: old.Spills, Gaps: old.Gaps,
 	}
 }
 
@@ -194,6 +194,9 @@ func (a *applier) applyRelease(command *pb.ReleaseCommand) {
 	if slices.ContainsFunc(releases, func(release mvcc.Release) bool { return release.HasReadLocks }) {
 		a.state.MaxReadLockTimestamp = max(a.state.MaxReadLockTimestamp, command.CommitTimestamp)
 	}
+	for _, release := range releases {
+		a.gaps.AddSamples(release.Deletions)
+	}
 	a.updateLeader(func(l *leader) {
 		l.concurrency.ApplyRelease(command, releases, time.Now())
 		for _, release := range releases {
@@ -208,6 +211,10 @@ func (a *applier) applyMaintenance(command *pb.MaintenanceCommand) error {
 		return pb.NewFailure(pb.Failure_TOO_OLD, "rollup at %d is below the safe point %d", command.ReadTimestamp, a.state.SafePoint)
 	}
 	a.writer.Maintain(command)
+	if len(command.Gaps) > 0 {
+		a.state.Gaps = command.CloneVT().Gaps
+		a.state.Gaps = mvcc.ClipGaps(a.state)
+	}
 	if command.StartsCheckpoint {
 		a.requestCheckpoint()
 	}
@@ -220,6 +227,8 @@ func (a *applier) applyMaintenance(command *pb.MaintenanceCommand) error {
 func (a *applier) changeEpoch(change func(wasLeader bool) error) error {
 	l := a.leader.Load()
 	a.StepDown()
+	// Rows that leave the shard may lose their deletions with a quorum, and return in a merge.
+	a.state.Gaps = mvcc.ClipGaps(a.state)
 	a.publish()
 	if change != nil {
 		if err := change(l != nil); err != nil {

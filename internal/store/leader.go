@@ -43,7 +43,7 @@ type leader struct {
 	// activeRoundsLeft counts down the maintenance rounds since the last request.
 	activeRoundsLeft atomic.Int32
 	// Each of these is set while its background job is running.
-	isAdvancingStable, isRollingUp, isReshaping, isBackfilling, isSpilling atomic.Bool
+	isAdvancingStable, isRollingUp, isSavingGaps, isReshaping, isBackfilling, isSpilling atomic.Bool
 
 	// writeBatchMutex guards no data; see runWrites.
 	writeBatchMutex sync.Mutex
@@ -81,6 +81,7 @@ func newLeader(r *replica, term uint64) *leader {
 		rollups:       map[counterAddress]struct{}{},
 		load:          newLoadMeter(),
 	}
+	r.gaps.Load(state.Gaps)
 	l.ctx, l.cancel = context.WithCancel(r.store.ctx)
 	return l
 }

@@ -70,6 +70,7 @@ func (s *store) runMaintenance() {
 			}
 			if (isActive || isFullRound) && !l.isFrozen {
 				l.maintain(now)
+				l.maintainGaps()
 			}
 		}
 	}

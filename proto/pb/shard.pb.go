@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{24, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type RestoreState_Phase int32
@@ -132,7 +132,7 @@ func (x RestoreState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreState_Phase.Descriptor instead.
 func (RestoreState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{26, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -533,7 +533,9 @@ type ShardState struct {
 	MaxReadLockTimestamp uint64      `protobuf:"varint,12,opt,name=max_read_lock_timestamp,json=maxReadLockTimestamp,proto3" json:"max_read_lock_timestamp,omitempty"`
 	Spills               *SpillState `protobuf:"bytes,30,opt,name=spills,proto3" json:"spills,omitempty"`
 	// Set from the start of a restore on.
-	Restore       *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Hints for scans, which are right without them.
+	Gaps          []*Gap `protobuf:"bytes,31,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +654,92 @@ func (x *ShardState) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *ShardState) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// Gap is the engine keys [lower, upper), among which a scan found nothing. Whatever
+// exists there at first_timestamp or later has a key above last_timestamp.
+type Gap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The family and the escaped column, if any, that the scan read.
+	Selector       []byte `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
+	Lower          []byte `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper          []byte `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
+	FirstTimestamp uint64 `protobuf:"varint,4,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
+	LastTimestamp  uint64 `protobuf:"varint,5,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_cutwater_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Gap) GetSelector() []byte {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+func (x *Gap) GetLower() []byte {
+	if x != nil {
+		return x.Lower
+	}
+	return nil
+}
+
+func (x *Gap) GetUpper() []byte {
+	if x != nil {
+		return x.Upper
+	}
+	return nil
+}
+
+func (x *Gap) GetFirstTimestamp() uint64 {
+	if x != nil {
+		return x.FirstTimestamp
+	}
+	return 0
+}
+
+func (x *Gap) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
+}
+
 // Checkpoint is a replica at one applied index, apart from its runs.
 type Checkpoint struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +752,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_cutwater_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +764,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +777,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetState() *ShardState {
@@ -724,7 +812,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +824,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +837,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunList) GetRuns() []*Run {
@@ -779,7 +867,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +879,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +892,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Run) GetFileNumber() uint64 {
@@ -876,7 +964,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +976,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +989,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tombstone) GetReplicaId() uint64 {
@@ -931,7 +1019,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1031,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1044,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MergeIntent) GetLeft() *ShardDescriptor {
@@ -995,7 +1083,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1095,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1108,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockRecord) GetStartTimestamp() uint64 {
@@ -1078,7 +1166,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1178,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1191,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetEpoch() uint64 {
@@ -1319,7 +1407,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1419,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1432,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockCommand) GetLocks() []*LockRecord {
@@ -1387,7 +1475,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1487,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1500,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteCommand) GetCommitTimestamp() uint64 {
@@ -1445,7 +1533,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1545,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1558,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -1517,13 +1605,15 @@ type MaintenanceCommand struct {
 	ReadTimestamp uint64 `protobuf:"varint,3,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// Each replica starts a checkpoint, so that a split then has little to flush.
 	StartsCheckpoint bool `protobuf:"varint,4,opt,name=starts_checkpoint,json=startsCheckpoint,proto3" json:"starts_checkpoint,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not empty, these replace the gaps of the state.
+	Gaps          []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1625,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1638,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MaintenanceCommand) GetRollups() []*KeyValue {
@@ -1579,6 +1669,13 @@ func (x *MaintenanceCommand) GetStartsCheckpoint() bool {
 	return false
 }
 
+func (x *MaintenanceCommand) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 // RemoveObserverCommand drops an observer's columns and notifications.
 type RemoveObserverCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1589,7 +1686,7 @@ type RemoveObserverCommand struct {
 
 func (x *RemoveObserverCommand) Reset() {
 	*x = RemoveObserverCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1698,7 @@ func (x *RemoveObserverCommand) String() string {
 func (*RemoveObserverCommand) ProtoMessage() {}
 
 func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1711,7 @@ func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveObserverCommand.ProtoReflect.Descriptor instead.
 func (*RemoveObserverCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveObserverCommand) GetObserver() string {
@@ -1638,7 +1735,7 @@ type BackfillCommand struct {
 
 func (x *BackfillCommand) Reset() {
 	*x = BackfillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1747,7 @@ func (x *BackfillCommand) String() string {
 func (*BackfillCommand) ProtoMessage() {}
 
 func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1760,7 @@ func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillCommand.ProtoReflect.Descriptor instead.
 func (*BackfillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackfillCommand) GetColumn() *ObservedColumn {
@@ -1703,7 +1800,7 @@ type SpillCommand struct {
 
 func (x *SpillCommand) Reset() {
 	*x = SpillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1812,7 @@ func (x *SpillCommand) String() string {
 func (*SpillCommand) ProtoMessage() {}
 
 func (x *SpillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1825,7 @@ func (x *SpillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillCommand.ProtoReflect.Descriptor instead.
 func (*SpillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SpillCommand) GetObserver() string {
@@ -1783,7 +1880,7 @@ type SpilledRow struct {
 
 func (x *SpilledRow) Reset() {
 	*x = SpilledRow{}
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1892,7 @@ func (x *SpilledRow) String() string {
 func (*SpilledRow) ProtoMessage() {}
 
 func (x *SpilledRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1905,7 @@ func (x *SpilledRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledRow.ProtoReflect.Descriptor instead.
 func (*SpilledRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SpilledRow) GetRow() []byte {
@@ -1856,7 +1953,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1965,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1978,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1908,7 +2005,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2017,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2030,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -1962,7 +2059,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2071,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2084,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -2021,7 +2118,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2130,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2143,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2073,7 +2170,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2182,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2195,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -2127,7 +2224,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2236,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2249,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RestoreState) GetPhase() RestoreState_Phase {
@@ -2206,7 +2303,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2315,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2328,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupChunk) GetCells() []byte {
@@ -2267,7 +2364,7 @@ type BackupNotification struct {
 
 func (x *BackupNotification) Reset() {
 	*x = BackupNotification{}
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2376,7 @@ func (x *BackupNotification) String() string {
 func (*BackupNotification) ProtoMessage() {}
 
 func (x *BackupNotification) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2389,7 @@ func (x *BackupNotification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupNotification.ProtoReflect.Descriptor instead.
 func (*BackupNotification) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupNotification) GetObserver() string {
@@ -2326,7 +2423,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2435,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2448,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ImportCommand) GetBackupId() string {
@@ -2406,7 +2503,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10oldest_timestamp\x18\x03 \x01(\x04R\x0foldestTimestamp\x12#\n" +
-	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\x97\x04\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xba\x04\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -2421,7 +2518,14 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x06freeze\x18\t \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\x125\n" +
 	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x12,\n" +
 	"\x06spills\x18\x1e \x01(\v2\x14.cutwater.SpillStateR\x06spills\x120\n" +
-	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\"\x91\x01\n" +
+	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\x12!\n" +
+	"\x04gaps\x18\x1f \x03(\v2\r.cutwater.GapR\x04gaps\"\x9d\x01\n" +
+	"\x03Gap\x12\x1a\n" +
+	"\bselector\x18\x01 \x01(\fR\bselector\x12\x14\n" +
+	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
+	"\x05upper\x18\x03 \x01(\fR\x05upper\x12'\n" +
+	"\x0ffirst_timestamp\x18\x04 \x01(\x04R\x0efirstTimestamp\x12%\n" +
+	"\x0elast_timestamp\x18\x05 \x01(\x04R\rlastTimestamp\"\x91\x01\n" +
 	"\n" +
 	"Checkpoint\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12*\n" +
@@ -2486,12 +2590,13 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1f\n" +
 	"\vis_decision\x18\x05 \x01(\bR\n" +
-	"isDecision\"\xd2\x01\n" +
+	"isDecision\"\xf5\x01\n" +
 	"\x12MaintenanceCommand\x12,\n" +
 	"\arollups\x18\x01 \x03(\v2\x12.cutwater.KeyValueR\arollups\x12:\n" +
 	"\x19cleared_notification_keys\x18\x02 \x03(\fR\x17clearedNotificationKeys\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x04R\rreadTimestamp\x12+\n" +
-	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\"3\n" +
+	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\x12!\n" +
+	"\x04gaps\x18\x05 \x03(\v2\r.cutwater.GapR\x04gaps\"3\n" +
 	"\x15RemoveObserverCommand\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\"r\n" +
 	"\x0fBackfillCommand\x120\n" +
@@ -2576,7 +2681,7 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
 	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
@@ -2586,80 +2691,83 @@ var file_cutwater_shard_proto_goTypes = []any{
 	(*Spill)(nil),                 // 5: cutwater.Spill
 	(*SpillSpan)(nil),             // 6: cutwater.SpillSpan
 	(*ShardState)(nil),            // 7: cutwater.ShardState
-	(*Checkpoint)(nil),            // 8: cutwater.Checkpoint
-	(*RunList)(nil),               // 9: cutwater.RunList
-	(*Run)(nil),                   // 10: cutwater.Run
-	(*Tombstone)(nil),             // 11: cutwater.Tombstone
-	(*MergeIntent)(nil),           // 12: cutwater.MergeIntent
-	(*LockRecord)(nil),            // 13: cutwater.LockRecord
-	(*Command)(nil),               // 14: cutwater.Command
-	(*LockCommand)(nil),           // 15: cutwater.LockCommand
-	(*WriteCommand)(nil),          // 16: cutwater.WriteCommand
-	(*ReleaseCommand)(nil),        // 17: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil),    // 18: cutwater.MaintenanceCommand
-	(*RemoveObserverCommand)(nil), // 19: cutwater.RemoveObserverCommand
-	(*BackfillCommand)(nil),       // 20: cutwater.BackfillCommand
-	(*SpillCommand)(nil),          // 21: cutwater.SpillCommand
-	(*SpilledRow)(nil),            // 22: cutwater.SpilledRow
-	(*KeyValue)(nil),              // 23: cutwater.KeyValue
-	(*SafePointCommand)(nil),      // 24: cutwater.SafePointCommand
-	(*SplitCommand)(nil),          // 25: cutwater.SplitCommand
-	(*MergeCommand)(nil),          // 26: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 27: cutwater.ChecksumCommand
-	(*RestoreState)(nil),          // 28: cutwater.RestoreState
-	(*BackupChunk)(nil),           // 29: cutwater.BackupChunk
-	(*BackupNotification)(nil),    // 30: cutwater.BackupNotification
-	(*ImportCommand)(nil),         // 31: cutwater.ImportCommand
-	nil,                           // 32: cutwater.SpillState.ByObserverEntry
-	(*Membership)(nil),            // 33: cutwater.Membership
+	(*Gap)(nil),                   // 8: cutwater.Gap
+	(*Checkpoint)(nil),            // 9: cutwater.Checkpoint
+	(*RunList)(nil),               // 10: cutwater.RunList
+	(*Run)(nil),                   // 11: cutwater.Run
+	(*Tombstone)(nil),             // 12: cutwater.Tombstone
+	(*MergeIntent)(nil),           // 13: cutwater.MergeIntent
+	(*LockRecord)(nil),            // 14: cutwater.LockRecord
+	(*Command)(nil),               // 15: cutwater.Command
+	(*LockCommand)(nil),           // 16: cutwater.LockCommand
+	(*WriteCommand)(nil),          // 17: cutwater.WriteCommand
+	(*ReleaseCommand)(nil),        // 18: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 19: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 20: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 21: cutwater.BackfillCommand
+	(*SpillCommand)(nil),          // 22: cutwater.SpillCommand
+	(*SpilledRow)(nil),            // 23: cutwater.SpilledRow
+	(*KeyValue)(nil),              // 24: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 25: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 26: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 27: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 28: cutwater.ChecksumCommand
+	(*RestoreState)(nil),          // 29: cutwater.RestoreState
+	(*BackupChunk)(nil),           // 30: cutwater.BackupChunk
+	(*BackupNotification)(nil),    // 31: cutwater.BackupNotification
+	(*ImportCommand)(nil),         // 32: cutwater.ImportCommand
+	nil,                           // 33: cutwater.SpillState.ByObserverEntry
+	(*Membership)(nil),            // 34: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	33, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	32, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
+	34, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	33, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
 	6,  // 2: cutwater.Spill.current_pass:type_name -> cutwater.SpillSpan
 	6,  // 3: cutwater.Spill.next_pass:type_name -> cutwater.SpillSpan
 	2,  // 4: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
 	3,  // 5: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
-	12, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
-	12, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
+	13, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
+	13, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
 	4,  // 8: cutwater.ShardState.spills:type_name -> cutwater.SpillState
-	28, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
-	7,  // 10: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
-	13, // 11: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
-	10, // 12: cutwater.RunList.runs:type_name -> cutwater.Run
-	33, // 13: cutwater.Tombstone.removal:type_name -> cutwater.Membership
-	2,  // 14: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
-	2,  // 15: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	15, // 16: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	18, // 17: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	3,  // 18: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	24, // 19: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	25, // 20: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	26, // 21: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	27, // 22: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	19, // 23: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	20, // 24: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	28, // 25: cutwater.Command.restore:type_name -> cutwater.RestoreState
-	31, // 26: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	21, // 27: cutwater.Command.spill:type_name -> cutwater.SpillCommand
-	13, // 28: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	17, // 29: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	16, // 30: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
-	23, // 31: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	3,  // 32: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	22, // 33: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 34: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	12, // 35: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 36: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 37: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	30, // 38: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	29, // 39: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 40: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	29, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
+	8,  // 10: cutwater.ShardState.gaps:type_name -> cutwater.Gap
+	7,  // 11: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
+	14, // 12: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
+	11, // 13: cutwater.RunList.runs:type_name -> cutwater.Run
+	34, // 14: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	2,  // 15: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
+	2,  // 16: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
+	16, // 17: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	19, // 18: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	3,  // 19: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	25, // 20: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	26, // 21: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	27, // 22: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	28, // 23: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	20, // 24: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	21, // 25: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	29, // 26: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	32, // 27: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	22, // 28: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	14, // 29: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	18, // 30: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	17, // 31: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
+	24, // 32: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	8,  // 33: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
+	3,  // 34: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	23, // 35: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 36: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	13, // 37: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 38: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 39: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	31, // 40: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	30, // 41: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 42: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -2668,7 +2776,7 @@ func file_cutwater_shard_proto_init() {
 		return
 	}
 	file_cutwater_raft_proto_init()
-	file_cutwater_shard_proto_msgTypes[12].OneofWrappers = []any{
+	file_cutwater_shard_proto_msgTypes[13].OneofWrappers = []any{
 		(*Command_Locking)(nil),
 		(*Command_Maintenance)(nil),
 		(*Command_Observe)(nil),
@@ -2688,7 +2796,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

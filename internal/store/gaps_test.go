@@ -1,0 +1,64 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func formatGroupRow(index int) string { return fmt.Sprintf("group\x00%06d", index) }
+
+// commitGroupRows commits one mutation in each of the rows [first, end), and flushes them.
+func (f *fixture) commitGroupRows(first, end int, operation mvcc.Operation) {
+	var rows mvcc.Batch
+	for index := first; index < end; index++ {
+		rows = rows.Append(nil, []byte(formatGroupRow(index)), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: operation, Column: []byte(testColumn)}))
+	}
+	command := f.newCommit(formatGroupRow(first), operation, "")
+	command.GetLocking().Locks[0].Rows = rows
+	f.applyCommand(formatGroupRow(first), command)
+	require.NoError(f.t, f.getReplica(formatGroupRow(first)).writeCheckpoint())
+}
+
+// startStableLeader returns a leader for which all commits so far are old enough to be probed.
+func (f *fixture) startStableLeader(row string) *leader {
+	f.lastTimestamp += gapProbeLag + 2
+	l := newLeader(f.getReplica(row), 1)
+	l.advanceStable(f.lastTimestamp, true)
+	return l
+}
+
+// scanFirstPage returns the rows of the first response of a new leader. That has none if
+// the leader steps over 100,000 deleted cells.
+func (f *fixture) scanFirstPage(row string) (rows []string) {
+	l := f.startStableLeader(row)
+	response, err := l.read(call{Request: &pb.Request{Start: l.shard.Start, End: l.shard.End}}, &pb.ReadRequest{Column: []byte(testColumn), Limit: 10})
+	require.NoError(f.t, err)
+	for _, cell := range response.Cells {
+		rows = append(rows, string(cell.Row))
+	}
+	return rows
+}
+
+func TestFirstScanOfEachLeaderSkipsMassDeletion(t *testing.T) {
+	const batchRowCount, deletedRowCount = 40_000, 120_000
+	f := startFixture(t)
+	lastRow, returnedRow := formatGroupRow(deletedRowCount), formatGroupRow(batchRowCount)
+	f.commitGroupRows(0, deletedRowCount+1, mvcc.OperationSet)
+	for first := 0; first < deletedRowCount; first += batchRowCount {
+		f.commitGroupRows(first, first+batchRowCount, mvcc.OperationDelete)
+		l := f.startStableLeader(lastRow)
+		f.applyCommand(lastRow, &pb.Command{Effect: &pb.Command_Maintenance{Maintenance: &pb.MaintenanceCommand{Gaps: l.findUnsavedGaps()}}})
+	}
+	require.Len(t, f.getReplica(lastRow).state.Load().Gaps, 1)
+	require.Equal(t, []string{lastRow}, f.scanFirstPage(lastRow))
+
+	f.splitShard(formatGroupRow(10), 2)
+	f.commitGroupRows(batchRowCount, batchRowCount+1, mvcc.OperationSet)
+	f.cyclePower()
+	require.Equal(t, []string{returnedRow, lastRow}, f.scanFirstPage(lastRow))
+}
