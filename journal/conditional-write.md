@@ -50,3 +50,5 @@ python3 bench/bulk_load.py --rate 1000 -- cutwater ingest pages --priority bulk
 ```
 
 Latency halved. On three stores, any change in CPU or freshness is within the noise. The short bulk load got slower while live changes got fresher, which suggests that it ended before the windows had grown from their first 256 rows. The `ingest` command took 9 to 13 µs a page on plain JSON Lines in both.
+
+One profile of a gateway that took 100,000 changes from `ingest`, without queries and on a busy machine, has 45 µs a change: parsing 38%, validation and encoding 20%, building the stores' requests 10%, and reading bodies 7%. That is under half of the benchmark's figure, so queries and the cost of each HTTP request are the next to examine.
