@@ -191,13 +191,14 @@ func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error 
 	return coordinator.Run(ctx, coordinator.Config{
 		Node: config, Peers: c.Coordinators(), RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
 		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock,
+		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay,
 	})
 }
 
 func (c *Cluster) runStore(ctx context.Context, config node.Config) error {
 	return store.Run(ctx, store.Config{
 		Node: config, Coordinators: c.Coordinators(), MemoryBytes: cmp.Or(c.options.MemoryBytes, 64<<20),
-		SplitBytes: c.options.SplitBytes, SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, MaxBacklog: c.options.MaxBacklog,
+		SplitBytes: c.options.SplitBytes, MaxBacklog: c.options.MaxBacklog,
 	})
 }
 

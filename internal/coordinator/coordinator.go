@@ -45,6 +45,12 @@ type Config struct {
 	// DeadStoreTimeout is how long a store may be silent before its replicas are
 	// rebuilt elsewhere. The default is 5 minutes.
 	DeadStoreTimeout time.Duration
+	// SplitLoad is the rows per second at which a shard splits, even if the load is
+	// already spread over all stores. The default is 300,000.
+	SplitLoad float64
+	// MergeDelay is how long a surplus of shards lasts before they are merged. The default
+	// is 30 seconds.
+	MergeDelay time.Duration
 	// Clock replaces time.Now as the source of the milliseconds in timestamps.
 	Clock func() time.Time
 }
@@ -73,6 +79,7 @@ type coordinator struct {
 // Run runs a coordinator until ctx ends, when it returns nil, or until it fails.
 func Run(ctx context.Context, config Config) error {
 	config.ReplicaCount = cmp.Or(config.ReplicaCount, 3)
+	config.SplitLoad, config.MergeDelay = cmp.Or(config.SplitLoad, 300_000), cmp.Or(config.MergeDelay, 30*time.Second)
 	config.Retention = cmp.Or(config.Retention, 10*time.Minute)
 	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 5*time.Minute)
 	// The log is replayed at every start, and the state that it leads to is small.

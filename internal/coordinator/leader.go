@@ -32,8 +32,7 @@ type leader struct {
 	isCurrent   chan struct{}
 	markCurrent func()
 
-	// These are the balancer's values for pb.HeartbeatResponse.
-	splitLoad    atomic.Int64
+	// limitingDisk is the balancer's value for pb.HeartbeatResponse.
 	limitingDisk atomic.Pointer[pb.DiskStatus]
 
 	// directoryMutex is held from reading the directory until its change is applied.

@@ -58,7 +58,6 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 		return nil, err
 	}
 	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
-	response.SplitLoad = float64(l.splitLoad.Load())
 	l.addSlowStores(response, nodeID)
 	response.LimitingDisk = l.limitingDisk.Load()
 	for _, row := range request.LeaderlessRows {
@@ -125,7 +124,6 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 	l.lastStoreTimestamp = max(l.lastStoreTimestamp, request.LastTimestamp)
 	for _, report := range request.Reports {
 		if previous := l.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {
-			report.IsUnderused = report.IsUnderused || isStillUnderused(previous, report)
 			l.reports[report.Shard.Id] = &pb.ShardStatus{Report: report.CloneVT(), LeaderNodeId: nodeID}
 		}
 	}
@@ -139,15 +137,6 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 		return nil
 	}
 	return l.propose(command, nil)
-}
-
-// isStillUnderused carries the verdict over a change of leader, which restarts the
-// merge delay. Moves that colocate two shards for a merge often change a leader, and
-// would otherwise be undone by the replica balance before the delay ends.
-func isStillUnderused(previous, report *pb.ShardReport) bool {
-	const byteToleranceDivisor, loadTolerance = 10, 100
-	return previous.GetIsUnderused() && previous.Shard.Epoch == report.Shard.Epoch &&
-		report.ByteCount <= previous.ByteCount+previous.ByteCount/byteToleranceDivisor && report.Load <= previous.Load+loadTolerance
 }
 
 // createFirstShard places the shard of all rows, once enough stores are live.

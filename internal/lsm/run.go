@@ -132,25 +132,6 @@ func (r *Run) narrow(lower, upper []byte, usage Usage) *Run {
 	return &Run{RunDescriptor{r.FileNumber, lower, upper, summary}, r.file}
 }
 
-// FindKey returns a key that has at most byteCount bytes of the runs below it, and
-// not many fewer: a section of each run at most. It also returns that number.
-func (r Runs) FindKey(byteCount int64) (key []byte, bytesBelow int64, err error) {
-	var sections []*section
-	for _, run := range r {
-		for index := run.file.findSection(run.Lower); index <= run.file.findSection(run.Upper); index++ {
-			sections = append(sections, &run.file.sections[index])
-		}
-	}
-	slices.SortFunc(sections, func(first, second *section) int { return bytes.Compare(first.separator, second.separator) })
-	for _, s := range sections {
-		if key, byteCount = s.separator, byteCount-s.usage.ByteCount; byteCount < 0 {
-			break
-		}
-	}
-	left, _, err := r.split(key)
-	return key, left.summarize().Total.ByteCount, err
-}
-
 // countDiskBytes returns the runs' share of their files.
 func (r Runs) countDiskBytes() (byteCount int64) {
 	for _, run := range r {

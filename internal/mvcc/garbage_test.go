@@ -117,31 +117,6 @@ func (m *modelledEngine) applyAction(action string, step int) {
 	}
 }
 
-func TestFindMiddleRowSplitsBetweenRows(t *testing.T) {
-	t.Parallel()
-	m := newModelledEngine(t)
-	findMiddleRow := func(byteCount int64) string {
-		view := m.tree.OpenView()
-		defer view.Close()
-		row, err := FindMiddleRow(view, byteCount)
-		require.NoError(t, err)
-		return string(row)
-	}
-	for _, row := range []string{"a", "a", "a\x00", "b"} {
-		m.addDelta(row, "c", 1)
-	}
-	require.Equal(t, "a\x00", findMiddleRow(1))
-	require.Empty(t, findMiddleRow(m.tree.GetStatus().Total.ByteCount-1))
-
-	m = newModelledEngine(t)
-	for index := range 300 {
-		if m.addDelta(fmt.Sprintf("%03d", index*7%300), "c", 1); index%100 == 99 {
-			m.flush()
-		}
-	}
-	require.Equal(t, "100", findMiddleRow(m.tree.GetStatus().Total.ByteCount/3))
-}
-
 func TestCollectionKeepsReferencedVersionsOnly(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {

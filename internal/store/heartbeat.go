@@ -22,8 +22,9 @@ const (
 	// leaderlessTimeout is how long a replica has no leader before the store asks
 	// whether it still belongs to its shard.
 	leaderlessTimeout = 2 * time.Second
-	// reportTolerance is the relative change of size or load that is worth a report.
-	reportTolerance = 0.1
+	// reportTolerance is the relative change of size or load that is worth a report. It is
+	// well below the imbalance that placement tolerates.
+	reportTolerance = 0.02
 	// minReportedLoad keeps nearly idle shards from reporting every fluctuation.
 	minReportedLoad = 100
 	// peakDelayDuration is how long a delay is reported, unless a longer one follows.
@@ -98,10 +99,9 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	if request.IsCatchingUp = h.CheckReadiness() != nil; !request.IsCatchingUp {
 		request.AppendDelaysUs = h.host.TakeAppendDelays()
 	}
-	reported, leaderLoad := map[uint64]*pb.ShardReport{}, 0.0
+	reported := map[uint64]*pb.ShardReport{}
 	for _, l := range h.listLeaders() {
 		report, previous := l.newReport(), h.reported[l.shard.Id]
-		leaderLoad += report.Load
 		state := l.replica.state.Load()
 		request.LastTimestamp = max(request.LastTimestamp, state.MaxTimestamp, state.Fence)
 		reported[l.shard.Id] = previous
@@ -124,7 +124,6 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	}
 	h.router.UpdateDirectory(response.Directory)
 	h.limitingDisk.Store(response.LimitingDisk)
-	h.setSplitLoad(response.SplitLoad, leaderLoad)
 	return response, nil
 }
 
@@ -162,14 +161,13 @@ func (l *leader) newReport() *pb.ShardReport {
 	defer l.readMutex.Unlock()
 	return &pb.ShardReport{
 		Shard: state.Shard, Term: l.term, ByteCount: tree.Total.ByteCount, DiskBytes: tree.DiskBytes + tree.ActiveBytes,
-		Load: l.load.rowsPerSecond, IsLoadUnknown: !l.load.isMeasured,
-		IsUnderused: l.load.windowStart.Sub(l.load.underusedSince) >= l.store.config.MergeDelay,
+		Load: l.load.rowsPerSecond, IsLoadUnknown: !l.load.isMeasured, IsRestoring: isRestoring(state),
 	}
 }
 
 func isWorthReporting(previous, report *pb.ShardReport) bool {
 	return !previous.Shard.EqualVT(report.Shard) || previous.Term != report.Term ||
-		previous.IsLoadUnknown != report.IsLoadUnknown || previous.IsUnderused != report.IsUnderused ||
+		previous.IsLoadUnknown != report.IsLoadUnknown || previous.IsRestoring != report.IsRestoring ||
 		math.Abs(float64(report.ByteCount-previous.ByteCount)) > reportTolerance*float64(previous.ByteCount) ||
 		math.Abs(report.Load-previous.Load) > reportTolerance*previous.Load+minReportedLoad
 }

@@ -2,8 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,26 +15,17 @@ const (
 	requestLoad = 10
 	// bytesPerLoad is how many written bytes cost as much as a row.
 	bytesPerLoad = 512
-	// The last loadSampleCount sampled rows are kept. They cover about loadSampleSeconds.
-	loadSampleCount   = 256
-	loadSampleSeconds = 2
-	// minSampleInterval is the mean load between two samples of a shard that was idle.
-	minSampleInterval = 16
-	// maxSplitPieceCount bounds the shards into which one overload splits a shard.
-	maxSplitPieceCount = 8
-	// A store splits its load into no more than about maxLoadedLeaderCount shards. It
-	// would have to move them all, whereas the stores that receive one split it further.
-	maxLoadedLeaderCount = 16
-	splitTimeout         = 10 * time.Second
-	// A shard splits once its load has been high for overloadDuration, and its mean over
-	// about sustainedLoadWindow is high too. From idle, twice the split load takes 7 s.
-	overloadDuration    = 2 * time.Second
-	sustainedLoadWindow = 10 * time.Second
-	// A shard is underused below these fractions of the size and load that split it.
-	underusedSizeDivisor = 8
-	underusedLoadDivisor = 50
-	// maxPrewriteSampleCount rows, evenly spaced, stand for all those of a prewrite.
-	maxPrewriteSampleCount = 16
+	// All shards end their windows at the same multiples of loadWindow, so that a change of
+	// the cluster's load does not look like an imbalance.
+	loadWindow = time.Second
+	// loadSampleInterval is the mean load between two sampled rows. One second of a first
+	// load then gives some 10,000 rows, which place 100 cuts to within 10%.
+	loadSampleInterval = 32
+	// A generation of samples ends at maxGenerationSize rows, or after generationDuration if it
+	// has minGenerationSize. So a pause of the load keeps the last samples.
+	minGenerationSize  = 512
+	maxGenerationSize  = 8192
+	generationDuration = 10 * time.Second
 	// rollupSampleInterval makes one delta in so many request a rollup, which finds
 	// the hot counters without counting per counter.
 	rollupSampleInterval = 512
@@ -44,111 +33,86 @@ const (
 
 // loadMeter measures a shard's load, and where in the shard it falls.
 type loadMeter struct {
-	// rowsPerSecond is valid once isMeasured is set.
+	// rowsPerSecond is that of the last window. It is valid once isMeasured is set.
 	rowsPerSecond float64
 	isMeasured    bool
-	// sustainedLoad is a slower mean of the rows per second, which starts at zero.
-	sustainedLoad float64
 	windowStart   time.Time
 	windowLoad    int
-	// The load has been high, or the shard underused, ever since these times.
-	overloadedSince, underusedSince time.Time
-	samples                         [][]byte
-	loadUntilSample                 int
-	// unsplittableBytes postpones the next try after a split found no second row.
-	unsplittableBytes int64
+	// samples has the rows that were sampled since generationStart, and olderSamples the generation before.
+	samples, olderSamples [][]byte
+	generationStart       time.Time
+	loadUntilSample       int
 }
 
 func newLoadMeter() loadMeter {
 	now := time.Now()
-	return loadMeter{windowStart: now, overloadedSince: now, underusedSince: now}
+	return loadMeter{windowStart: now, generationStart: now}
 }
 
 // record counts load. getRow returns the row to which the unit at index is due.
 func (m *loadMeter) record(load int, getRow func(index int) []byte) {
 	m.windowLoad += load
-	// The window's own load limits the samples of a sudden rise.
-	interval := max(max(int(m.rowsPerSecond), m.windowLoad)*loadSampleSeconds/loadSampleCount, minSampleInterval)
-	for ; m.loadUntilSample < load; m.loadUntilSample += 1 + rand.N(2*interval) {
-		if m.samples = append(m.samples, bytes.Clone(getRow(m.loadUntilSample))); len(m.samples) > loadSampleCount {
-			m.samples = m.samples[1:]
-		}
+	for ; m.loadUntilSample < load; m.loadUntilSample += 1 + rand.N(2*loadSampleInterval-1) {
+		m.addSample(bytes.Clone(getRow(m.loadUntilSample)))
 	}
 	m.loadUntilSample -= load
 }
 
-// setSplitLoad takes the coordinator's threshold, which may be zero, and the load of
-// all the shards that the store leads.
-func (s *store) setSplitLoad(clusterSplitLoad, leaderLoad float64) {
-	splitLoad := s.config.SplitLoad
-	if clusterSplitLoad > 0 {
-		splitLoad = min(splitLoad, max(clusterSplitLoad, leaderLoad/maxLoadedLeaderCount))
+func (m *loadMeter) addSample(row []byte) {
+	if m.samples = append(m.samples, row); len(m.samples) == maxGenerationSize {
+		m.startGeneration()
 	}
-	s.splitLoad.Store(&splitLoad)
 }
 
-func (m *loadMeter) update(now time.Time, byteCount int64, s *store) {
+func (m *loadMeter) startGeneration() {
+	m.olderSamples, m.samples, m.generationStart = m.samples, nil, m.windowStart
+}
+
+func (m *loadMeter) update(now time.Time) {
 	elapsed := now.Sub(m.windowStart)
-	if elapsed < time.Second {
+	if elapsed < loadWindow/2 || !now.Truncate(loadWindow).After(m.windowStart) {
 		return
 	}
-	rate, splitLoad := float64(m.windowLoad)/elapsed.Seconds(), *s.splitLoad.Load()
-	m.sustainedLoad = rate + (m.sustainedLoad-rate)*math.Exp(-elapsed.Seconds()/sustainedLoadWindow.Seconds())
-	if m.isMeasured {
-		rate = (m.rowsPerSecond + rate) / 2
-	}
-	m.rowsPerSecond, m.isMeasured, m.windowStart, m.windowLoad = rate, true, now, 0
-	if m.rowsPerSecond < splitLoad {
-		m.overloadedSince = now
-	}
-	if byteCount >= s.config.SplitBytes/underusedSizeDivisor || m.rowsPerSecond >= splitLoad/underusedLoadDivisor {
-		m.underusedSince = now
+	m.rowsPerSecond, m.isMeasured, m.windowStart, m.windowLoad = float64(m.windowLoad)/elapsed.Seconds(), true, now, 0
+	if len(m.samples) >= minGenerationSize && now.Sub(m.generationStart) >= generationDuration {
+		m.startGeneration()
 	}
 }
 
-// findSplitRows returns, in order, the rows that cut a lasting high load into equal
-// pieces below splitLoad. A row that has most of the load yields fewer pieces, or none.
-func (m *loadMeter) findSplitRows(now time.Time, splitLoad float64) (rows [][]byte) {
-	if m.windowStart.Sub(m.overloadedSince) < overloadDuration || m.sustainedLoad < splitLoad || len(m.samples) < loadSampleCount/2 {
-		return nil
+// selectQuantiles sorts rows, and returns up to maxCount of them that each start an equal part.
+func selectQuantiles(rows [][]byte, maxCount int) [][]byte {
+	slices.SortFunc(rows, bytes.Compare)
+	quantiles := make([][]byte, min(maxCount, len(rows)))
+	for index := range quantiles {
+		quantiles[index] = rows[index*len(rows)/len(quantiles)]
 	}
-	m.overloadedSince = now
-	sorted := slices.SortedFunc(slices.Values(m.samples), bytes.Compare)
-	pieceCount := int(min(max(m.rowsPerSecond/splitLoad+1, 2), maxSplitPieceCount))
-	minPieceSize := len(sorted) / (2 * pieceCount)
-	for piece, start := 1, 0; piece < pieceCount; piece++ {
-		quantile := sorted[piece*len(sorted)/pieceCount]
-		// The cut is before the quantile's row, or else after it.
-		for _, row := range [][]byte{quantile, mvcc.GetSuccessor(quantile)} {
-			if cut, _ := slices.BinarySearchFunc(sorted, row, bytes.Compare); cut-start >= minPieceSize && len(sorted)-cut >= minPieceSize {
-				rows, start = append(rows, sorted[cut]), cut
-				break
-			}
-		}
-	}
-	return rows
+	return quantiles
 }
 
-// splitByLoad splits off the last piece first, so that this store leads all the splits.
-// It goes through the router because each split replaces the leader's memory.
-func (l *leader) splitByLoad(rows [][]byte) {
-	ctx, cancel := context.WithTimeout(l.store.ctx, splitTimeout)
-	defer cancel()
-	for _, row := range slices.Backward(rows) {
-		if _, err := l.store.router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Split{Split: &pb.SplitRequest{}}}); err != nil {
-			return
-		}
+// sampleRows tells the coordinator where in the shard its load and bytes are.
+func (l *leader) sampleRows(request *pb.SampleRequest) (*pb.SampleResponse, error) {
+	l.readMutex.Lock()
+	rows := slices.Concat(l.load.olderSamples, l.load.samples)
+	l.readMutex.Unlock()
+	view := l.replica.tree.OpenView()
+	defer view.Close()
+	if request.Epoch != l.shard.Epoch || l.ctx.Err() != nil {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "shard %d has changed since epoch %d", l.shard.Id, request.Epoch)
 	}
+	byteRows, fileBytes, err := mvcc.ListQuantileRows(view, int(request.QuantileCount))
+	return &pb.SampleResponse{LoadRows: selectQuantiles(rows, int(request.QuantileCount)), ByteRows: byteRows, FileBytes: fileBytes}, l.store.checkEngineError(err)
 }
 
-// sampleWrites feeds a prewrite to the load meter and the rollup trigger.
+// sampleWrites feeds a prewrite to the load meter and the rollup trigger. It samples
+// without readMutex, for which stable reads would wait.
 func (l *leader) sampleWrites(lock *mvcc.Lock) {
 	var samples [][]byte
-	stride := lock.RowCount/maxPrewriteSampleCount + 1
-	untilSample := rand.N(stride)
+	// The load is counted in bytes here, so that the bytes of small rows add up.
+	rowCost := bytesPerLoad + requestLoad*bytesPerLoad/max(1, lock.RowCount)
+	bytesUntilSample := rand.N(loadSampleInterval * bytesPerLoad)
 	for row, mutations := range lock.Rows.All() {
-		if untilSample--; untilSample < 0 {
-			samples, untilSample = append(samples, bytes.Clone(row)), stride-1
+		for bytesUntilSample -= rowCost + len(mutations); bytesUntilSample < 0; bytesUntilSample += loadSampleInterval * bytesPerLoad {
+			samples = append(samples, bytes.Clone(row))
 		}
 		if rand.N(rollupSampleInterval) != 0 {
 			continue
@@ -161,5 +125,8 @@ func (l *leader) sampleWrites(lock *mvcc.Lock) {
 	}
 	l.readMutex.Lock()
 	defer l.readMutex.Unlock()
-	l.load.record(requestLoad+lock.RowCount+len(lock.Rows)/bytesPerLoad, func(index int) []byte { return samples[index%len(samples)] })
+	l.load.windowLoad += requestLoad + lock.RowCount + len(lock.Rows)/bytesPerLoad
+	for _, row := range samples {
+		l.load.addSample(row)
+	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func (l *leader) maintain(now time.Time) {
-	state, byteCount := l.replica.state.Load(), l.replica.tree.GetStatus().Total.ByteCount
+	state := l.replica.state.Load()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.concurrency.ForgetOldCommits(now)
@@ -20,19 +20,12 @@ func (l *leader) maintain(now time.Time) {
 	}
 	l.readMutex.Lock()
 	defer l.readMutex.Unlock()
-	l.load.update(now, byteCount, l.store)
+	l.load.update(now)
 	if len(l.rollups) > 0 && l.stableTimestamp != 0 {
 		l.startJob(&l.isRollingUp, l.writeRollups)
 	}
-	switch {
-	case state.Merge != nil:
+	if state.Merge != nil {
 		l.startJob(&l.isReshaping, l.abortAbandonedMerge)
-	case byteCount >= max(l.store.config.SplitBytes, l.load.unsplittableBytes):
-		l.startJob(&l.isReshaping, l.splitBySize)
-	default:
-		if rows := l.load.findSplitRows(now, *l.store.splitLoad.Load()); rows != nil {
-			l.startJob(&l.isReshaping, func() { l.splitByLoad(rows) })
-		}
 	}
 }
 

@@ -52,6 +52,9 @@ func (l *leader) merge(request *pb.MergeRequest) error {
 	if isMergedAway(intent.Right, intent.Left) {
 		return nil
 	}
+	if err := l.flushReplicas(); err != nil {
+		return err
+	}
 	if err := l.proposeMergeStep(pb.MergeCommand_BEGIN, intent); err != nil {
 		return err
 	}
@@ -76,6 +79,20 @@ func (l *leader) freezeRight(intent *pb.MergeIntent) error {
 		})
 	}
 	return group.Wait()
+}
+
+// serveFreeze takes a step of a merge in the right shard.
+func (l *leader) serveFreeze(command *pb.MergeCommand) error {
+	if command.Step != pb.MergeCommand_FREEZE && command.Step != pb.MergeCommand_UNFREEZE {
+		return pb.NewFailure(pb.Failure_INVALID, "merge step %s is not for the right shard", command.Step)
+	}
+	l.recordRequest()
+	if command.Step == pb.MergeCommand_FREEZE {
+		if err := l.flushReplicas(); err != nil {
+			return err
+		}
+	}
+	return l.proposeMergeStep(command.Step, command.Intent)
 }
 
 // confirmFreeze succeeds once the local right replica is durably frozen.

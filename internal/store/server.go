@@ -113,11 +113,7 @@ func (l *leader) admitCall(c call) (*pb.RestoreState, error) {
 
 func (l *leader) serve(c call, response *pb.Response) error {
 	if freeze := c.GetFreeze(); freeze != nil {
-		if freeze.Step != pb.MergeCommand_FREEZE && freeze.Step != pb.MergeCommand_UNFREEZE {
-			return pb.NewFailure(pb.Failure_INVALID, "merge step %s is not for the right shard", freeze.Step)
-		}
-		l.recordRequest()
-		return l.proposeMergeStep(freeze.Step, freeze.Intent)
+		return l.serveFreeze(freeze)
 	}
 	restore, err := l.admitCall(c)
 	if err != nil {
@@ -140,6 +136,8 @@ func (l *leader) serve(c call, response *pb.Response) error {
 		response.Inspect, err = l.inspect(c, body.Inspect)
 	case *pb.Request_SafePoint:
 		err = l.advanceSafePoint(c, body.SafePoint)
+	case *pb.Request_Sample:
+		response.Sample, err = l.sampleRows(body.Sample)
 	case *pb.Request_Split:
 		err = l.split(c.Start, body.Split.IsPinned)
 	case *pb.Request_Merge:

@@ -10,9 +10,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// prepareSplit flushes the shard on every replica, since a split does that with
-// the shard stopped. The other replicas take about as long as this one.
-func (l *leader) prepareSplit() error {
+// flushReplicas flushes the shard on every replica, since a split or a merge does that
+// with the shard stopped. The other replicas take about as long as this one.
+func (l *leader) flushReplicas() error {
 	if l.replica.tree.GetStatus().ActiveBytes <= smallMemtableBytes {
 		return nil
 	}
@@ -20,30 +20,6 @@ func (l *leader) prepareSplit() error {
 		return err
 	}
 	return l.store.checkEngineError(l.replica.writeCheckpoint())
-}
-
-func (l *leader) splitBySize() {
-	if l.prepareSplit() != nil {
-		return
-	}
-	view := l.replica.tree.OpenView()
-	byteCount := l.replica.tree.GetStatus().Total.ByteCount
-	row, err := mvcc.FindMiddleRow(view, byteCount/2)
-	if err == nil && row == nil {
-		// The last row has most of the data, so split off the rows before it.
-		row, err = mvcc.FindMiddleRow(view, byteCount/8)
-	}
-	view.Close()
-	if l.store.checkEngineError(err) != nil {
-		return
-	}
-	if row != nil {
-		_ = l.split(row, false)
-		return
-	}
-	l.readMutex.Lock()
-	defer l.readMutex.Unlock()
-	l.load.unsplittableBytes = byteCount + byteCount/2
 }
 
 // split makes row the start of a shard.
@@ -63,7 +39,7 @@ func (l *leader) split(row []byte, isPinned bool) error {
 			return errWrongStore
 		}
 		command.RightShardId = allocated.ShardId
-		if err := l.prepareSplit(); err != nil {
+		if err := l.flushReplicas(); err != nil {
 			return err
 		}
 	}

@@ -38,13 +38,10 @@ type Config struct {
 	// MemoryBytes is for the engine's memtables, indexes and filters. The default is half
 	// of Node.MemoryBudget.
 	MemoryBytes int64
-	// SplitBytes is the uncompressed size at which a shard splits. The default is 2 GiB, or less on a small disk.
+	// SplitBytes is the uncompressed size at which a partition of a shard splits. The default
+	// is 2 GiB, or less on a small disk.
 	SplitBytes int64
-	// SplitLoad is the rows per second at which a shard splits, even if the load is
-	// already spread over all stores. The default is 300,000.
-	SplitLoad float64
-	// MergeDelay is how long a shard must be nearly empty and idle before it is
-	// merged. The default is 5 minutes.
+	// MergeDelay has no effect: the coordinator decides on merges.
 	MergeDelay time.Duration
 	// MaxBacklog is the number of notified rows at which a shard spills an observer's
 	// notifications, or refuses writes if the observer throttles them. The default is 20,000.
@@ -84,8 +81,6 @@ type store struct {
 	readSlots                                    chan struct{}
 	sweepSlots                                   chan struct{}
 	heartbeatSignal, stableSignal, storageSignal chan struct{}
-	// splitLoad is Config.SplitLoad, or less if the coordinator asks for more shards.
-	splitLoad atomic.Pointer[float64]
 	// limitingDisk is that of the last pb.HeartbeatResponse.
 	limitingDisk atomic.Pointer[pb.DiskStatus]
 	// leaderList is current while its changeCount equals leaderChangeCount.
@@ -105,8 +100,6 @@ type store struct {
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
 func Run(ctx context.Context, config Config) error {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, config.Node.MemoryBudget.GetBytes()/2)
-	config.SplitLoad = cmp.Or(config.SplitLoad, 300_000)
-	config.MergeDelay = cmp.Or(config.MergeDelay, 5*time.Minute)
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
 	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {
 		return newStore(ctx, n, config).run()

@@ -615,8 +615,8 @@ type ShardReport struct {
 	ByteCount int64                  `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// Rows per second.
 	Load float64 `protobuf:"fixed64,4,opt,name=load,proto3" json:"load,omitempty"`
-	// The shard has been nearly empty and idle for a while.
-	IsUnderused bool `protobuf:"varint,5,opt,name=is_underused,json=isUnderused,proto3" json:"is_underused,omitempty"`
+	// The shard is part of a restore that has not finished.
+	IsRestoring bool `protobuf:"varint,7,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	// The leader is too new to have measured the load.
 	IsLoadUnknown bool `protobuf:"varint,6,opt,name=is_load_unknown,json=isLoadUnknown,proto3" json:"is_load_unknown,omitempty"`
 	// What the runs of the leader's replica take on disk.
@@ -683,9 +683,9 @@ func (x *ShardReport) GetLoad() float64 {
 	return 0
 }
 
-func (x *ShardReport) GetIsUnderused() bool {
+func (x *ShardReport) GetIsRestoring() bool {
 	if x != nil {
-		return x.IsUnderused
+		return x.IsRestoring
 	}
 	return false
 }
@@ -959,9 +959,6 @@ type HeartbeatResponse struct {
 	CurrentShards []*ShardDescriptor `protobuf:"bytes,4,rep,name=current_shards,json=currentShards,proto3" json:"current_shards,omitempty"`
 	// The shard with which the cluster began, if this store was a member.
 	FirstShard *ShardDescriptor `protobuf:"bytes,5,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
-	// The rows per second at which a shard should split to spread the cluster's
-	// load, or zero if no split is needed for that.
-	SplitLoad float64 `protobuf:"fixed64,6,opt,name=split_load,json=splitLoad,proto3" json:"split_load,omitempty"`
 	// The fullest disk that a shard needs for its quorum, if that is FULL or worse.
 	LimitingDisk *DiskStatus `protobuf:"bytes,33,opt,name=limiting_disk,json=limitingDisk,proto3" json:"limiting_disk,omitempty"`
 	// If not empty, why the store is to lead no shard.
@@ -1038,13 +1035,6 @@ func (x *HeartbeatResponse) GetFirstShard() *ShardDescriptor {
 		return x.FirstShard
 	}
 	return nil
-}
-
-func (x *HeartbeatResponse) GetSplitLoad() float64 {
-	if x != nil {
-		return x.SplitLoad
-	}
-	return 0
 }
 
 func (x *HeartbeatResponse) GetLimitingDisk() *DiskStatus {
@@ -2672,7 +2662,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12!\n" +
-	"\fis_underused\x18\x05 \x01(\bR\visUnderused\x12&\n" +
+	"\fis_restoring\x18\a \x01(\bR\visRestoring\x12&\n" +
 	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\xff\x01\n" +
@@ -2714,7 +2704,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe6\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc7\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2722,9 +2712,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12@\n" +
 	"\x0ecurrent_shards\x18\x04 \x03(\v2\x19.cutwater.ShardDescriptorR\rcurrentShards\x12:\n" +
 	"\vfirst_shard\x18\x05 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
-	"firstShard\x12\x1d\n" +
-	"\n" +
-	"split_load\x18\x06 \x01(\x01R\tsplitLoad\x129\n" +
+	"firstShard\x129\n" +
 	"\rlimiting_disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x12\x1d\n" +
 	"\n" +
 	"slow_cause\x18F \x01(\tR\tslowCause\x12\"\n" +

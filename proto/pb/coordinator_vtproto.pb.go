@@ -214,7 +214,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.Term = m.Term
 	r.ByteCount = m.ByteCount
 	r.Load = m.Load
-	r.IsUnderused = m.IsUnderused
+	r.IsRestoring = m.IsRestoring
 	r.IsLoadUnknown = m.IsLoadUnknown
 	r.DiskBytes = m.DiskBytes
 	if len(m.unknownFields) > 0 {
@@ -321,7 +321,6 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.Term = m.Term
 	r.Directory = m.Directory.CloneVT()
 	r.FirstShard = m.FirstShard.CloneVT()
-	r.SplitLoad = m.SplitLoad
 	r.LimitingDisk = m.LimitingDisk.CloneVT()
 	r.SlowCause = m.SlowCause
 	r.Generation = m.Generation
@@ -1186,10 +1185,10 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 	if this.Load != that.Load {
 		return false
 	}
-	if this.IsUnderused != that.IsUnderused {
+	if this.IsLoadUnknown != that.IsLoadUnknown {
 		return false
 	}
-	if this.IsLoadUnknown != that.IsLoadUnknown {
+	if this.IsRestoring != that.IsRestoring {
 		return false
 	}
 	if this.DiskBytes != that.DiskBytes {
@@ -1382,9 +1381,6 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		}
 	}
 	if !this.FirstShard.EqualVT(that.FirstShard) {
-		return false
-	}
-	if this.SplitLoad != that.SplitLoad {
 		return false
 	}
 	if !this.LimitingDisk.EqualVT(that.LimitingDisk) {
@@ -2789,6 +2785,16 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsRestoring {
+		i--
+		if m.IsRestoring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsLoadUnknown {
 		i--
 		if m.IsLoadUnknown {
@@ -2798,16 +2804,6 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x30
-	}
-	if m.IsUnderused {
-		i--
-		if m.IsUnderused {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.Load != 0 {
 		i -= 8
@@ -3161,12 +3157,6 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x8a
-	}
-	if m.SplitLoad != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.SplitLoad))))
-		i--
-		dAtA[i] = 0x31
 	}
 	if m.FirstShard != nil {
 		size, err := m.FirstShard.MarshalToSizedBufferVT(dAtA[:i])
@@ -4913,10 +4903,10 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.Load != 0 {
 		n += 9
 	}
-	if m.IsUnderused {
+	if m.IsLoadUnknown {
 		n += 2
 	}
-	if m.IsLoadUnknown {
+	if m.IsRestoring {
 		n += 2
 	}
 	if m.DiskBytes != 0 {
@@ -5054,9 +5044,6 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.FirstShard != nil {
 		l = m.FirstShard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SplitLoad != 0 {
-		n += 9
 	}
 	if m.LimitingDisk != nil {
 		l = m.LimitingDisk.SizeVT()
@@ -6881,26 +6868,6 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Load = float64(math.Float64frombits(v))
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnderused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnderused = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoadUnknown", wireType)
@@ -6921,6 +6888,26 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLoadUnknown = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoring = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskBytes", wireType)
@@ -7872,17 +7859,6 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SplitLoad", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.SplitLoad = float64(math.Float64frombits(v))
 		case 33:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LimitingDisk", wireType)
@@ -13238,26 +13214,6 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Load = float64(math.Float64frombits(v))
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnderused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnderused = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLoadUnknown", wireType)
@@ -13278,6 +13234,26 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLoadUnknown = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoring = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskBytes", wireType)
@@ -14236,17 +14212,6 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SplitLoad", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.SplitLoad = float64(math.Float64frombits(v))
 		case 33:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LimitingDisk", wireType)

@@ -454,6 +454,7 @@ type Request struct {
 	//	*Request_Occupancy
 	//	*Request_Restore
 	//	*Request_Import
+	//	*Request_Sample
 	//	*Request_Claim
 	//	*Request_RenewClaim
 	//	*Request_AwaitFreeze
@@ -730,6 +731,15 @@ func (x *Request) GetImport() *ImportCommand {
 	return nil
 }
 
+func (x *Request) GetSample() *SampleRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Sample); ok {
+			return x.Sample
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetClaim() *ClaimRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Claim); ok {
@@ -895,6 +905,10 @@ type Request_Import struct {
 	Import *ImportCommand `protobuf:"bytes,73,opt,name=import,proto3,oneof"`
 }
 
+type Request_Sample struct {
+	Sample *SampleRequest `protobuf:"bytes,100,opt,name=sample,proto3,oneof"`
+}
+
 type Request_Claim struct {
 	// Served by the addressed store; start and end are unset.
 	Claim *ClaimRequest `protobuf:"bytes,18,opt,name=claim,proto3,oneof"`
@@ -973,6 +987,8 @@ func (*Request_Restore) isRequest_Body() {}
 
 func (*Request_Import) isRequest_Body() {}
 
+func (*Request_Sample) isRequest_Body() {}
+
 func (*Request_Claim) isRequest_Body() {}
 
 func (*Request_RenewClaim) isRequest_Body() {}
@@ -1008,6 +1024,7 @@ type Response struct {
 	Backup        *BackupResponse    `protobuf:"bytes,70,opt,name=backup,proto3" json:"backup,omitempty"`
 	Occupancy     *OccupancyResponse `protobuf:"bytes,71,opt,name=occupancy,proto3" json:"occupancy,omitempty"`
 	Description   *StoreDescription  `protobuf:"bytes,50,opt,name=description,proto3" json:"description,omitempty"`
+	Sample        *SampleResponse    `protobuf:"bytes,100,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1153,13 @@ func (x *Response) GetOccupancy() *OccupancyResponse {
 func (x *Response) GetDescription() *StoreDescription {
 	if x != nil {
 		return x.Description
+	}
+	return nil
+}
+
+func (x *Response) GetSample() *SampleResponse {
+	if x != nil {
+		return x.Sample
 	}
 	return nil
 }
@@ -3199,6 +3223,122 @@ func (x *BlockedRow) GetTimestamp() uint64 {
 	return 0
 }
 
+// SampleRequest asks where in a shard its load and bytes are. It fails in another epoch.
+type SampleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The most rows in each list of the response.
+	QuantileCount uint32 `protobuf:"varint,2,opt,name=quantile_count,json=quantileCount,proto3" json:"quantile_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleRequest) Reset() {
+	*x = SampleRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleRequest) ProtoMessage() {}
+
+func (x *SampleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
+func (*SampleRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SampleRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SampleRequest) GetQuantileCount() uint32 {
+	if x != nil {
+		return x.QuantileCount
+	}
+	return 0
+}
+
+type SampleResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each row starts an equal part of the recent load.
+	LoadRows [][]byte `protobuf:"bytes,1,rep,name=load_rows,json=loadRows,proto3" json:"load_rows,omitempty"`
+	// Each row starts an equal part of file_bytes, which omits the memtables.
+	ByteRows      [][]byte `protobuf:"bytes,2,rep,name=byte_rows,json=byteRows,proto3" json:"byte_rows,omitempty"`
+	FileBytes     int64    `protobuf:"varint,3,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleResponse) Reset() {
+	*x = SampleResponse{}
+	mi := &file_cutwater_store_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleResponse) ProtoMessage() {}
+
+func (x *SampleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
+func (*SampleResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SampleResponse) GetLoadRows() [][]byte {
+	if x != nil {
+		return x.LoadRows
+	}
+	return nil
+}
+
+func (x *SampleResponse) GetByteRows() [][]byte {
+	if x != nil {
+		return x.ByteRows
+	}
+	return nil
+}
+
+func (x *SampleResponse) GetFileBytes() int64 {
+	if x != nil {
+		return x.FileBytes
+	}
+	return 0
+}
+
 // SplitRequest makes start the first row of a shard.
 type SplitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3209,7 +3349,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3361,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3374,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -3254,7 +3394,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3406,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3419,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -3304,7 +3444,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3456,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3469,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -3369,7 +3509,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3521,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3534,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -3418,7 +3558,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3570,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3583,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -3483,7 +3623,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3635,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3648,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -3543,7 +3683,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3695,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3708,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -3596,7 +3736,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3748,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3761,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -3642,7 +3782,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3794,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3807,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -3696,7 +3836,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rResponseBatch\x12(\n" +
 	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
-	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xc3\x0e\n" +
+	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xf6\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3726,7 +3866,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06backup\x18F \x01(\v2\x17.cutwater.BackupRequestH\x00R\x06backup\x12:\n" +
 	"\toccupancy\x18G \x01(\v2\x1a.cutwater.OccupancyRequestH\x00R\toccupancy\x122\n" +
 	"\arestore\x18H \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
-	"\x06import\x18I \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12.\n" +
+	"\x06import\x18I \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x121\n" +
+	"\x06sample\x18d \x01(\v2\x17.cutwater.SampleRequestH\x00R\x06sample\x12.\n" +
 	"\x05claim\x18\x12 \x01(\v2\x16.cutwater.ClaimRequestH\x00R\x05claim\x12>\n" +
 	"\vrenew_claim\x18\x13 \x01(\v2\x1b.cutwater.RenewClaimRequestH\x00R\n" +
 	"renewClaim\x12:\n" +
@@ -3737,7 +3878,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
 	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvageB\x06\n" +
-	"\x04body\"\xb1\x05\n" +
+	"\x04body\"\xe3\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -3752,7 +3893,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\x120\n" +
 	"\x06backup\x18F \x01(\v2\x18.cutwater.BackupResponseR\x06backup\x129\n" +
 	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x12<\n" +
-	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\"\xd1\x02\n" +
+	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\x120\n" +
+	"\x06sample\x18d \x01(\v2\x18.cutwater.SampleResponseR\x06sample\"\xd1\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +
@@ -3951,7 +4093,15 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12%\n" +
 	"\x0eis_quarantined\x18\x03 \x01(\bR\risQuarantined\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"+\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"L\n" +
+	"\rSampleRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0equantile_count\x18\x02 \x01(\rR\rquantileCount\"i\n" +
+	"\x0eSampleResponse\x12\x1b\n" +
+	"\tload_rows\x18\x01 \x03(\fR\bloadRows\x12\x1b\n" +
+	"\tbyte_rows\x18\x02 \x03(\fR\bbyteRows\x12\x1d\n" +
+	"\n" +
+	"file_bytes\x18\x03 \x01(\x03R\tfileBytes\"+\n" +
 	"\fSplitRequest\x12\x1b\n" +
 	"\tis_pinned\x18\x01 \x01(\bR\bisPinned\"?\n" +
 	"\fMergeRequest\x12/\n" +
@@ -4001,7 +4151,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
 	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
@@ -4041,28 +4191,30 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*InspectResponse)(nil),               // 35: cutwater.InspectResponse
 	(*InspectedEntry)(nil),                // 36: cutwater.InspectedEntry
 	(*BlockedRow)(nil),                    // 37: cutwater.BlockedRow
-	(*SplitRequest)(nil),                  // 38: cutwater.SplitRequest
-	(*MergeRequest)(nil),                  // 39: cutwater.MergeRequest
-	(*MoveRequest)(nil),                   // 40: cutwater.MoveRequest
-	(*TransferLeaderRequest)(nil),         // 41: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),                  // 42: cutwater.BackupCursor
-	(*BackupRequest)(nil),                 // 43: cutwater.BackupRequest
-	(*BackupResponse)(nil),                // 44: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),              // 45: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),             // 46: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),                // 47: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),              // 48: cutwater.SafePointCommand
-	(*MergeCommand)(nil),                  // 49: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),               // 50: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil),         // 51: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),                  // 52: cutwater.RestoreState
-	(*ImportCommand)(nil),                 // 53: cutwater.ImportCommand
-	(*MergeIntent)(nil),                   // 54: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),               // 55: cutwater.ShardDescriptor
-	(*ShardState)(nil),                    // 56: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 57: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 58: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 59: cutwater.TimestampResponse
+	(*SampleRequest)(nil),                 // 38: cutwater.SampleRequest
+	(*SampleResponse)(nil),                // 39: cutwater.SampleResponse
+	(*SplitRequest)(nil),                  // 40: cutwater.SplitRequest
+	(*MergeRequest)(nil),                  // 41: cutwater.MergeRequest
+	(*MoveRequest)(nil),                   // 42: cutwater.MoveRequest
+	(*TransferLeaderRequest)(nil),         // 43: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 44: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 45: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 46: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 47: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 48: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 49: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 50: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 51: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 52: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 53: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 54: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 55: cutwater.ImportCommand
+	(*MergeIntent)(nil),                   // 56: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),               // 57: cutwater.ShardDescriptor
+	(*ShardState)(nil),                    // 58: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 59: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 60: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 61: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -4074,80 +4226,82 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	20, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
 	25, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
 	32, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	47, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	48, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	38, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	39, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	49, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	40, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	41, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	50, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	49, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	50, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	40, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	41, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	51, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	42, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	43, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	52, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
 	31, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	51, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	53, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
 	34, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	43, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	45, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	52, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	53, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	21, // 24: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	24, // 25: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	54, // 26: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	50, // 27: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	30, // 28: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	26, // 29: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	55, // 30: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	29, // 31: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
-	9,  // 32: cutwater.Response.failure:type_name -> cutwater.Failure
-	14, // 33: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	17, // 34: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
-	19, // 35: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	33, // 36: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	22, // 37: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	55, // 38: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	35, // 39: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	44, // 40: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	46, // 41: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	27, // 42: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	0,  // 43: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	10, // 44: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	11, // 45: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	55, // 46: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	11, // 47: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	12, // 48: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
-	11, // 49: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	12, // 50: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
-	11, // 51: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 52: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
-	2,  // 53: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	3,  // 54: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	23, // 55: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	11, // 56: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	23, // 57: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	28, // 58: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	56, // 59: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	55, // 60: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	55, // 61: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	47, // 62: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	25, // 63: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	37, // 64: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 65: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	36, // 66: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	47, // 67: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	36, // 68: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	36, // 69: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	55, // 70: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	57, // 71: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	42, // 72: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	52, // 73: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 74: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	58, // 75: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 76: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	59, // 77: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	76, // [76:78] is the sub-list for method output_type
-	74, // [74:76] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	45, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	47, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	54, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	55, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	38, // 24: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	21, // 25: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	24, // 26: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	56, // 27: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	52, // 28: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	30, // 29: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	26, // 30: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	57, // 31: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	29, // 32: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	9,  // 33: cutwater.Response.failure:type_name -> cutwater.Failure
+	14, // 34: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	17, // 35: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
+	19, // 36: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	33, // 37: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	22, // 38: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	57, // 39: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	35, // 40: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	46, // 41: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	48, // 42: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	27, // 43: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	39, // 44: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	0,  // 45: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	10, // 46: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	11, // 47: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	57, // 48: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	11, // 49: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	12, // 50: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
+	11, // 51: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	12, // 52: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
+	11, // 53: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 54: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
+	2,  // 55: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 56: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	23, // 57: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	11, // 58: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	23, // 59: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	28, // 60: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	58, // 61: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	57, // 62: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	57, // 63: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	49, // 64: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	25, // 65: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	37, // 66: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 67: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	36, // 68: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	49, // 69: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	36, // 70: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	36, // 71: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	57, // 72: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	59, // 73: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	44, // 74: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	54, // 75: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 76: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	60, // 77: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 78: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	61, // 79: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	78, // [78:80] is the sub-list for method output_type
+	76, // [76:78] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -4180,6 +4334,7 @@ func file_cutwater_store_proto_init() {
 		(*Request_Occupancy)(nil),
 		(*Request_Restore)(nil),
 		(*Request_Import)(nil),
+		(*Request_Sample)(nil),
 		(*Request_Claim)(nil),
 		(*Request_RenewClaim)(nil),
 		(*Request_AwaitFreeze)(nil),
@@ -4195,7 +4350,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -226,6 +226,7 @@ func TestPowerLossAtRandomEngineOperations(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := startFixture(t, clustertest.Options{StoreCount: 1 + int(seed%2*2), MemoryBytes: 384 << 10, SplitBytes: 1 << 20, LogRetentionBytes: 64 << 10})
+				stopSplits := f.startSizeSplits(1 << 20)
 				h, random := &history{f: f, seed: seed}, rand.New(rand.NewPCG(seed, 0))
 				var faults []*diskFault
 				for _, node := range f.StoreNodes {
@@ -241,6 +242,7 @@ func TestPowerLossAtRandomEngineOperations(t *testing.T) {
 					stopLoad()
 					h.verifyData()
 				}
+				stopSplits()
 				f.workload.verifyReplicas()
 				require.Greater(t, len(f.getStatus().Shards), 1)
 

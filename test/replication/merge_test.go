@@ -234,26 +234,6 @@ func TestRepeatedSplitsAndMergesUnderLoad(t *testing.T) {
 	})
 }
 
-// Failure: a new leader restarts the merge delay, so the balancer undoes the moves
-// that were to colocate two shards, and never merges them.
-func TestShardStaysUnderusedAcrossLeaderChange(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{MergeDelay: time.Millisecond})
-		f.transferLeader(leftRow, f.StoreNodes[0])
-		f.waitUntil("the shard is underused", func() bool {
-			status := f.getStatus().Shards[0]
-			return status.LeaderNodeId == f.getStoreID(f.StoreNodes[0]) && status.Report.IsUnderused
-		})
-		successorID := f.getStoreID(f.StoreNodes[1])
-		f.transferLeader(leftRow, f.StoreNodes[1])
-		f.waitUntil("the new leader has reported", func() bool {
-			status := f.getStatus().Shards[0]
-			require.True(t, status.Report.IsUnderused)
-			return status.LeaderNodeId == successorID
-		})
-	})
-}
-
 func TestBalancerColocatesAndMergesIdleShards(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{MergeDelay: time.Millisecond})

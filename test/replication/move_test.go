@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -211,12 +211,19 @@ func TestNewStoresTakeTheirShareOfReplicasAndLeaders(t *testing.T) {
 		f.AddStore()
 		f.AddStore()
 		f.enableBalancer()
-		// Ten shards on five stores: six replicas and two leaders each, give or take one.
+		// Each store has six tenths of the load and leads two tenths, give or take one.
 		f.waitUntil("replicas and leaders are spread evenly", func() bool {
-			status, err := f.client.GetStatus(f.ctx)
-			require.NoError(t, err)
-			return len(status.Stores) == 5 && !slices.ContainsFunc(status.Stores, func(store client.StoreStatus) bool {
-				return store.ReplicaCount < 5 || store.ReplicaCount > 7 || store.LeaderCount < 1 || store.LeaderCount > 3
+			replicaLoads, leaderLoads, totalLoad := map[uint64]float64{}, map[uint64]float64{}, 0.0
+			for _, status := range f.getStatus().Shards {
+				leaderLoads[status.LeaderNodeId] += status.Report.Load
+				totalLoad += status.Report.Load
+				for _, member := range status.Report.Shard.Membership.Members {
+					replicaLoads[member.NodeId] += status.Report.Load
+				}
+			}
+			return !slices.ContainsFunc(f.StoreNodes, func(node *clustertest.Node) bool {
+				nodeID := f.getStoreID(node)
+				return max(math.Abs(replicaLoads[nodeID]-0.6*totalLoad), math.Abs(leaderLoads[nodeID]-0.2*totalLoad)) >= 0.1*totalLoad
 			})
 		})
 		stopLoad()

@@ -32,6 +32,7 @@ func TestPowerLossUnderLoadLosesNoAcknowledgedWrite(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				// The load keeps splitting shards, flushing the engine and truncating the log.
 				f := startFixture(t, clustertest.Options{CoordinatorCount: nodeCount, StoreCount: nodeCount, SplitBytes: 32 << 10, LogRetentionBytes: 32 << 10})
+				stopSplits := f.startSizeSplits(32 << 10)
 				f.workload.valueBytes = 1 << 10
 				random := rand.New(rand.NewPCG(uint64(nodeCount), 0))
 				stopLoad := f.workload.startLoad()
@@ -40,6 +41,7 @@ func TestPowerLossUnderLoadLosesNoAcknowledgedWrite(t *testing.T) {
 					f.cyclePower(random, slices.Concat(f.StoreNodes, f.CoordinatorNodes)...)
 				}
 				stopLoad()
+				stopSplits()
 				f.workload.verifyReplicas()
 				require.Greater(t, len(f.getStatus().Shards), 1)
 			})

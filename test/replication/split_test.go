@@ -2,9 +2,11 @@ package replication
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,9 +14,14 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/faults/operator"
 )
 
 func isSplitCommand(command *pb.Command) bool { return command.GetSplit() != nil }
+
+func (f *fixture) startSizeSplits(maxBytes int64) (stop func()) {
+	return f.startTask(func(ctx context.Context) { (&operator.Operator{Router: f.router}).SplitLargeShards(ctx, maxBytes) })
+}
 
 func TestSplitCarriesPendingState(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -27,13 +34,16 @@ func TestSplitCarriesPendingState(t *testing.T) {
 	})
 }
 
-func TestShardsSplitBySizeUnderLoad(t *testing.T) {
+func TestShardsSplitAndMergeUnderLoad(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		const splitBytes = 32 << 10
-		f := startFixture(t, clustertest.Options{SplitBytes: splitBytes})
+		f := startFixture(t, clustertest.Options{SplitBytes: splitBytes, MergeDelay: time.Millisecond})
 		f.workload.valueBytes = 1 << 10
-		stopLoad := f.workload.startLoad()
+		stopLoad, stopSplits := f.workload.startLoad(), f.startSizeSplits(splitBytes)
 		f.waitUntil("there are eight shards", func() bool { return len(f.getStatus().Shards) >= 8 })
+		stopSplits()
+		f.enableBalancer()
+		f.waitUntil("the loaded shards have merged", func() bool { return len(f.getStatus().Shards) <= 5 })
 		stopLoad()
 		f.workload.verifyReplicas()
 	})
@@ -41,12 +51,13 @@ func TestShardsSplitBySizeUnderLoad(t *testing.T) {
 
 func TestShardSplitsByLoadWithinTheHotRows(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{SplitLoad: 100})
+		f := startFixture(t, clustertest.Options{SplitLoad: 100_000})
 		keys := make([]client.Key, 2000)
 		for index := range keys {
 			keys[index] = client.Key{Table: tableName, Row: fmt.Sprintf("5%04d", index), Column: plainColumn}
 		}
 		verifyPendingState := f.createPendingState()
+		f.enableBalancer()
 		f.waitUntil("the shard has split", func() bool {
 			_, _ = f.client.View(f.ctx, 0, func(reader client.Reader) error {
 				_, err := reader.BatchGet(f.ctx, keys)

@@ -5,7 +5,7 @@ package placement
 const optionalSpaceFactor = 2
 
 // hasSpace reports whether a replica of s fits on the store to, for a move under limit.
-func (p *planner) hasSpace(s *shardView, to storeIndex, limit int) bool {
+func (p *round) hasSpace(s *shardView, to storeIndex, limit int) bool {
 	if to == noStore || s.hasReplica(to) {
 		return true
 	}
@@ -16,7 +16,7 @@ func (p *planner) hasSpace(s *shardView, to storeIndex, limit int) bool {
 }
 
 // planDiskRelief moves replicas off the stores that are low on space, until they no longer are.
-func (p *planner) planDiskRelief() {
+func (p *round) planDiskRelief() {
 	for i := range p.shards {
 		s := &p.shards[i]
 		if !s.healthy || s.occupied {

@@ -13,10 +13,10 @@ func TestMovesFollowSpareBytes(t *testing.T) {
 		spareBytes []int64
 		expected   []Operation
 	}{
-		"a low store sheds only its deficit":        {"llll", []int64{50, -5, 50, 25}, []Operation{{MoveReplica, 1, 2, 4}}},
-		"a target takes only what fits":             {"llll", []int64{-90, -99, -90, 15}, []Operation{{MoveReplica, 1, 2, 4}}},
+		"a low store sheds only its deficit":        {"llll", []int64{50, -5, 50, 25}, []Operation{{Kind: MoveReplica, Shard: 1, From: 2, To: 4}}},
+		"a target takes only what fits":             {"llll", []int64{-90, -99, -90, 15}, []Operation{{Kind: MoveReplica, Shard: 1, From: 2, To: 4}}},
 		"balancing leaves a margin":                 {"llll", []int64{50, 50, 50, 15}, nil},
-		"a repair skips the store that has no room": {"llxll", []int64{50, 50, 50, 5, 15}, []Operation{{MoveReplica, 1, 3, 5}}},
+		"a repair skips the store that has no room": {"llxll", []int64{50, 50, 50, 5, 15}, []Operation{{Kind: MoveReplica, Shard: 1, From: 3, To: 5}}},
 	} {
 		stores := newStores(test.states)
 		for index := range stores {
@@ -28,7 +28,7 @@ func TestMovesFollowSpareBytes(t *testing.T) {
 			shard.DiskBytes = 10
 			shards = append(shards, shard)
 		}
-		moves := slices.DeleteFunc(Plan(stores, shards, nil, 3), func(operation Operation) bool { return operation.Kind != MoveReplica })
+		moves := slices.DeleteFunc(planOnce(stores, shards, nil), func(operation Operation) bool { return operation.Kind != MoveReplica })
 		require.ElementsMatch(t, test.expected, moves, name)
 	}
 }

@@ -2,7 +2,7 @@ package placement
 
 // planDiversity moves voters out of failure domains that hold more of a shard's
 // voters than necessary, and marks the other healthy shards as settled.
-func (p *planner) planDiversity() {
+func (p *round) planDiversity() {
 	var liveDomains []int
 	for domain, count := range p.liveCounts {
 		if count > 0 {
@@ -23,7 +23,7 @@ func (p *planner) planDiversity() {
 
 // canImproveDiversity reports whether a domain with an unused live store holds
 // at least two voters fewer than another domain. s must be healthy.
-func (p *planner) canImproveDiversity(s *shardView, liveDomains []int) bool {
+func (p *round) canImproveDiversity(s *shardView, liveDomains []int) bool {
 	maxConflicts := 0
 	for i, voter := range s.voters {
 		conflicts, domain := 0, p.stores[voter].domain
@@ -47,6 +47,6 @@ func (p *planner) canImproveDiversity(s *shardView, liveDomains []int) bool {
 
 // computeConflictChange returns by how much the number of pairs of voters that
 // share a failure domain grows if to replaces from.
-func (p *planner) computeConflictChange(s *shardView, from, to storeIndex) int {
+func (p *round) computeConflictChange(s *shardView, from, to storeIndex) int {
 	return p.countConflicts(s, from, to) - p.countConflicts(s, from, from)
 }

@@ -11,8 +11,8 @@ import (
 const (
 	// A move costs one for each moveCostBytes of its shard, up to fullMoveCost. Small
 	// moves take round trips and not bandwidth, so more of them can run at once.
-	moveCostBytes = 8 << 20
-	fullMoveCost  = 8
+	moveCostBytes = 4 << 20
+	fullMoveCost  = 32
 	// maxUrgentMoveCost applies to repair, drain and a lack of disk space.
 	maxUrgentMoveCost = 4 * fullMoveCost
 	// maxOptionalMoveCost applies to all other moves, and leaves room for repair.
@@ -24,7 +24,7 @@ const (
 // ChooseInitialStores returns replicaCount live stores for the first shard,
 // spread over as many failure domains as possible, or nil if too few are live.
 func ChooseInitialStores(stores []Store, replicaCount int) []uint64 {
-	p := newPlanner(stores, nil, nil, replicaCount)
+	p := newRound(stores, nil, nil, replicaCount)
 	if len(p.liveStores) < replicaCount {
 		return nil
 	}
@@ -40,27 +40,13 @@ func ChooseInitialStores(stores []Store, replicaCount int) []uint64 {
 	return ids
 }
 
-// Plan returns the operations to start now, most urgent first, so that every
-// shard ends with replicaCount voters. shards is in key order, and running
-// lists the operations that have been started and have not ended.
-//
-// The priorities are repair, drain, disk space, failure-domain diversity, merges, replica
-// balance by load and by count, and leader balance. Plan returns at most one operation per shard, and
-// none for a shard that is Busy, is named by running or lacks a quorum. It
-// never gives a replica or a leader to a store that is not live. While its input
-// changes only through its own operations, it returns nothing after finitely
-// many calls. It is deterministic and does not modify its arguments.
-func Plan(stores []Store, shards []Shard, running []Operation, replicaCount int) []Operation {
-	p := newPlanner(stores, shards, running, replicaCount)
-	if len(p.liveStores) == 0 {
-		return nil
-	}
+// planOperations plans for repair, drain, disk space and failure-domain diversity, in that
+// order, and then for target, which may be nil. It reports whether target is reached.
+func (p *round) planOperations(target layout) (isReached bool) {
 	p.planRepairs()
 	p.planDiskRelief()
 	p.planDiversity()
-	p.planMerges()
-	p.planLoadBalance()
-	p.planReplicaBalance()
-	p.planLeaderBalance()
-	return p.operations
+	isReached = target == nil || p.planLayout(target)
+	p.planLeaderBalance(target == nil)
+	return isReached
 }

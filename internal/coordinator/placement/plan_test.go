@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -17,13 +18,20 @@ func newStores(states string) []Store {
 	return stores
 }
 
+func planOnce(stores []Store, shards []Shard, running []Operation) []Operation {
+	operations, _ := newTestPlanner(3).Plan(time.Unix(0, 0), stores, shards, running)
+	return operations
+}
+
 func addLearner(shard Shard, store uint64) Shard {
 	shard.Replicas = append(slices.Clip(shard.Replicas), Replica{Store: store, Learner: true})
 	return shard
 }
 
 func TestPlanForOneShard(t *testing.T) {
-	newMove := func(from, to uint64) []Operation { return []Operation{{MoveReplica, 1, from, to}} }
+	newMove := func(from, to uint64) []Operation {
+		return []Operation{{Kind: MoveReplica, Shard: 1, From: from, To: to}}
+	}
 	full := newShard(1, 1, 2, 3)
 	busy := full
 	busy.Busy = true
@@ -43,7 +51,7 @@ func TestPlanForOneShard(t *testing.T) {
 		"no quorum":                    {"lxxll", full, nil},
 		"suspect voter":                {"llsl", full, nil},
 		"draining voter":               {"lldl", full, newMove(3, 4)},
-		"draining leader, no target":   {"dll", full, []Operation{{TransferLeader, 1, 1, 2}}},
+		"draining leader, no target":   {"dll", full, []Operation{{Kind: TransferLeader, Shard: 1, From: 1, To: 2}}},
 		"too few voters":               {"lll", newShard(1, 1, 2), newMove(0, 3)},
 		"surplus dead voter":           {"llxl", newShard(1, 1, 2, 3, 4), newMove(3, 0)},
 		"surplus draining voter":       {"ldll", newShard(1, 1, 2, 3, 4), newMove(2, 0)},
@@ -52,7 +60,7 @@ func TestPlanForOneShard(t *testing.T) {
 		"suspect learner":              {"llls", addLearner(full, 4), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Equal(t, test.expected, Plan(newStores(test.states), []Shard{test.shard}, nil, 3))
+			require.Equal(t, test.expected, planOnce(newStores(test.states), []Shard{test.shard}, nil))
 		})
 	}
 }
@@ -65,14 +73,14 @@ func TestRepairPrecedesDrainWithinMoveLimit(t *testing.T) {
 	}
 	stores := newStores("lldxl")
 	var moves []Operation
-	for _, operation := range Plan(stores, shards, nil, 3) {
+	for _, operation := range planOnce(stores, shards, nil) {
 		if operation.Kind == MoveReplica {
 			require.Equal(t, uint64(4), operation.From)
 			moves = append(moves, operation)
 		}
 	}
 	require.Len(t, moves, maxUrgentMoveCost/fullMoveCost)
-	for _, operation := range Plan(stores, shards, moves, 3) {
+	for _, operation := range planOnce(stores, shards, moves) {
 		require.Equal(t, TransferLeader, operation.Kind)
 	}
 }

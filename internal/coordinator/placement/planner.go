@@ -1,289 +1,135 @@
 package placement
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"time"
 )
 
-// storeIndex is an index into planner.stores.
-type storeIndex int32
+const (
+	// minImbalanceDuration lets the first load reach all its tables before it is sampled.
+	// It doubles with each layout that left an imbalance, such as that of one hot row, up
+	// to maxBackoffExponent times.
+	minImbalanceDuration = 1500 * time.Millisecond
+	maxBackoffExponent   = 5
+	// An imbalance just above the tolerance must last as long as a store's bytes take at
+	// correctionBytesPerSecond, within these bounds: the more a correction costs, the less
+	// a burst may cause it. A greater imbalance divides that time by its square.
+	correctionBytesPerSecond = 16 << 20
+	minCorrectionDelay       = 20 * time.Second
+	maxCorrectionDelay       = 10 * time.Minute
+	// A pause of the load freezes the noise in the averages, so up to pausedImbalance is then tolerated.
+	pausedImbalance = 1.5
+	// Moves and merges wait for a slow store, so while there is one, only a severeImbalance is
+	// corrected. That may be why the store is slow.
+	severeImbalance = 3
+	// stallTimeout abandons a layout for which nothing can be planned, as when a target has
+	// no space. It outlasts an election.
+	stallTimeout = 10 * time.Second
+)
 
-const noStore storeIndex = -1
-
-// storeView is a store as it will be once all running and planned operations end.
-type storeView struct {
-	id         uint64
-	state      StoreState
-	domain     int
-	isSlow     bool
-	spareBytes int64
-	// The totals omit shards that are about to be merged into their
-	// predecessors, so that colocating those provokes no balancing.
-	replicaCount, sizeBytes int64
-	// heavyLoad is the part of replicaLoad that is in heavy shards.
-	replicaLoad, heavyLoad float64
-
-	moveCost, transferCount, mergeCount int
+// Config configures a Planner. All values are positive.
+type Config struct {
+	ReplicaCount int
+	// SplitLoad is the most rows per second of one shard, even in a balanced cluster.
+	SplitLoad float64
+	// MergeDelay is how long a surplus of shards or of peers is left alone.
+	MergeDelay time.Duration
 }
 
-// isAvailable reports whether the store's voters count toward a quorum.
-func (s *storeView) isAvailable() bool { return s.state == StoreLive || s.state == StoreDraining }
-
-func (s *storeView) mayLead() bool { return s.state == StoreLive && !s.isSlow }
-
-// shardView is a shard with its store IDs resolved.
-type shardView struct {
-	*Shard
-	voters, learners []storeIndex
-	// leader is an available voter or noStore. It reflects transfers.
-	leader    storeIndex
-	hasQuorum bool
-	// occupied means that no further operation may be planned.
-	occupied bool
-	// healthy means exactly replicaCount voters, all live, and no learner.
-	healthy bool
-	// settled means healthy, with a leader, and as diverse as possible.
-	settled bool
+// Planner plans the operations of one cluster. All its state can be lost: a new Planner
+// continues from the shards as they are. It is deterministic, and not safe for concurrent use.
+type Planner struct {
+	config Config
+	loads  loadAverages
+	// memberIDs has the stores that were live or suspect in the last round.
+	memberIDs []uint64
+	// target is the layout in progress, or nil.
+	target layout
+	// These are the last times at which an operation was running, the stores were balanced,
+	// and there was no surplus of shards or peers.
+	activeTime, balancedTime, compactTime time.Time
+	// attemptCount counts the surveys since the stores were last balanced.
+	attemptCount int
 }
 
-func (s *shardView) hasReplica(store storeIndex) bool {
-	return slices.Contains(s.voters, store) || slices.Contains(s.learners, store)
+// NewPlanner returns a Planner that has seen no load yet.
+func NewPlanner(config Config) *Planner { return &Planner{config: config} }
+
+// Plan returns the operations to start now, most urgent first. It expects about two calls
+// a second. shards is in key order, and running lists the operations that have been started
+// and have not ended. If survey is not nil, the caller should pass it to SetLayout before
+// the next call.
+//
+// Plan returns at most one operation per shard, and none for a shard that is Busy, is named
+// by running or lacks a quorum. It never gives a replica or a leader to a store that is not
+// live. It does not modify its arguments.
+func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []Operation) (operations []Operation, survey *Survey) {
+	if memberIDs := listMemberIDs(stores); !slices.Equal(memberIDs, p.memberIDs) {
+		p.memberIDs, p.target, p.attemptCount = memberIDs, nil, 0
+		p.balancedTime, p.compactTime = now, now
+	}
+	shards, isPaused := p.loads.update(shards)
+	r := newRound(stores, shards, running, p.config.ReplicaCount)
+	if len(r.liveStores) == 0 {
+		return nil, nil
+	}
+	isReached := r.planOperations(p.target)
+	isActive := len(running)+len(r.operations) > 0
+	if isActive {
+		p.activeTime = now
+	}
+	switch {
+	case p.target != nil:
+		if !isActive && (isReached || now.Sub(p.activeTime) >= stallTimeout) {
+			// The averages cover different periods, in which the operations disturbed the load.
+			p.loads.restart()
+			p.target, p.balancedTime, p.compactTime = nil, now, now
+		}
+	case !isActive && r.isSettled():
+		survey = p.checkBalance(now, r, isPaused)
+	}
+	return r.operations, survey
 }
 
-func (s *Shard) getMoveCost() int { return int(min(1+s.SizeBytes/moveCostBytes, fullMoveCost)) }
-
-// planner holds the state of one call of Plan.
-type planner struct {
-	replicaCount int
-	stores       []storeView
-	storeIndexes map[uint64]storeIndex
-	// recentStores caches storeIndexes by the low bits of the ID. A map lookup
-	// for each replica would be the largest cost of an idle call.
-	recentStores [4096]storeIndex
-	liveStores   []storeIndex
-	// liveCounts holds the number of live stores in each failure domain.
-	liveCounts []int
-	shards     []shardView
-	// replicaTolerance is the difference in replica counts that is left alone.
-	replicaTolerance   int64
-	meanReplicaCount   int64
-	heavyLoadThreshold float64
-	// peers is a lazily built matrix of the stores that share a shard.
-	peers      []bool
-	operations []Operation
-}
-
-func newPlanner(stores []Store, shards []Shard, running []Operation, replicaCount int) *planner {
-	p := &planner{replicaCount: replicaCount, storeIndexes: make(map[uint64]storeIndex, len(stores))}
-	domains := map[string]int{}
+func listMemberIDs(stores []Store) (ids []uint64) {
 	for _, store := range stores {
-		domain, known := domains[store.FailureDomain]
-		if !known || store.FailureDomain == "" {
-			domain = p.addDomain()
-			domains[store.FailureDomain] = domain
-		}
-		index := p.addStore(store.ID, store.State, domain)
-		p.stores[index].isSlow = store.IsSlow
-		if store.SpareBytes != nil {
-			p.stores[index].spareBytes = *store.SpareBytes
+		if store.State == StoreLive || store.State == StoreSuspect {
+			ids = append(ids, store.ID)
 		}
 	}
-	p.heavyLoadThreshold = computeHeavyLoadThreshold(shards, replicaCount, len(p.liveStores))
-	p.addShards(shards)
-	p.applyRunning(running)
-	var total int64
-	for i := range p.stores {
-		total += p.stores[i].replicaCount
-	}
-	p.replicaTolerance = computeTolerance(total, len(p.liveStores))
-	p.meanReplicaCount = total / int64(max(1, len(p.liveStores)))
-	return p
+	return ids
 }
 
-// computeTolerance returns 5% of the mean count, and at least 1.
-func computeTolerance(total int64, storeCount int) int64 {
-	return max(1, total/int64(20*max(1, storeCount)))
+// checkBalance returns a survey if a new layout is due.
+func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
+	s := newSurvey(r, p.config)
+	replicaImbalance, leaderImbalance := s.computeReplicaImbalance(), s.computeLeaderImbalance()
+	imbalance := max(replicaImbalance, leaderImbalance)
+	isDegraded := replicaImbalance < severeImbalance && slices.ContainsFunc(r.stores, func(store storeView) bool { return store.isSlow && store.replicaCount > 0 })
+	if imbalance <= 1 || (isPaused && imbalance <= pausedImbalance) || isDegraded {
+		p.balancedTime, p.attemptCount = now, 0
+	}
+	if isDegraded || (!s.hasSurplusShards() && !s.hasSurplusPeers()) {
+		p.compactTime = now
+	}
+	correctionSeconds := min(max(s.computeStoreMean(dimensionBytes)/correctionBytesPerSecond, minCorrectionDelay.Seconds()), maxCorrectionDelay.Seconds())
+	delay := max(minImbalanceDuration<<min(p.attemptCount, maxBackoffExponent), time.Duration(correctionSeconds/math.Pow(max(imbalance, 1), 2)*float64(time.Second)))
+	isSurplusDue := now.Sub(p.compactTime) >= p.config.MergeDelay
+	if !isSurplusDue && now.Sub(p.balancedTime) < delay {
+		return nil
+	}
+	s.Cause = fmt.Sprintf("replica imbalance %.1f, leader imbalance %.1f, surplus of shards or peers %t", replicaImbalance, leaderImbalance, isSurplusDue)
+	s.movesReplicas = isSurplusDue || replicaImbalance > 1
+	p.activeTime, p.balancedTime, p.compactTime = now, now, now
+	p.attemptCount++
+	return s
 }
 
-func (p *planner) addDomain() int {
-	p.liveCounts = append(p.liveCounts, 0)
-	return len(p.liveCounts) - 1
-}
-
-func (p *planner) addStore(id uint64, state StoreState, domain int) storeIndex {
-	index := storeIndex(len(p.stores))
-	p.stores = append(p.stores, storeView{id: id, state: state, domain: domain, spareBytes: math.MaxInt64 / 2})
-	p.storeIndexes[id] = index
-	if state == StoreLive {
-		p.liveStores = append(p.liveStores, index)
-		p.liveCounts[domain]++
-	}
-	return index
-}
-
-// resolveStore returns noStore for the ID 0, and a dead store for an unknown ID.
-func (p *planner) resolveStore(id uint64) storeIndex {
-	recent := &p.recentStores[id%uint64(len(p.recentStores))]
-	if int(*recent) < len(p.stores) && p.stores[*recent].id == id {
-		return *recent
-	}
-	if index, known := p.storeIndexes[id]; known {
-		*recent = index
-		return index
-	}
-	if id == 0 {
-		return noStore
-	}
-	return p.addStore(id, StoreDead, p.addDomain())
-}
-
-func (p *planner) getStoreID(store storeIndex) uint64 {
-	if store == noStore {
-		return 0
-	}
-	return p.stores[store].id
-}
-
-func (p *planner) addShards(shards []Shard) {
-	p.shards = make([]shardView, len(shards))
-	voters := make([]storeIndex, 0, len(shards)*p.replicaCount)
-	for i := range shards {
-		s := &p.shards[i]
-		s.Shard, s.leader = &shards[i], noStore
-		start, liveCount, availableCount := len(voters), 0, 0
-		for _, replica := range s.Replicas {
-			store := p.resolveStore(replica.Store)
-			p.addReplicaTotals(s, store, 1)
-			if replica.Learner {
-				s.learners = append(s.learners, store)
-				continue
-			}
-			voters = append(voters, store)
-			if p.stores[store].state == StoreLive {
-				liveCount++
-			}
-			if p.stores[store].isAvailable() {
-				availableCount++
-				if replica.Store == s.Leader {
-					s.leader = store
-				}
-			}
-		}
-		s.voters = voters[start:len(voters):len(voters)]
-		s.hasQuorum = 2*availableCount > len(s.voters)
-		s.occupied = s.Busy || !s.hasQuorum
-		s.healthy = liveCount == p.replicaCount && len(s.Replicas) == p.replicaCount
-	}
-}
-
-// addReplicaTotals adds (sign 1) or subtracts (sign -1) a replica of s on store.
-func (p *planner) addReplicaTotals(s *shardView, store storeIndex, sign int64) {
-	if !s.MergeableWithPrevious {
-		view := &p.stores[store]
-		view.replicaCount += sign
-		view.sizeBytes += sign * s.SizeBytes
-		view.replicaLoad += float64(sign) * s.Load
-		if p.isHeavy(s) {
-			view.heavyLoad += float64(sign) * s.Load
-		}
-	}
-}
-
-func (p *planner) applyRunning(running []Operation) {
-	if len(running) == 0 {
-		return
-	}
-	byShard := make(map[uint64]Operation, len(running))
-	for _, operation := range running {
-		byShard[operation.Shard] = operation
-	}
-	for i := range p.shards {
-		s := &p.shards[i]
-		operation, found := byShard[s.ID]
-		if !found {
-			continue
-		}
-		from, to := p.resolveStore(operation.From), p.resolveStore(operation.To)
-		switch operation.Kind {
-		case MoveReplica:
-			p.applyMove(s, from, to)
-		case TransferLeader:
-			p.applyTransfer(s, from, to)
-		case MergeWithNext:
-			p.applyMerge(i)
-		}
-	}
-}
-
-// listParticipants returns the stores that a move keeps busy, padded with noStore.
-func (p *planner) listParticipants(s *shardView, from, to storeIndex) [3]storeIndex {
-	if from == s.leader || (from != noStore && p.stores[from].state == StoreDead) {
-		from = noStore
-	}
-	if to == s.leader {
-		to = noStore
-	}
-	return [3]storeIndex{s.leader, from, to}
-}
-
-// hasMoveCapacity reports whether each participant of a move has a moveCost below limit.
-func (p *planner) hasMoveCapacity(s *shardView, from, to storeIndex, limit int) bool {
-	for _, store := range p.listParticipants(s, from, to) {
-		if store != noStore && p.stores[store].moveCost >= limit {
-			return false
-		}
-	}
-	return true
-}
-
-// applyMove accounts for a move, which may be partly done already.
-func (p *planner) applyMove(s *shardView, from, to storeIndex) {
-	s.occupied = true
-	for _, store := range p.listParticipants(s, from, to) {
-		if store != noStore {
-			p.stores[store].moveCost += s.getMoveCost()
-		}
-	}
-	if s.hasReplica(from) {
-		p.addReplicaTotals(s, from, -1)
-		p.stores[from].spareBytes += s.DiskBytes
-	}
-	// A learner may have received any part of its copy.
-	if to != noStore && !slices.Contains(s.voters, to) {
-		p.stores[to].spareBytes -= s.DiskBytes
-	}
-	if to != noStore && !s.hasReplica(to) {
-		p.addReplicaTotals(s, to, 1)
-	}
-}
-
-func (p *planner) applyTransfer(s *shardView, from, to storeIndex) {
-	s.occupied, s.leader = true, to
-	for _, store := range [2]storeIndex{from, to} {
-		if store != noStore {
-			p.stores[store].transferCount++
-		}
-	}
-}
-
-func (p *planner) applyMerge(left int) {
-	p.shards[left].occupied = true
-	if left+1 < len(p.shards) {
-		p.shards[left+1].occupied = true
-	}
-	for _, store := range p.shards[left].voters {
-		p.stores[store].mergeCount++
-	}
-}
-
-// planMove plans a move unless the moveCost of a participant has reached limit, or to lacks space.
-func (p *planner) planMove(s *shardView, from, to storeIndex, limit int) {
-	if !p.hasMoveCapacity(s, from, to, limit) || !p.hasSpace(s, to, limit) {
-		return
-	}
-	p.applyMove(s, from, to)
-	if to != noStore && p.peers != nil {
-		p.addPeers(s, from, to)
-	}
-	p.operations = append(p.operations, Operation{MoveReplica, s.ID, p.getStoreID(from), p.getStoreID(to)})
+// SetLayout computes the layout toward which the next calls of Plan work, and returns its
+// number of shards. samples has one element for each shard of the call that returned survey.
+func (p *Planner) SetLayout(survey *Survey, samples []Sample) (shardCount int) {
+	p.target = survey.computeLayout(samples)
+	return len(p.target)
 }

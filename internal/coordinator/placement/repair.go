@@ -7,7 +7,7 @@ import (
 
 // planRepairs plans for the shards that are not healthy, which includes those
 // on draining stores. Shards with the fewest available voters come first.
-func (p *planner) planRepairs() {
+func (p *round) planRepairs() {
 	type candidate struct {
 		shard          *shardView
 		availableCount int
@@ -31,7 +31,7 @@ func (p *planner) planRepairs() {
 	}
 }
 
-func (p *planner) countVoters(s *shardView, state StoreState) int {
+func (p *round) countVoters(s *shardView, state StoreState) int {
 	count := 0
 	for _, voter := range s.voters {
 		if p.stores[voter].state == state {
@@ -42,7 +42,7 @@ func (p *planner) countVoters(s *shardView, state StoreState) int {
 }
 
 // findStore returns the first of stores that is in state, or noStore.
-func (p *planner) findStore(stores []storeIndex, state StoreState) storeIndex {
+func (p *round) findStore(stores []storeIndex, state StoreState) storeIndex {
 	for _, store := range stores {
 		if p.stores[store].state == state {
 			return store
@@ -55,7 +55,7 @@ func (p *planner) findStore(stores []storeIndex, state StoreState) storeIndex {
 // dead voter cannot lose the quorum. An available one is removed only if
 // replicaCount available voters remain, which are a quorum unless even more
 // are suspect.
-func (p *planner) planSurplusRemoval(s *shardView, availableCount int) {
+func (p *round) planSurplusRemoval(s *shardView, availableCount int) {
 	from := p.findStore(s.voters, StoreDead)
 	if from == noStore {
 		if availableCount <= p.replicaCount || 2*(availableCount-1) <= len(s.voters)-1 {
@@ -70,7 +70,7 @@ func (p *planner) planSurplusRemoval(s *shardView, availableCount int) {
 
 // chooseLeastUsefulVoter returns a live voter in the most used failure domain,
 // and among those the one on the fullest store.
-func (p *planner) chooseLeastUsefulVoter(s *shardView) storeIndex {
+func (p *round) chooseLeastUsefulVoter(s *shardView) storeIndex {
 	best, bestRank := noStore, [2]int64{}
 	for _, voter := range s.voters {
 		rank := [2]int64{int64(p.countConflicts(s, voter, voter)), p.stores[voter].replicaCount}
@@ -84,7 +84,7 @@ func (p *planner) chooseLeastUsefulVoter(s *shardView) storeIndex {
 // planVoterAddition adds a voter to a shard that has too few on live and
 // suspect stores. A live learner is promoted, since it may already have the
 // data; the voter that it replaces is then removed as a surplus.
-func (p *planner) planVoterAddition(s *shardView) {
+func (p *round) planVoterAddition(s *shardView) {
 	if learner := p.findStore(s.learners, StoreLive); learner != noStore {
 		p.planMove(s, noStore, learner, maxUrgentMoveCost)
 		s.occupied = true // Keep the learner even if its promotion has to wait.
@@ -98,7 +98,7 @@ func (p *planner) planVoterAddition(s *shardView) {
 }
 
 // planLearnerRemoval removes a learner that an interrupted move left behind.
-func (p *planner) planLearnerRemoval(s *shardView) {
+func (p *round) planLearnerRemoval(s *shardView) {
 	for _, learner := range s.learners {
 		if p.stores[learner].state != StoreSuspect {
 			p.planMove(s, learner, noStore, maxUrgentMoveCost)

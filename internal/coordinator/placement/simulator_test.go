@@ -1,12 +1,16 @@
 package placement
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+const roundInterval = 500 * time.Millisecond
 
 // simulator executes plans step by step, as a coordinator would, and checks
 // every planned operation.
@@ -21,10 +25,25 @@ type simulator struct {
 	failurePercent int
 	plannedCounts  map[Kind]int
 	roundCount     int
+	planner        *Planner
+	workload       *workload
+	// Each measurement of a load is off by up to the fraction loadNoise.
+	loadNoise float64
+	// shardIndexes is by shard ID, and may be out of date.
+	shardIndexes map[uint64]int
+	lastShardID  uint64
+	movedBytes   float64
+	layoutCount  int
 }
 
 func newSimulator(t require.TestingT, seed uint64, replicaCount int) *simulator {
-	return &simulator{t: t, random: rand.New(rand.NewPCG(seed, 0)), replicaCount: replicaCount, plannedCounts: map[Kind]int{}}
+	s := &simulator{t: t, random: rand.New(rand.NewPCG(seed, 0)), replicaCount: replicaCount, plannedCounts: map[Kind]int{}, shardIndexes: map[uint64]int{}, loadNoise: 0.15}
+	s.planner, s.workload = newTestPlanner(replicaCount), newWorkload(s.random, 100)
+	return s
+}
+
+func newTestPlanner(replicaCount int) *Planner {
+	return NewPlanner(Config{ReplicaCount: replicaCount, SplitLoad: 300_000, MergeDelay: 30 * time.Second})
 }
 
 // addStores adds count stores, round-robin over domainCount domains. With
@@ -39,11 +58,29 @@ func (s *simulator) addStores(count, domainCount int) {
 	}
 }
 
-// addShards adds count shards with voters on stores, led by the first.
-func (s *simulator) addShards(count int, stores ...uint64) {
-	for range count {
-		s.shards = append(s.shards, newShard(uint64(len(s.shards)+1), stores...))
+// createShards cuts the key space into count shards with equally many rows, and voters on
+// the result of chooseStores, led by the first.
+func (s *simulator) createShards(count int, chooseStores func() []uint64) {
+	for i := range count {
+		s.lastShardID++
+		shard := newShard(s.lastShardID, chooseStores()...)
+		if shard.End = maxRow; i > 0 {
+			shard.Start = s.workload.rows[i*len(s.workload.rows)/count]
+			s.shards[i-1].End = shard.Start
+		}
+		s.shards = append(s.shards, shard)
 	}
+}
+
+func (s *simulator) chooseInitialStores() []uint64 {
+	return ChooseInitialStores(s.stores, s.replicaCount)
+}
+
+func (s *simulator) drawStores(count int) (stores []uint64) {
+	for _, index := range s.random.Perm(len(s.stores))[:min(len(s.stores), count)] {
+		stores = append(stores, uint64(index+1))
+	}
+	return stores
 }
 
 func newShard(id uint64, stores ...uint64) Shard {
@@ -75,8 +112,14 @@ func findReplica(shard *Shard, store uint64) int {
 }
 
 func (s *simulator) findShard(id uint64) int {
-	index, found := slices.BinarySearchFunc(s.shards, id, func(shard Shard, id uint64) int { return int(shard.ID) - int(id) })
-	require.True(s.t, found, "shard %d", id)
+	index := s.shardIndexes[id]
+	if index >= len(s.shards) || s.shards[index].ID != id {
+		index = 0
+		for s.shards[index].ID != id {
+			index++
+		}
+		s.shardIndexes[id] = index
+	}
 	return index
 }
 
@@ -104,8 +147,18 @@ func (s *simulator) runRound() bool {
 	s.roundCount++
 	for i := range s.shards {
 		s.electLeader(&s.shards[i])
+		s.workload.measureShard(&s.shards[i])
+		s.shards[i].Load *= 1 + s.loadNoise*(2*s.random.Float64()-1)
 	}
-	planned := Plan(s.stores, s.shards, s.running, s.replicaCount)
+	planned, survey := s.planner.Plan(time.Unix(0, 0).Add(time.Duration(s.roundCount)*roundInterval), s.stores, s.shards, s.running)
+	if survey != nil {
+		samples := make([]Sample, len(s.shards))
+		for i := range samples {
+			samples[i] = s.workload.sampleShard(s.random, &s.shards[i], survey.GetQuantileCount(i))
+		}
+		s.planner.SetLayout(survey, samples)
+		s.layoutCount++
+	}
 	for _, operation := range planned {
 		s.checkOperation(operation)
 		s.plannedCounts[operation.Kind]++
@@ -119,11 +172,41 @@ func (s *simulator) runRound() bool {
 	return active
 }
 
-func (s *simulator) runToConvergence() {
+// runToConvergence runs until no operation has run for longer than the planner delays one,
+// and returns the time until the last one ended.
+func (s *simulator) runToConvergence() time.Duration {
 	s.failurePercent = 0
-	for deadline := s.roundCount + 2000 + 20*len(s.shards); s.runRound(); {
+	firstRound, activeRound, activeLayoutCount := s.roundCount, s.roundCount, s.layoutCount
+	for deadline := s.roundCount + 20_000; ; {
 		require.Less(s.t, s.roundCount, deadline, "no convergence; running %v", s.running)
+		if s.runRound() {
+			activeRound, activeLayoutCount = s.roundCount, s.layoutCount
+		}
+		now := time.Unix(0, 0).Add(time.Duration(s.roundCount) * roundInterval)
+		isNothingDue := s.planner.attemptCount == 0 && s.planner.balancedTime.Equal(now) && s.planner.compactTime.Equal(now)
+		// Two layouts without an operation show an imbalance that cannot be corrected.
+		idleDuration := time.Duration(s.roundCount-activeRound) * roundInterval
+		if (isNothingDue && idleDuration > 30*time.Second) || s.layoutCount > activeLayoutCount+2 || now.Sub(s.planner.compactTime) > time.Minute && idleDuration > time.Minute {
+			return time.Duration(activeRound-firstRound) * roundInterval
+		}
 	}
+}
+
+func (s *simulator) runFor(duration time.Duration) {
+	for range duration / roundInterval {
+		s.runRound()
+	}
+}
+
+// requireIdle requires that nothing is planned for duration.
+func (s *simulator) requireIdle(duration time.Duration) {
+	for range duration / roundInterval {
+		require.False(s.t, s.runRound(), "planned %v", s.running)
+	}
+}
+
+func (s *simulator) resetCounts() {
+	s.plannedCounts, s.movedBytes, s.layoutCount = map[Kind]int{}, 0, 0
 }
 
 func (s *simulator) checkOperation(operation Operation) {
@@ -136,7 +219,9 @@ func (s *simulator) checkOperation(operation Operation) {
 		}
 	}
 	check(s.hasQuorum(voters), "the shard has a quorum")
-	check(operation.To == 0 || s.getState(operation.To) == StoreLive, "To is live")
+	for _, store := range operation.ListTargets() {
+		check(s.getState(store) == StoreLive, "To is live")
+	}
 	switch operation.Kind {
 	case MoveReplica:
 		check(operation.From != 0 || operation.To != 0, "the move does something")
@@ -155,8 +240,20 @@ func (s *simulator) checkOperation(operation Operation) {
 		check(operation.From == shard.Leader && operation.To != shard.Leader, "From leads")
 		check(slices.Contains(voters, operation.To), "To is a voter")
 	case MergeWithNext:
-		check(s.shards[index+1].MergeableWithPrevious, "the shards are mergeable")
+		check(!s.shards[index+1].IsStartPinned, "the boundary is not pinned")
 		require.ElementsMatch(s.t, shard.Replicas, s.shards[index+1].Replicas)
+	case Split:
+		for i, row := range operation.Rows {
+			check(bytes.Compare(shard.Start, row) < 0 && bytes.Compare(row, shard.End) < 0, "the row is inside the shard")
+			check(i == 0 || bytes.Compare(operation.Rows[i-1], row) < 0, "the rows ascend")
+		}
+	case Relocate:
+		domainCount := s.countVoterDomains(voters)
+		for _, move := range operation.Moves {
+			check(slices.Contains(voters, move.From) && !slices.Contains(voters, move.To), "From is a voter, and To is not")
+			voters[slices.Index(voters, move.From)] = move.To
+			check(s.countVoterDomains(voters) >= domainCount, "no step loses a failure domain")
+		}
 	default:
 		check(false, "the kind is known")
 	}
@@ -169,8 +266,10 @@ func (s *simulator) checkConcurrency() {
 		if operation.Kind == MergeWithNext {
 			shardCounts[s.shards[s.findShard(operation.Shard)+1].ID]++
 		}
-		if operation.Kind == MoveReplica && operation.To != 0 {
-			incomingCosts[operation.To] += s.shards[s.findShard(operation.Shard)].getMoveCost()
+		for _, store := range operation.ListTargets() {
+			if operation.Kind != TransferLeader {
+				incomingCosts[store] += s.shards[s.findShard(operation.Shard)].getMoveCost()
+			}
 		}
 	}
 	for shard, count := range shardCounts {
@@ -192,9 +291,19 @@ func (s *simulator) executeStep(operation Operation) bool {
 	case operation.Kind == TransferLeader:
 		shard.Leader = operation.To
 	case operation.Kind == MergeWithNext:
+		shard.End, shard.Epoch = s.shards[index+1].End, shard.Epoch+1
 		s.shards = slices.Delete(s.shards, index+1, index+2)
+	case operation.Kind == Split:
+		s.splitShard(index, operation.Rows)
+	case operation.Kind == Relocate:
+		for _, move := range operation.Moves {
+			if findReplica(shard, move.From) >= 0 {
+				return s.executeStep(Operation{Kind: MoveReplica, Shard: shard.ID, From: move.From, To: move.To}) && !s.isAvailable(move.To)
+			}
+		}
 	case operation.To != 0 && target < 0:
 		shard.Replicas = append(shard.Replicas, Replica{Store: operation.To, Learner: true})
+		s.movedBytes += float64(shard.SizeBytes)
 		return false
 	case operation.To != 0 && shard.Replicas[target].Learner:
 		shard.Replicas[target].Learner = false
@@ -203,6 +312,16 @@ func (s *simulator) executeStep(operation Operation) bool {
 		shard.Replicas = slices.DeleteFunc(shard.Replicas, func(replica Replica) bool { return replica.Store == operation.From })
 	}
 	return true
+}
+
+func (s *simulator) splitShard(index int, rows [][]byte) {
+	for _, row := range slices.Backward(rows) {
+		s.lastShardID++
+		left := &s.shards[index]
+		right := Shard{ID: s.lastShardID, Start: row, End: left.End, Replicas: slices.Clone(left.Replicas), Leader: left.Leader}
+		left.End, left.Epoch = row, left.Epoch+1
+		s.shards = slices.Insert(s.shards, index+1, right)
+	}
 }
 
 // countPerStore returns the replica and leader counts, indexed by store ID - 1.
@@ -219,17 +338,37 @@ func (s *simulator) countPerStore() (replicaCounts, leaderCounts []int) {
 	return replicaCounts, leaderCounts
 }
 
-// computeMeanPeerCount returns with how many others a store shares shards, on average.
-func (s *simulator) computeMeanPeerCount() float64 {
-	pairs := map[[2]uint64]bool{}
+// quality describes a placement. A peak is the greatest value of a live store, divided by the mean.
+type quality struct {
+	loadPeak, bytePeak, leaderPeak float64
+	shardsPerStore, meanPeerCount  float64
+	maxPeerCount                   int
+}
+
+func (s *simulator) measureQuality() (q quality) {
+	loads, sizes, leaderLoads := make([]float64, len(s.stores)), make([]float64, len(s.stores)), make([]float64, len(s.stores))
+	peerCounts, pairs := make([]int, len(s.stores)), map[[2]uint64]bool{}
 	for _, shard := range s.shards {
-		for _, a := range shard.Replicas {
-			for _, b := range shard.Replicas {
-				if a != b {
-					pairs[[2]uint64{a.Store, b.Store}] = true
+		s.workload.measureShard(&shard)
+		leaderLoads[shard.Leader-1] += shard.Load
+		for _, replica := range shard.Replicas {
+			loads[replica.Store-1] += shard.Load
+			sizes[replica.Store-1] += float64(shard.SizeBytes)
+			for _, peer := range shard.Replicas {
+				if pair := [2]uint64{replica.Store, peer.Store}; peer != replica && !pairs[pair] {
+					pairs[pair] = true
+					peerCounts[replica.Store-1]++
 				}
 			}
 		}
 	}
-	return float64(len(pairs)) / float64(len(s.stores))
+	storeCount := float64(len(s.listLiveStores()))
+	computePeak := func(values []float64) float64 {
+		total := epsilon
+		for _, value := range values {
+			total += value
+		}
+		return slices.Max(values) * storeCount / total
+	}
+	return quality{computePeak(loads), computePeak(sizes), computePeak(leaderLoads), float64(len(s.shards)) / storeCount, float64(len(pairs)) / storeCount, slices.Max(peerCounts)}
 }

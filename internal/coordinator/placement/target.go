@@ -6,7 +6,7 @@ import (
 )
 
 // countDomainVoters returns how many voters of s, other than excluded, are in domain.
-func (p *planner) countDomainVoters(s *shardView, domain int, excluded storeIndex) int {
+func (p *round) countDomainVoters(s *shardView, domain int, excluded storeIndex) int {
 	count := 0
 	for _, voter := range s.voters {
 		if voter != excluded && p.stores[voter].domain == domain {
@@ -18,14 +18,14 @@ func (p *planner) countDomainVoters(s *shardView, domain int, excluded storeInde
 
 // countConflicts returns how many voters of s would share the failure domain of
 // store after the replica on from has been removed.
-func (p *planner) countConflicts(s *shardView, from, store storeIndex) int {
+func (p *round) countConflicts(s *shardView, from, store storeIndex) int {
 	return p.countDomainVoters(s, p.stores[store].domain, from)
 }
 
 // countNewPeers returns with how many stores to would share a shard for the
 // first time if it replaced from in s. Few peers per store let Raft messages
 // coalesce, and leave few sets of failed stores that lose a shard.
-func (p *planner) countNewPeers(s *shardView, from, to storeIndex) int {
+func (p *round) countNewPeers(s *shardView, from, to storeIndex) int {
 	if p.peers == nil {
 		p.peers = make([]bool, len(p.stores)*len(p.stores))
 		for i := range p.shards {
@@ -48,7 +48,7 @@ func (p *planner) countNewPeers(s *shardView, from, to storeIndex) int {
 }
 
 // addPeers records that to shares a shard with the voters of s other than from.
-func (p *planner) addPeers(s *shardView, from, to storeIndex) {
+func (p *round) addPeers(s *shardView, from, to storeIndex) {
 	for _, voter := range s.voters {
 		if voter != from {
 			p.peers[int(to)*len(p.stores)+int(voter)] = true
@@ -62,7 +62,7 @@ func (p *planner) addPeers(s *shardView, from, to storeIndex) {
 // noStore rather than a worse domain if the moveCost of all their stores has reached limit.
 // Among stores that are not noticeably fuller than the emptiest, it prefers
 // those that already share shards with the remaining voters.
-func (p *planner) chooseTarget(s *shardView, from storeIndex, limit int) storeIndex {
+func (p *round) chooseTarget(s *shardView, from storeIndex, limit int) storeIndex {
 	minConflicts, minCount := math.MaxInt, int64(math.MaxInt64)
 	for _, store := range p.liveStores {
 		if s.hasReplica(store) || !p.hasSpace(s, store, limit) {
@@ -81,7 +81,8 @@ func (p *planner) chooseTarget(s *shardView, from storeIndex, limit int) storeIn
 		}
 		excess := max(0, view.replicaCount+1-minCount-p.replicaTolerance)
 		rank := [3]int64{excess, int64(p.countNewPeers(s, from, store)), view.replicaCount}
-		if best == noStore || slices.Compare(rank[:], bestRank[:]) < 0 {
+		// A replica on a much fuller store would be copied again, as when the emptiest replaces a lost one.
+		if excess <= p.replicaTolerance && (best == noStore || slices.Compare(rank[:], bestRank[:]) < 0) {
 			best, bestRank = store, rank
 		}
 	}
@@ -90,7 +91,7 @@ func (p *planner) chooseTarget(s *shardView, from storeIndex, limit int) storeIn
 
 // planReplacement moves the replica on from, or adds one if from is noStore,
 // provided that there is a target and the participants have capacity.
-func (p *planner) planReplacement(s *shardView, from storeIndex, limit int) {
+func (p *round) planReplacement(s *shardView, from storeIndex, limit int) {
 	if !p.hasMoveCapacity(s, from, noStore, limit) || !p.hasUnusedLiveStore(s) {
 		return
 	}
@@ -99,6 +100,6 @@ func (p *planner) planReplacement(s *shardView, from storeIndex, limit int) {
 	}
 }
 
-func (p *planner) hasUnusedLiveStore(s *shardView) bool {
+func (p *round) hasUnusedLiveStore(s *shardView) bool {
 	return slices.ContainsFunc(p.liveStores, func(store storeIndex) bool { return !s.hasReplica(store) })
 }

@@ -1,5 +1,10 @@
-// Package placement decides where replicas and leaders belong. It is a pure
-// function of the cluster's state: it has no I/O, clock or memory of its own.
+// Package placement decides where shards begin, and where their replicas and leaders
+// belong. It has no I/O, goroutine or clock.
+//
+// While a cluster is balanced, a Planner only repairs it. After a lasting imbalance it
+// asks for samples of all shards' rows, computes one layout for the whole key space, and
+// plans the splits, moves, merges and transfers that lead there. The layout stays fixed
+// meanwhile, so the disturbance by those operations causes no further ones.
 package placement
 
 // StoreState is the coordinator's verdict on a store.
@@ -38,20 +43,20 @@ type Replica struct {
 
 // Shard describes one range shard.
 type Shard struct {
-	ID       uint64
-	Replicas []Replica
+	ID uint64
+	// Epoch changes with the range of rows, which is [Start, End).
+	Epoch      uint64
+	Start, End []byte
+	// IsStartPinned forbids a merge with the preceding shard.
+	IsStartPinned bool
+	Replicas      []Replica
 	// Leader is the ID of the leader's store, or 0 if it is unknown.
 	Leader uint64
 	// SizeBytes is before compression, and DiskBytes is what one replica takes on disk.
 	SizeBytes, DiskBytes int64
-	// Load is in rows per second. It should be smoothed, and carried over a
-	// change of leader: a shard that seems idle after a transfer may move again.
-	Load float64
-	// IsLoadUnknown keeps the replicas of a new shard from being balanced as idle ones.
+	// Load is the last measurement, in rows per second, unless IsLoadUnknown is set.
+	Load          float64
 	IsLoadUnknown bool
-	// MergeableWithPrevious is the caller's verdict that this shard and its
-	// predecessor in key order are both nearly empty and idle.
-	MergeableWithPrevious bool
 	// Busy means that an operation is running, so nothing is planned for the shard.
 	Busy bool
 }
@@ -70,11 +75,42 @@ const (
 	// MergeWithNext merges the shard's successor in key order into it. From and
 	// To are 0. It occupies both shards.
 	MergeWithNext
+	// Split makes each of Rows the start of a shard.
+	Split
+	// Relocate carries out Moves in order, each like a MoveReplica.
+	Relocate
 )
+
+// Move replaces the replica on the store From by one on the store To.
+type Move struct{ From, To uint64 }
 
 // Operation is one change to the shard with the ID Shard. From and To are store IDs.
 type Operation struct {
 	Kind     Kind
 	Shard    uint64
 	From, To uint64
+	Rows     [][]byte
+	Moves    []Move
+}
+
+// ListTargets returns the stores that the operation gives a replica or a leader.
+func (o Operation) ListTargets() (storeIDs []uint64) {
+	if o.To != 0 {
+		storeIDs = append(storeIDs, o.To)
+	}
+	for _, move := range o.Moves {
+		storeIDs = append(storeIDs, move.To)
+	}
+	return storeIDs
+}
+
+// Sample tells where in a shard its load and bytes are. Both lists are sorted quantiles,
+// and may be empty or repeat a row.
+type Sample struct {
+	// Each of LoadRows starts an equal part of the load.
+	LoadRows [][]byte
+	// Each of ByteRows starts an equal part of FileBytes. The shard's other bytes are
+	// recent writes, and so are distributed like the load.
+	ByteRows  [][]byte
+	FileBytes int64
 }

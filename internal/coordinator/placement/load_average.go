@@ -1,0 +1,58 @@
+package placement
+
+import "slices"
+
+// loadWeight averages a shard's load over about 10 seconds of rounds.
+const loadWeight = 0.05
+
+// shardEpoch identifies a range of rows: a split leaves a shard less load than it had.
+type shardEpoch struct{ id, epoch uint64 }
+
+type loadAverage struct {
+	load        float64
+	sampleCount int
+}
+
+// loadAverages carries the load of each shard over changes of its leader, whose meter
+// starts empty, and over pauses of the cluster's load.
+type loadAverages map[shardEpoch]loadAverage
+
+// update adds a measurement, and returns a copy of shards with the average loads. isPaused
+// reports a total far below the average.
+func (a *loadAverages) update(shards []Shard) (averaged []Shard, isPaused bool) {
+	isMeasured := func(s *Shard) bool { return s.Leader != 0 && !s.IsLoadUnknown }
+	var measuredTotal, averageTotal float64
+	for i := range shards {
+		if s := &shards[i]; isMeasured(s) {
+			measuredTotal, averageTotal = measuredTotal+s.Load, averageTotal+(*a)[shardEpoch{s.ID, s.Epoch}].load
+		}
+	}
+	// Below half of the usual load, a measurement counts in proportion to its total. So the
+	// few requests during a pause do not replace the distribution that will resume.
+	activity := min(1, (2*measuredTotal+1)/(averageTotal+1))
+	averaged, next := slices.Clone(shards), make(loadAverages, len(shards))
+	for i := range averaged {
+		s := &averaged[i]
+		average, isKnown := (*a)[shardEpoch{s.ID, s.Epoch}]
+		switch {
+		case isMeasured(s) && isKnown:
+			// This is a plain mean at first.
+			average.sampleCount++
+			average.load += (s.Load - average.load) * activity * max(loadWeight, 1/float64(average.sampleCount))
+		case isMeasured(s):
+			average, isKnown = loadAverage{s.Load, 1}, true
+		}
+		if s.Load, s.IsLoadUnknown = average.load, !isKnown; isKnown {
+			next[shardEpoch{s.ID, s.Epoch}] = average
+		}
+	}
+	*a = next
+	return averaged, activity < 1
+}
+
+// restart makes the next measurements replace the averages, unless the load has paused.
+func (a *loadAverages) restart() {
+	for key, average := range *a {
+		(*a)[key] = loadAverage{load: average.load}
+	}
+}
