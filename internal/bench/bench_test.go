@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,6 +141,8 @@ func TestAlteredWriteFailsRun(t *testing.T) {
 					if bytes.Contains(body, []byte(`"fetched_at":"2015-01-01T00:00:00Z"`)) {
 						body = alterBody(body)
 						isAltered.Store(true)
+						// Otherwise the gateway refuses the body as damaged in transit.
+						request.Header.Set("Cutwater-Upload-Length", strconv.Itoa(len(body)))
 					}
 					request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 				}

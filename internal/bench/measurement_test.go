@@ -70,7 +70,7 @@ func TestSustainedCriteria(t *testing.T) {
 		"":                                func(*Report) {},
 		"a check failed":                  func(r *Report) { r.addCheck("verify", false, "") },
 		"preload under 3,000,000 pages":   func(r *Report) { r.Metrics[metricPreloadedPages]-- },
-		"duration under 3m0s":             func(r *Report) { r.Options.Duration-- },
+		"duration under 3m0s":             func(r *Report) { r.Options.Duration--; r.Metrics[metricSettleSeconds]-- },
 		"under 1000 queries/s":            func(r *Report) { r.Options.QueryRate-- },
 		"queries failed":                  func(r *Report) { r.Metrics[metricFailedQueries] = 1 },
 		"ingest fell behind the schedule": func(r *Report) { r.Metrics[metricUnsentChanges] = 1 },
