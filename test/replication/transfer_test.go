@@ -67,20 +67,27 @@ func (f transferFixture) requireRowsOnTarget(suffixes ...string) {
 func TestTransferThatOutlastsTheLogIsNotRepeated(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startTransferFixture(t)
-		var isHeld atomic.Bool
-		released := make(chan struct{})
-		f.addFilter(func(m message) bool {
-			if m.chunk.GetHeader() != nil && !isHeld.Swap(true) {
-				<-released
-			}
-			return false
-		})
+		holdFirst := func(matches func(message) bool) (isHeld *atomic.Bool, released chan struct{}) {
+			isHeld, released = new(atomic.Bool), make(chan struct{})
+			f.addFilter(func(m message) bool {
+				if matches(m) && !isHeld.Swap(true) {
+					<-released
+				}
+				return false
+			})
+			return isHeld, released
+		}
+		isHeaderHeld, headerReleased := holdFirst(func(m message) bool { return m.chunk.GetHeader() != nil })
+		isEndHeld, endReleased := holdFirst(func(m message) bool { return m.chunk.GetIsLast() })
 		transferCount := f.countMessages(func(m message) bool { return m.to == f.target.Name && m.chunk.GetIsLast() })
 		request := newMove(firstShardID, f.getStoreID(f.StoreNodes[1]), f.getStoreID(f.target))
 		move := startCall(func() error { return f.callRow(leftRow, request) })
-		f.waitUntil("the transfer has begun", isHeld.Load)
+		f.waitUntil("the transfer has begun", isHeaderHeld.Load)
 		f.writeRows("during")
-		close(released)
+		close(headerReleased)
+		f.waitUntil("the transfer is at its end", isEndHeld.Load)
+		f.setCell(leftRow, "after the snapshot's index")
+		close(endReleased)
 		require.NoError(t, <-move)
 		f.requireRowsOnTarget("before", "during")
 		require.EqualValues(t, 1, transferCount.Load())
