@@ -6,11 +6,11 @@ import (
 )
 
 const (
-	// An estimate reads a block of each run for each bytesPerSample of a partition, and so
-	// costs a few hundredths of a collection at most. maxSampleCount gives a standard
-	// error of about 2% of the partition.
-	bytesPerSample                 = 256 << 10
-	minSampleCount, maxSampleCount = 8, 128
+	// A sample seeks in each run. An estimate makes one seek for each bytesPerSeek of a partition,
+	// or minSeekCount, so that it costs a fraction of a collection however many runs there are.
+	// maxSampleCount bounds the standard error by a twentieth of the partition.
+	bytesPerSeek, minSeekCount     = 128 << 10, 16
+	minSampleCount, maxSampleCount = 2, 128
 	// A partition is sampled again once its progress has grown by a 1/resampleDivisor of its
 	// size, which takes new keys of half that share.
 	resampleDivisor = 4
@@ -124,7 +124,8 @@ func (p *Partition) needsEstimate(collector Collector) bool {
 func (r Runs) estimateGarbage(ctx context.Context, options *Options, collector Collector) (_ *garbageEstimate, err error) {
 	spans := []keySpan{r.getSpan()}
 	if byteCount := r.summarize().Total.ByteCount; byteCount > int64(options.SectionBytes) {
-		if spans, err = r.sampleRows(&options.Schema, min(max(int(byteCount/bytesPerSample), minSampleCount), maxSampleCount)); err != nil {
+		seekCount := max(int(byteCount/bytesPerSeek), minSeekCount)
+		if spans, err = r.sampleRows(&options.Schema, min(max(seekCount/len(r), minSampleCount), maxSampleCount)); err != nil {
 			return nil, err
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	// The runs of a file are rewritten once they are less than minFileLiveShare of it. So a
 	// few cold partitions do not keep a flush file, and each byte written frees three.
 	minFileLiveShare = 0.25
-	// A compaction takes one partition, or several of up to MaxBatchBytes in all, which then
+	// MaxBatchBytes bounds the input of a compaction that takes several partitions, so that they
 	// share the commit and the planning.
 	MaxBatchBytes = 32 << 20
 )
