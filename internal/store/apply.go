@@ -184,7 +184,10 @@ func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) 
 	for _, release := range command.Releases {
 		a.applyRelease(release)
 	}
-	a.writer.Maintain(&pb.MaintenanceCommand{ClearedNotificationKeys: command.ClearedNotificationKeys})
+	for _, maintenance := range command.Maintenance {
+		// Only rollups can be refused, and the next long sum asks for them again.
+		_ = a.applyMaintenance(maintenance)
+	}
 	a.applyWrites(command.Writes, proposed)
 }
 

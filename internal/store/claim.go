@@ -100,26 +100,19 @@ func (l *leader) finishClaim(c call, request *pb.FinishClaimRequest) error {
 	l.mutex.Lock()
 	processed := l.notifications.ListProcessed(request, fence)
 	l.mutex.Unlock()
-	result := make(chan error, 1)
-	change, processedRowCount := &lockChange{onDone: func(err error) { result <- err }}, 0
+	command, processedRowCount := &pb.MaintenanceCommand{}, 0
 	for index, timestamps := range processed {
 		processedRowCount += min(len(timestamps), 1)
 		for _, timestamp := range timestamps {
 			key := mvcc.EncodeNotificationKey(mvcc.Notification{Observer: request.Observer, Row: request.Rows[index].Row, Timestamp: timestamp})
-			change.clearedNotificationKeys = append(change.clearedNotificationKeys, key)
+			command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, key)
 		}
 	}
 	if processedRowCount > 0 {
-		l.submitChange(c, change)
-		select {
-		case err := <-result:
-			if err != nil {
-				return err
-			}
-		case <-l.store.ctx.Done():
-			return errWrongStore
+		if err := l.submitMaintenance(command, c.IsPaced); err != nil {
+			return err
 		}
-		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(change.clearedNotificationKeys))
+		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(command.ClearedNotificationKeys))
 		l.store.events.record(eventProcessedRow, processedRowCount)
 	}
 	l.mutex.Lock()

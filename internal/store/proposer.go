@@ -28,24 +28,22 @@ const (
 // only waits for its entry.
 type lockChange struct {
 	concurrency.Change
-	clearedNotificationKeys [][]byte
+	maintenance *pb.MaintenanceCommand
 	// refusal is set by apply if the lock had no effect.
 	refusal error
 	// onDone is called once the change is applied or has failed, and must not block.
 	onDone func(error)
 }
 
-func (c *lockChange) countBytes() (byteCount int) {
-	if c.Lock != nil {
+func (c *lockChange) countBytes() int {
+	switch {
+	case c.Lock != nil:
 		return len(c.Lock.Rows)
-	}
-	if c.Write != nil {
+	case c.Write != nil:
 		return len(c.Write.Command.Rows)
+	default:
+		return c.maintenance.SizeVT()
 	}
-	for _, key := range c.clearedNotificationKeys {
-		byteCount += len(key)
-	}
-	return byteCount
 }
 
 // changeSet has the changes that are proposed together. Its zero value is empty.
@@ -166,6 +164,18 @@ func (l *leader) submitChange(c call, change *lockChange) {
 	}
 }
 
+// submitMaintenance replicates command in a shared entry, and waits for that.
+func (l *leader) submitMaintenance(command *pb.MaintenanceCommand, isPaced bool) error {
+	result := make(chan error, 1)
+	l.submitChange(call{Request: &pb.Request{IsPaced: isPaced}}, &lockChange{maintenance: command, onDone: func(err error) { result <- err }})
+	select {
+	case err := <-result:
+		return err
+	case <-l.store.ctx.Done():
+		return errWrongStore
+	}
+}
+
 func (s *store) proposeAtNextTick(l *leader, change *lockChange) {
 	p := &s.proposer
 	p.mutex.Lock()
@@ -204,8 +214,9 @@ func (l *leader) buildProposal(changes []*lockChange, onEntryDone func()) multir
 			command.Releases = append(command.Releases, change.Release)
 		case change.Write != nil:
 			writeChanges, command.Writes = append(writeChanges, change), append(command.Writes, change.Write.Command)
+		case change.maintenance != nil:
+			command.Maintenance = append(command.Maintenance, change.maintenance)
 		}
-		command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, change.clearedNotificationKeys...)
 	}
 	finish := func(err error) {
 		l.finishChanges(changes, convertRaftError(err))

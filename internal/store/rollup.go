@@ -41,7 +41,7 @@ func (l *leader) writeRollups() {
 			}
 		}
 	})
-	if err == nil && len(command.Rollups) > 0 && l.proposeMaintenance(command) == nil {
+	if err == nil && len(command.Rollups) > 0 && l.submitMaintenance(command, true) == nil {
 		l.store.events.record(eventRollup, len(command.Rollups))
 	}
 }

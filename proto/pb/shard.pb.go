@@ -1395,14 +1395,13 @@ func (*Command_Spill) isCommand_Effect() {}
 // LockCommand has the locks and releases of concurrent requests, of any number of
 // transactions. Each takes effect on its own, the locks first.
 type LockCommand struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Locks    []*LockRecord          `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
-	Releases []*ReleaseCommand      `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
-	Writes   []*WriteCommand        `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
-	// The notifications that committed runs have processed.
-	ClearedNotificationKeys [][]byte `protobuf:"bytes,8,rep,name=cleared_notification_keys,json=clearedNotificationKeys,proto3" json:"cleared_notification_keys,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Locks         []*LockRecord          `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
+	Releases      []*ReleaseCommand      `protobuf:"bytes,2,rep,name=releases,proto3" json:"releases,omitempty"`
+	Writes        []*WriteCommand        `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
+	Maintenance   []*MaintenanceCommand  `protobuf:"bytes,8,rep,name=maintenance,proto3" json:"maintenance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockCommand) Reset() {
@@ -1456,9 +1455,9 @@ func (x *LockCommand) GetWrites() []*WriteCommand {
 	return nil
 }
 
-func (x *LockCommand) GetClearedNotificationKeys() [][]byte {
+func (x *LockCommand) GetMaintenance() []*MaintenanceCommand {
 	if x != nil {
-		return x.ClearedNotificationKeys
+		return x.Maintenance
 	}
 	return nil
 }
@@ -2575,12 +2574,12 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
 	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12.\n" +
 	"\x05spill\x18\x1e \x01(\v2\x16.cutwater.SpillCommandH\x00R\x05spillB\b\n" +
-	"\x06effect\"\xdb\x01\n" +
+	"\x06effect\"\xdf\x01\n" +
 	"\vLockCommand\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
 	"\breleases\x18\x02 \x03(\v2\x18.cutwater.ReleaseCommandR\breleases\x12.\n" +
-	"\x06writes\x18\t \x03(\v2\x16.cutwater.WriteCommandR\x06writes\x12:\n" +
-	"\x19cleared_notification_keys\x18\b \x03(\fR\x17clearedNotificationKeys\"M\n" +
+	"\x06writes\x18\t \x03(\v2\x16.cutwater.WriteCommandR\x06writes\x12>\n" +
+	"\vmaintenance\x18\b \x03(\v2\x1c.cutwater.MaintenanceCommandR\vmaintenance\"M\n" +
 	"\fWriteCommand\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\"\xad\x01\n" +
@@ -2752,22 +2751,23 @@ var file_cutwater_shard_proto_depIdxs = []int32{
 	14, // 29: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
 	18, // 30: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
 	17, // 31: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
-	24, // 32: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	8,  // 33: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
-	3,  // 34: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	23, // 35: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 36: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	13, // 37: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 38: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 39: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	31, // 40: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	30, // 41: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 42: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	19, // 32: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
+	24, // 33: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	8,  // 34: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
+	3,  // 35: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	23, // 36: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 37: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	13, // 38: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 39: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 40: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	31, // 41: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	30, // 42: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 43: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }

@@ -546,14 +546,12 @@ func (m *LockCommand) CloneVT() *LockCommand {
 		}
 		r.Writes = tmpContainer
 	}
-	if rhs := m.ClearedNotificationKeys; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
+	if rhs := m.Maintenance; rhs != nil {
+		tmpContainer := make([]*MaintenanceCommand, len(rhs))
 		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
+			tmpContainer[k] = v.CloneVT()
 		}
-		r.ClearedNotificationKeys = tmpContainer
+		r.Maintenance = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1812,13 +1810,21 @@ func (this *LockCommand) EqualVT(that *LockCommand) bool {
 			}
 		}
 	}
-	if len(this.ClearedNotificationKeys) != len(that.ClearedNotificationKeys) {
+	if len(this.Maintenance) != len(that.Maintenance) {
 		return false
 	}
-	for i, vx := range this.ClearedNotificationKeys {
-		vy := that.ClearedNotificationKeys[i]
-		if string(vx) != string(vy) {
-			return false
+	for i, vx := range this.Maintenance {
+		vy := that.Maintenance[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &MaintenanceCommand{}
+			}
+			if q == nil {
+				q = &MaintenanceCommand{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if len(this.Writes) != len(that.Writes) {
@@ -3560,11 +3566,14 @@ func (m *LockCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if len(m.ClearedNotificationKeys) > 0 {
-		for iNdEx := len(m.ClearedNotificationKeys) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ClearedNotificationKeys[iNdEx])
-			copy(dAtA[i:], m.ClearedNotificationKeys[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClearedNotificationKeys[iNdEx])))
+	if len(m.Maintenance) > 0 {
+		for iNdEx := len(m.Maintenance) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Maintenance[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x42
 		}
@@ -5044,9 +5053,9 @@ func (m *LockCommand) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.ClearedNotificationKeys) > 0 {
-		for _, b := range m.ClearedNotificationKeys {
-			l = len(b)
+	if len(m.Maintenance) > 0 {
+		for _, e := range m.Maintenance {
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -8539,9 +8548,9 @@ func (m *LockCommand) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClearedNotificationKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Maintenance", wireType)
 			}
-			var byteLen int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8551,23 +8560,25 @@ func (m *LockCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + byteLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClearedNotificationKeys = append(m.ClearedNotificationKeys, make([]byte, postIndex-iNdEx))
-			copy(m.ClearedNotificationKeys[len(m.ClearedNotificationKeys)-1], dAtA[iNdEx:postIndex])
+			m.Maintenance = append(m.Maintenance, &MaintenanceCommand{})
+			if err := m.Maintenance[len(m.Maintenance)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
@@ -13921,9 +13932,9 @@ func (m *LockCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClearedNotificationKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Maintenance", wireType)
 			}
-			var byteLen int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13933,22 +13944,25 @@ func (m *LockCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + byteLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ClearedNotificationKeys = append(m.ClearedNotificationKeys, dAtA[iNdEx:postIndex])
+			m.Maintenance = append(m.Maintenance, &MaintenanceCommand{})
+			if err := m.Maintenance[len(m.Maintenance)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
