@@ -19,6 +19,7 @@ const (
 )
 
 // Filter passes to emit the entries that are to stay of those in a view, which has whole rows.
+// It reads them with one call of Visit.
 type Filter func(view *View, emit Visitor) error
 
 // Collector defines the garbage of a tree.
@@ -153,14 +154,10 @@ func (r Runs) estimateGarbage(ctx context.Context, options *Options, collector C
 
 // measureFilter returns the usage of a view, and that of the part that filter keeps.
 func (v *View) measureFilter(ctx context.Context, filter Filter) (total, kept Usage, err error) {
-	newCounter := func(usage *Usage) Visitor {
-		return func(key, value []byte) error {
-			usage.record(key, value)
-			return ctx.Err()
-		}
-	}
-	if err = keepAll(v, newCounter(&total)); err == nil {
-		err = filter(v, newCounter(&kept))
-	}
+	v.visited = &total
+	err = filter(v, func(key, value []byte) error {
+		kept.record(key, value)
+		return ctx.Err()
+	})
 	return total, kept, err
 }

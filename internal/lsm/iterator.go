@@ -11,6 +11,8 @@ type View struct {
 	schema    *Schema
 	memtables []*memtable
 	version   *version
+	// visited, if not nil, counts the entries that Visit passes.
+	visited *Usage
 	// Partitions is the part that is on disk.
 	Partitions Partitions
 }
@@ -166,6 +168,9 @@ type Visitor func(key, value []byte) error
 func (v *View) Visit(options IteratorOptions, visit Visitor) (err error) {
 	it := v.NewIterator(options)
 	for isValid := it.Seek(nil); isValid && err == nil; isValid = it.Next() {
+		if v.visited != nil {
+			v.visited.record(it.GetKey(), it.GetValue())
+		}
 		err = visit(it.GetKey(), it.GetValue())
 	}
 	if readError := it.Close(); readError != nil {
