@@ -25,7 +25,7 @@ const (
 )
 
 // Split makes row the first row of a shard, and keeps that boundary for good. It
-// spreads a known load at once; shards also split by themselves, by size and load.
+// spreads a known load at once; shards also split by themselves, to balance the stores.
 func (c *Client) Split(ctx context.Context, table, row string) error {
 	if err := (Key{Table: table, Row: row, Column: "-"}).validate(); err != nil {
 		return err

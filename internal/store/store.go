@@ -12,7 +12,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -41,8 +40,6 @@ type Config struct {
 	// SplitBytes is the uncompressed size at which a partition of a shard splits. The default
 	// is 2 GiB, or less on a small disk.
 	SplitBytes int64
-	// MergeDelay has no effect: the coordinator decides on merges.
-	MergeDelay time.Duration
 	// MaxBacklog is the number of notified rows at which a shard spills an observer's
 	// notifications, or refuses writes if the observer throttles them. The default is 20,000.
 	MaxBacklog int

@@ -159,7 +159,7 @@ func (c *child) runNode(ctx context.Context) error {
 		DialOptions: []grpc.DialOption{c.injector.GetDialOption(), grpc.WithChainUnaryInterceptor(c.saveEventCounts)},
 	}
 	if c.Role == roleStore {
-		return store.Run(ctx, store.Config{Node: config, Coordinators: c.Coordinators, MemoryBytes: memoryBytes, SplitBytes: splitBytes, MergeDelay: mergeDelay, MaxBacklog: int(c.maxBacklog.Load())})
+		return store.Run(ctx, store.Config{Node: config, Coordinators: c.Coordinators, MemoryBytes: memoryBytes, SplitBytes: splitBytes, MaxBacklog: int(c.maxBacklog.Load())})
 	}
 	// The coordinator's log grows slowly, and must be truncated too.
 	config.LogRetentionBytes /= 64
@@ -167,7 +167,7 @@ func (c *child) runNode(ctx context.Context) error {
 		config.ServerOptions = append(config.ServerOptions, grpc.ChainStreamInterceptor(network.MultiplyOracleLoad))
 	}
 	return coordinator.Run(ctx, coordinator.Config{
-		Node: config, Peers: c.Coordinators, ReplicaCount: c.ReplicaCount, Retention: retention, DeadStoreTimeout: deadStoreTimeout,
+		Node: config, Peers: c.Coordinators, ReplicaCount: c.ReplicaCount, Retention: retention, MergeDelay: mergeDelay, DeadStoreTimeout: deadStoreTimeout,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(c.clockOffset.Load())) },
 	})
 }
