@@ -88,21 +88,33 @@ type memtableBuilder struct {
 	// usedBytes is the length of the filled part of the last chunk, and restartOffset that
 	// of the part before its last restart point.
 	usedBytes, restartOffset int
-	// sequence has the last entries, which ascend up to lastKey. shortSequences has earlier
-	// ones that are in no run yet.
+	// sequence has the last entries, which ascend. shortSequences has earlier ones that
+	// are in no run yet.
 	sequence       []location
-	lastKey        []byte
 	shortSequences []*memoryRun
+	// lastKey is that of sequence, or empty after Tree.AddNext.
+	lastKey []byte
 	// timestamps covers sequence.
 	timestamps timestampRange
 }
 
+// AddNext is a faster Add for a key that is known to be above the last one, and to share at
+// least its first sharedLength bytes with that.
+func (t *Tree) AddNext(key []byte, sharedLength int, value []byte) {
+	t.builder.lastKey = t.builder.lastKey[:0]
+	t.builder.extendSequence(&t.directory.options.Schema, key, sharedLength, value)
+}
+
 func (b *memtableBuilder) add(schema *Schema, key, value []byte) {
 	sharedLength := crbytes.CommonPrefix(b.lastKey, key)
-	if !isAscending(b.lastKey, key, sharedLength) {
+	if len(b.lastKey) == 0 || !isAscending(b.lastKey, key, sharedLength) {
 		b.endSequence()
 	}
 	b.lastKey = append(b.lastKey[:sharedLength], key[sharedLength:]...)
+	b.extendSequence(schema, key, sharedLength, value)
+}
+
+func (b *memtableBuilder) extendSequence(schema *Schema, key []byte, sharedLength int, value []byte) {
 	if maxLength := maxEntryHeaderBytes + len(key) + len(value); len(b.chunks) == 0 || b.usedBytes+maxLength > len(b.chunks[len(b.chunks)-1]) {
 		b.addChunk(maxLength)
 	}

@@ -37,8 +37,11 @@ type Writer struct {
 	Tree  *lsm.Tree
 	Locks LockTable
 
-	notificationKeys       map[string]struct{}
-	key                    []byte
+	notificationKeys map[string]struct{}
+	key              []byte
+	// escapeOffsets has the offsets of the bytes 0 and 1 in the row that commitRows is writing.
+	escapeOffsets          []int
+	row                    []byte
 	unsampledDeletionCount int
 }
 
@@ -139,39 +142,6 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 		w.Tree.Add(encodeOutcomeKey(command.Start, command.StartTimestamp), binary.BigEndian.AppendUint64(nil, command.CommitTimestamp))
 	}
 	return releases
-}
-
-func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.ObservedColumn) {
-	for row, mutations := range release.Released.Rows.All() {
-		w.key = KeyspaceData.appendRow(w.key[:0], row)
-		rowPrefixLength := len(w.key)
-		for mutation := range mutations.All() {
-			w.key = w.key[:rowPrefixLength]
-			switch mutation.Operation {
-			case OperationSet:
-				w.setVersion(FamilyCell, mutation, timestamp, kindValue)
-			case OperationDelete:
-				w.setVersion(FamilyCell, mutation, timestamp, kindTombstone)
-				w.sampleDeletion(release, row, timestamp)
-			case OperationCopy:
-				w.setVersion(FamilyCell, mutation, timestamp, kindReference)
-			case OperationAdd:
-				w.setVersion(FamilyCounter, mutation, timestamp, kindDelta)
-			case OperationReadLock:
-				w.setVersion(FamilyReadLock, mutation, timestamp, kindTombstone)
-				release.HasReadLocks = true
-			case OperationNotify:
-				w.setVersion(familyNotify, mutation, timestamp, kindTombstone)
-			}
-			for _, column := range observed {
-				if IsObserved(column, row, mutation) {
-					notification := Notification{Observer: column.Observer, Row: bytes.Clone(row), Timestamp: timestamp}
-					w.AddNotification(notification)
-					release.Notifications = append(release.Notifications, notification)
-				}
-			}
-		}
-	}
 }
 
 func (w *Writer) setVersion(family Family, mutation Mutation, timestamp uint64, versionKind kind) {
