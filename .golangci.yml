@@ -78,7 +78,7 @@ linters:
     #   internal/routing, internal/node, internal/security
     #   internal/mvcc, internal/multiraft, internal/link
     #   internal/rpc
-    #   internal/queue, internal/pacing, internal/invariants, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
+    #   internal/queue, internal/reduce, internal/pacing, internal/invariants, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
     #   internal/diskspace
     #   proto
     depguard:
@@ -139,6 +139,7 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/reduce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
@@ -164,6 +165,7 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/reduce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
@@ -188,6 +190,7 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/reduce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
@@ -212,6 +215,7 @@ linters:
             - github.com/cutwater/cutwater/internal/link
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/reduce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap

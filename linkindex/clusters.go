@@ -96,22 +96,26 @@ func ScanClusters(ctx context.Context, reader client.Reader) iter.Seq2[Cluster, 
 }
 
 func scanClusterMembers(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[clusterMember, error] {
-	return decodeRows(reader.Scan(ctx, rows), func(cell client.Cell) (clusterMember, error) {
-		contentHash, url, ok := decodeMemberKey(cell.Row)
-		if !ok || cell.Column != valueColumn || len(cell.Value) > 0 {
-			return clusterMember{}, &MalformedRowError{Key: cell.Key}
-		}
-		return clusterMember{contentHash: contentHash, url: url}, nil
-	})
+	return decodeRows(reader.Scan(ctx, rows), decodeMemberCell)
+}
+
+func decodeMemberCell(cell client.Cell) (clusterMember, error) {
+	contentHash, url, ok := decodeMemberKey(cell.Row)
+	if !ok || cell.Column != valueColumn || len(cell.Value) > 0 {
+		return clusterMember{}, &MalformedRowError{Key: cell.Key}
+	}
+	return clusterMember{contentHash: contentHash, url: url}, nil
 }
 
 // scanClusterSizes yields clusters without their canonical URL.
 func scanClusterSizes(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[Cluster, error] {
-	return decodeRows(reader.ScanCounters(ctx, rows), func(counter client.Counter) (Cluster, error) {
-		contentHash, remainder, ok := cutClusterKey(counter.Row)
-		if !ok || remainder != "" || counter.Column != valueColumn || len(counter.Values) > 1 {
-			return Cluster{}, &MalformedRowError{Key: counter.Key}
-		}
-		return Cluster{ContentHash: contentHash, Size: counter.GetValue(0)}, nil
-	})
+	return decodeRows(reader.ScanCounters(ctx, rows), decodeSizeCounter)
+}
+
+func decodeSizeCounter(counter client.Counter) (Cluster, error) {
+	contentHash, remainder, ok := cutClusterKey(counter.Row)
+	if !ok || remainder != "" || counter.Column != valueColumn || len(counter.Values) > 1 {
+		return Cluster{}, &MalformedRowError{Key: counter.Key}
+	}
+	return Cluster{ContentHash: contentHash, Size: counter.GetValue(0)}, nil
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 )
@@ -48,10 +48,12 @@ func (x *Index) Repair(ctx context.Context) (*RepairReport, error) {
 func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*RepairReport, error) {
 	result := &RepairReport{}
 	for roundCount := 0; roundCount < maxRepairRounds; {
-		err := x.withPinnedSnapshot(ctx, func(snapshot *client.Snapshot, processed client.Timestamp) error {
-			round := &repairRound{viewScanner: viewScanner{index: x, snapshot: snapshot, processed: processed}, result: result}
-			return round.repairSnapshot(ctx, maxCollectedRows)
-		})
+		verification, err := x.BeginVerification(ctx)
+		if err == nil {
+			verification.maxCollectedRows = maxCollectedRows
+			err = (&repairRound{Verification: verification, result: result}).repairSnapshot(ctx)
+			verification.Close()
+		}
 		switch {
 		case errors.Is(err, errRepairSuperseded):
 		case err != nil:
@@ -69,7 +71,7 @@ func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*R
 
 // repairRound corrects the differences of one snapshot.
 type repairRound struct {
-	viewScanner
+	*Verification
 	result *RepairReport
 	// tokenTimestamp is that of the token at the snapshot, or of the round's last commit.
 	tokenTimestamp client.Timestamp
@@ -77,55 +79,37 @@ type repairRound struct {
 
 // repairSnapshot sets r.result.Report if the snapshot has no difference. Defects come
 // first and have a round of their own, since correcting them changes the other differences.
-func (r *repairRound) repairSnapshot(ctx context.Context, maxCollectedRows int64) error {
+func (r *repairRound) repairSnapshot(ctx context.Context) error {
 	token, err := r.snapshot.Get(ctx, repairTokenKey)
 	if err != nil {
 		return err
 	}
 	r.tokenTimestamp = token.Timestamp
-	digest := newDigest()
-	report, err := r.scanAndRepairDefects(ctx, digest)
-	if err != nil || len(report.Differences) > 0 {
+	if err := r.scanAndRepairDefects(ctx); err != nil || len(r.state.Report.Differences) > 0 {
 		return err
 	}
-	buckets := digest.listDifferingBuckets()
-	if len(buckets) == 0 {
-		r.result.Report = report
+	filter := r.selectDifferingBuckets()
+	if len(filter.Prefixes) == 0 {
+		r.result.Report = &r.state.Report
 		return nil
 	}
-	rowCount := (r.estimateRowCount(report.RowCounts)/bucketCount + 1) * int64(len(buckets))
-	return visitDifferingRows(ctx, &r.viewScanner, newBucketFilter(digest, buckets), rowCount/maxCollectedRows+1, func(rows []differingRow) error {
+	// If most buckets differ, so do most rows, and a finer digest would exclude few.
+	for r.needsRefinement(filter) && len(filter.Prefixes) <= 1<<firstBucketBits/2 {
+		if err := r.runPass(ctx, newRefinementPass(filter), r.addResult); err != nil {
+			return err
+		}
+		filter = r.selectDifferingBuckets()
+	}
+	return r.visitDifferingRows(ctx, &filter, filter.estimateRowCount(r.estimateRowCount())/r.maxCollectedRows+1, func(rows []differingRow) error {
 		slices.SortFunc(rows, func(first, second differingRow) int { return strings.Compare(first.id.subkey, second.id.subkey) })
 		return commitCorrections(ctx, r, rows, r.correctRows)
 	})
 }
 
-func (r *repairRound) scanAndRepairDefects(ctx context.Context, digest *digest) (*Report, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var mutex sync.Mutex
-	var defects []defect
-	flushDefects := func() {
-		if err := commitCorrections(ctx, r, defects, r.correctDefects); err != nil {
-			cancel(err)
-		}
-		defects = defects[:0]
-	}
-	r.onDefect = func(found defect) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if defects = append(defects, found); len(defects) == maxRepairBatchRows {
-			flushDefects()
-		}
-	}
-	report, err := r.scanViews(ctx, digest, true)
-	if r.onDefect = nil; err == nil {
-		flushDefects()
-	}
-	if cause := context.Cause(ctx); cause != nil {
-		return nil, cause
-	}
-	return report, err
+func (r *repairRound) scanAndRepairDefects(ctx context.Context) error {
+	return r.continuePass(ctx, time.Time{}, func(result *rangeResult) error {
+		return errors.Join(r.addResult(result), commitCorrections(ctx, r, result.Defects, r.correctDefects))
+	})
 }
 
 // correction is a difference that a transaction can correct.

@@ -5,12 +5,11 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"math"
 	"os"
-	"strings"
-	"sync"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -22,45 +21,50 @@ const (
 
 // visitDifferingRows passes every differing row that filter selects to visit. It holds
 // only one of partitionCount partitions of the selected rows in memory at a time.
-func visitDifferingRows(ctx context.Context, scanner *viewScanner, filter *bucketFilter, partitionCount int64, visit func([]differingRow) error) error {
+func (v *Verification) visitDifferingRows(ctx context.Context, filter *hashFilter, partitionCount int64, visit func([]differingRow) error) error {
 	for first := int64(0); first < partitionCount; first += maxPartitionFiles {
 		partitions := make([]partition, min(partitionCount-first, maxPartitionFiles))
 		p := &partitioner{filter: filter, partitionCount: uint64(partitionCount), firstIndex: uint64(first), partitions: partitions}
-		if err := p.visitPartitions(ctx, scanner, visit); err != nil {
+		if err := p.visitPartitions(ctx, v, visit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// partitioner divides rows by hash, and keeps the partitions from firstIndex on.
+// partitioner divides rows by hash, and keeps the partitions from firstIndex on. It
+// retains the strings of a row.
 type partitioner struct {
-	filter                     *bucketFilter
+	filter                     *hashFilter
 	partitionCount, firstIndex uint64
 	partitions                 []partition
 }
 
 func (p *partitioner) addRow(side side, id rowID, value rowValue) {
-	rowHash, isSelected := p.filter.selectRow(id)
+	rowHash, _, isSelected := p.filter.selectRow(id)
 	if !isSelected {
 		return
 	}
 	// The cells of one page stay together, so that correcting them reads it once.
 	if id.subkey != "" {
-		rowHash = maphash.String(p.filter.digest.seed, id.subkey)
+		rowHash = xxh3.HashStringSeed(id.subkey, p.filter.Seed)
 	}
 	if index := rowHash%p.partitionCount - p.firstIndex; index < uint64(len(p.partitions)) {
-		p.partitions[index].addRow(partitionRow{side, id.view, id.key, id.subkey, value.anchor, value.numbers})
+		p.partitions[index].addRow(newSideRow(side, id, value))
 	}
 }
 
-func (p *partitioner) visitPartitions(ctx context.Context, scanner *viewScanner, visit func([]differingRow) error) error {
+func (p *partitioner) visitPartitions(ctx context.Context, verification *Verification, visit func([]differingRow) error) error {
 	defer func() {
 		for index := range p.partitions {
 			_ = p.partitions[index].file.Close()
 		}
 	}()
-	if _, err := scanner.scanViews(ctx, p, false); err != nil {
+	err := verification.runPass(ctx, scanPass{Filter: *p.filter}, func(result *rangeResult) error {
+		replayRows(result.Rows, p)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	for index := range p.partitions {
@@ -75,27 +79,15 @@ func (p *partitioner) visitPartitions(ctx context.Context, scanner *viewScanner,
 	return nil
 }
 
-// partitionRow has the arguments of rowSink.addRow, exported for package gob.
-type partitionRow struct {
-	Side                      side
-	View, Key, Subkey, Anchor string
-	Numbers                   [domainFieldCount]int64
-}
-
 // partition is a list of rows, of which all but the last block are in a temporary file.
 type partition struct {
-	mutex   sync.Mutex
-	block   []partitionRow
+	block   []sideRow
 	file    *os.File
 	encoder *gob.Encoder
 	err     error
 }
 
-func (p *partition) addRow(row partitionRow) {
-	// The strings share memory with a whole page, which must not be retained.
-	row.Key, row.Subkey, row.Anchor = strings.Clone(row.Key), strings.Clone(row.Subkey), strings.Clone(row.Anchor)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (p *partition) addRow(row sideRow) {
 	if p.block = append(p.block, row); len(p.block) < partitionBlockRows {
 		return
 	}
@@ -112,22 +104,17 @@ func (p *partition) addRow(row partitionRow) {
 }
 
 func (p *partition) replayRows(sink rowSink) error {
-	replayBlock := func(block []partitionRow) {
-		for _, row := range block {
-			sink.addRow(row.Side, rowID{row.View, row.Key, row.Subkey}, rowValue{row.Numbers, row.Anchor})
-		}
-	}
-	if replayBlock(p.block); p.file == nil || p.err != nil {
+	if replayRows(p.block, sink); p.file == nil || p.err != nil {
 		return p.err
 	}
 	decoder := gob.NewDecoder(io.NewSectionReader(p.file, 0, math.MaxInt64))
 	for {
-		var block []partitionRow
+		var block []sideRow
 		if err := decoder.Decode(&block); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		replayBlock(block)
+		replayRows(block, sink)
 	}
 }

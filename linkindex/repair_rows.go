@@ -17,11 +17,11 @@ func (r *repairRound) correctDefects(ctx context.Context, transaction client.Rea
 	for _, found := range defects {
 		switch found.View {
 		case ViewPages:
-			pageRows = append(pageRows, found.key.Row)
+			pageRows = append(pageRows, found.Key.Row)
 		case ViewInlinks, ViewClusterMembers:
-			cellKeys = append(cellKeys, found.key)
+			cellKeys = append(cellKeys, found.Key)
 		default:
-			counterKeys = append(counterKeys, found.key)
+			counterKeys = append(counterKeys, found.Key)
 		}
 	}
 	cells, cellErr := transaction.BatchGetPrefixes(ctx, cellKeys, 1)

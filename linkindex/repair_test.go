@@ -97,8 +97,8 @@ func TestRepairCorrectsEachRowOnce(t *testing.T) {
 
 // startRound returns a function that runs a round of repair on the present snapshot.
 func (f *fixture) startRound() func() error {
-	round := &repairRound{viewScanner: viewScanner{index: f.index, snapshot: f.takeSnapshot()}, result: &RepairReport{}}
-	return func() error { return round.repairSnapshot(f.t.Context(), defaultMaxCollectedRows) }
+	round := &repairRound{Verification: f.beginVerification(), result: &RepairReport{}}
+	return func() error { return round.repairSnapshot(f.t.Context()) }
 }
 
 func TestTwoRepairsOfOneSnapshotCorrectACounterOnce(t *testing.T) {

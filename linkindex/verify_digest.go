@@ -2,11 +2,11 @@ package linkindex
 
 import (
 	"fmt"
-	"hash/maphash"
 	"math/bits"
+	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -33,131 +33,155 @@ const (
 	actualSide
 )
 
-// rowSink receives rows from several goroutines, in any order.
+// rowSink receives rows in any order. Their strings are valid only during the call.
 type rowSink interface {
 	addRow(side side, id rowID, value rowValue)
 }
 
+// hashFilter selects the rows whose hash starts with one of Prefixes, which are sorted
+// and have PrefixBits bits. The fields of this and the following types are exported for
+// package gob.
+type hashFilter struct {
+	Seed       uint64
+	PrefixBits uint
+	Prefixes   []uint64
+}
+
+// selectRow returns the hash of a row, and the index of its prefix if it has one.
+func (f *hashFilter) selectRow(id rowID) (rowHash uint64, prefixIndex int, isSelected bool) {
+	rowHash = xxh3.HashStringSeed(id.key, xxh3.HashStringSeed(id.view, f.Seed))
+	if id.subkey != "" {
+		rowHash = xxh3.HashStringSeed(id.subkey, rowHash)
+	}
+	if f.PrefixBits == 0 {
+		return rowHash, 0, true
+	}
+	prefixIndex, isSelected = slices.BinarySearch(f.Prefixes, rowHash>>(64-f.PrefixBits))
+	return rowHash, prefixIndex, isSelected
+}
+
+// estimateRowCount returns how many of totalRowCount rows the filter is expected to select.
+func (f *hashFilter) estimateRowCount(totalRowCount int64) int64 {
+	return (totalRowCount>>f.PrefixBits + 1) * int64(len(f.Prefixes))
+}
+
 const (
-	bucketBits  = 16
-	bucketCount = 1 << bucketBits
+	// firstBucketBits makes a store's result in the first pass 16 KiB.
+	firstBucketBits = 10
+	// maxBucketCount bounds the digests of the passes that follow a difference.
+	maxBucketCount = 1 << 15
 )
 
 // digest compares the two sides in constant memory. Each number of a row adds
 // number * hash(row, index of the number, anchor) to the row's bucket, with
 // opposite signs for the two sides. The sum is linear, so a stored count of n
-// cancels n recomputed contributions of 1, and equal sides leave every bucket
-// zero. The hash is seeded at random and sums have 128 bits, so a bucket with
-// any difference is zero with a probability of about 2^-64.
+// cancels n recomputed contributions of 1, equal sides leave every bucket
+// zero, and the digests of disjoint ranges add up. The hash is seeded at random and
+// sums have 128 bits, so a bucket with any difference is zero with a probability of
+// about 2^-64.
 type digest struct {
-	seed maphash.Seed
-	// Only rows whose hash starts with the prefixBits bits of prefix are included.
-	prefix     uint64
-	prefixBits uint
+	filter *hashFilter
+	// Each prefix of filter has a bucket for each value of the next bucketBits bits.
+	bucketBits uint
 	buckets    []bucketSum
 }
 
-// bucketSum is a 128-bit integer that is valid once all additions have returned.
-type bucketSum struct{ high, low atomic.Uint64 }
+// bucketSum is a 128-bit integer.
+type bucketSum struct{ High, Low uint64 }
+
+func (s *bucketSum) addSum(other bucketSum) {
+	var carry uint64
+	s.Low, carry = bits.Add64(s.Low, other.Low, 0)
+	s.High += other.High + carry
+}
 
 func (s *bucketSum) addProduct(number int64, hash uint64) {
 	high, low := bits.Mul64(uint64(number), hash)
 	if number < 0 {
 		high -= hash
 	}
-	if s.low.Add(low) < low {
-		high++
-	}
-	s.high.Add(high)
-}
-
-func newDigest() *digest {
-	return &digest{seed: maphash.MakeSeed(), buckets: make([]bucketSum, bucketCount)}
-}
-
-// refineBucket returns an empty digest of the rows in one bucket of d.
-func (d *digest) refineBucket(bucket int) *digest {
-	return &digest{
-		seed:       d.seed,
-		prefix:     d.prefix<<bucketBits | uint64(bucket),
-		prefixBits: d.prefixBits + bucketBits,
-		buckets:    make([]bucketSum, bucketCount),
-	}
-}
-
-func (d *digest) locateRow(id rowID) (rowHash uint64, bucket int, isIncluded bool) {
-	rowHash = maphash.Comparable(d.seed, id)
-	return rowHash, int(rowHash << d.prefixBits >> (64 - bucketBits)), rowHash>>(64-d.prefixBits) == d.prefix
+	s.addSum(bucketSum{high, low})
 }
 
 func (d *digest) addRow(side side, id rowID, value rowValue) {
-	rowHash, bucket, isIncluded := d.locateRow(id)
-	if !isIncluded {
+	rowHash, prefixIndex, isSelected := d.filter.selectRow(id)
+	if !isSelected {
 		return
 	}
-	type term struct {
-		rowHash uint64
-		index   int
-		anchor  string
+	bucket := &d.buckets[prefixIndex<<d.bucketBits|int(rowHash<<d.filter.PrefixBits>>(64-d.bucketBits))]
+	if value.anchor != "" {
+		rowHash = xxh3.HashStringSeed(value.anchor, rowHash)
 	}
+	const indexNames = "0123"
 	for index, number := range value.numbers {
 		if side == actualSide {
 			number = -number
 		}
 		if number != 0 {
-			d.buckets[bucket].addProduct(number, maphash.Comparable(d.seed, term{rowHash, index, value.anchor}))
+			bucket.addProduct(number, xxh3.HashStringSeed(indexNames[index:index+1], rowHash))
 		}
 	}
 }
 
-func (d *digest) listDifferingBuckets() (buckets []int) {
-	for index := range d.buckets {
-		if sum := &d.buckets[index]; sum.high.Load() != 0 || sum.low.Load() != 0 {
-			buckets = append(buckets, index)
+// selectDifferingBuckets returns the filter of the rows in the buckets that are not zero.
+func (d *digest) selectDifferingBuckets() hashFilter {
+	differing := hashFilter{Seed: d.filter.Seed, PrefixBits: d.filter.PrefixBits + d.bucketBits}
+	for index, sum := range d.buckets {
+		if sum != (bucketSum{}) {
+			differing.Prefixes = append(differing.Prefixes, d.filter.Prefixes[index>>d.bucketBits]<<d.bucketBits|uint64(index)%(1<<d.bucketBits))
 		}
 	}
-	return buckets
+	return differing
 }
 
-// bucketFilter selects the rows in some buckets of a digest.
-type bucketFilter struct {
-	digest     *digest
-	isSelected [bucketCount]bool
+// sideRow has the arguments of rowSink.addRow.
+type sideRow struct {
+	Side                      side
+	View, Key, Subkey, Anchor string
+	Numbers                   [domainFieldCount]int64
 }
 
-func newBucketFilter(digest *digest, buckets []int) *bucketFilter {
-	filter := &bucketFilter{digest: digest}
-	for _, bucket := range buckets {
-		filter.isSelected[bucket] = true
+func newSideRow(side side, id rowID, value rowValue) sideRow {
+	return sideRow{side, id.view, id.key, id.subkey, value.anchor, value.numbers}
+}
+
+func replayRows(rows []sideRow, sink rowSink) {
+	for _, row := range rows {
+		sink.addRow(row.Side&actualSide, rowID{row.View, row.Key, row.Subkey}, rowValue{row.Numbers, row.Anchor})
 	}
-	return filter
-}
-
-func (f *bucketFilter) selectRow(id rowID) (rowHash uint64, isSelected bool) {
-	rowHash, bucket, isIncluded := f.digest.locateRow(id)
-	return rowHash, isIncluded && f.isSelected[bucket]
 }
 
 // rowCollector holds both sides of every row that a filter selects.
 type rowCollector struct {
-	filter *bucketFilter
-	mutex  sync.Mutex
+	filter *hashFilter
 	rows   map[rowID]*[2]rowValue
+	// byteCount estimates the size of rows.
+	byteCount int
 }
 
-func newRowCollector(filter *bucketFilter) *rowCollector {
+func newRowCollector(filter *hashFilter) *rowCollector {
 	return &rowCollector{filter: filter, rows: map[rowID]*[2]rowValue{}}
 }
 
+// listSideRows returns rows whose replay has the effect of all calls of addRow.
+func (c *rowCollector) listSideRows() (rows []sideRow) {
+	for id, sides := range c.rows {
+		for index, value := range sides {
+			if value != (rowValue{}) {
+				rows = append(rows, newSideRow(side(index), id, value))
+			}
+		}
+	}
+	return rows
+}
+
 func (c *rowCollector) addRow(side side, id rowID, value rowValue) {
-	if _, isSelected := c.filter.selectRow(id); !isSelected {
+	if _, _, isSelected := c.filter.selectRow(id); !isSelected {
 		return
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	sides := c.rows[id]
 	if sides == nil {
-		// The strings share memory with a whole page, which must not be retained.
+		c.byteCount += len(id.key) + len(id.subkey) + crawl.MaxAnchorBytes
 		sides = new([2]rowValue)
 		c.rows[rowID{id.view, strings.Clone(id.key), strings.Clone(id.subkey)}] = sides
 	}

@@ -2,100 +2,129 @@ package linkindex
 
 import (
 	"bytes"
-	"context"
-	"errors"
+	"encoding/gob"
 	"fmt"
 	"iter"
-	"runtime"
-	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
-const (
-	// Verify scans so many shards at once for each core, since a scan mostly waits
-	// for its store.
-	verifyScansPerCore = 3
-	maxVerifyScans     = 24
-	// maxPendingCheckCount bounds the pending pages checked by one read.
-	maxPendingCheckCount = 64
-)
+// This file is the part of a verification that runs in the stores.
 
-// viewScanner feeds the recomputed and the stored rows of a snapshot to a sink.
-type viewScanner struct {
-	index     *Index
-	snapshot  *client.Snapshot
-	processed client.Timestamp
-	// linkCount is the number of recomputed links in the last scan.
-	linkCount int64
-	// onDefect, if set, is called concurrently for every defect.
-	onDefect func(defect)
+// maxResultBytes is the size of the rows and defects at which the scan of a range stops early.
+const maxResultBytes = 1 << 20
+
+var verifyReducer = client.RegisterReducer("linkindex.verify.1", newVerifyFunction)
+
+// scanPass is one scan of all tables.
+type scanPass struct {
+	Filter hashFilter
+	// BucketBits is that of the digest. If it is zero, the pass returns the selected rows.
+	BucketBits uint
+}
+
+// isFirst reports whether the pass selects all rows. Only that one counts them and finds defects.
+func (p *scanPass) isFirst() bool { return p.Filter.PrefixBits == 0 }
+
+func (p *scanPass) collectsRows() bool { return p.BucketBits == 0 }
+
+func (p *scanPass) countBuckets() int { return len(p.Filter.Prefixes) << p.BucketBits }
+
+func (p *scanPass) validate() error {
+	if p.BucketBits > 64 || len(p.Filter.Prefixes) == 0 || len(p.Filter.Prefixes) > maxBucketCount>>p.BucketBits {
+		return fmt.Errorf("%d prefixes with %d bucket bits are not 1 to %d buckets", len(p.Filter.Prefixes), p.BucketBits, maxBucketCount)
+	}
+	return nil
+}
+
+// verifyArgument is the argument of verifyReducer.
+type verifyArgument struct {
+	Pass       scanPass
+	SuffixList []byte
+}
+
+// rangeResult is the result of verifyReducer.
+type rangeResult struct {
+	Buckets []bucketSum
+	Rows    []sideRow
+
+	// The other fields are zero except in the first pass.
+	RowCounts RowCounts
+	// LinkCount is the number of recomputed links.
+	LinkCount int64
+	Defects   []defect
+	// UnindexedRows has the pages whose source version is not the indexed one.
+	UnindexedRows []string
 }
 
 // defect is a difference that a scan finds without a digest: a malformed cell or
 // counter, or a page whose source version should be indexed and is not.
 type defect struct {
 	Difference
-	key client.Key
+	Key client.Key
 }
 
 func (d defect) describe() Difference { return d.Difference }
 
-// estimateRowCount bounds the rows that either side of the last scan named.
-func (s *viewScanner) estimateRowCount(counts RowCounts) int64 {
-	// A recomputed link can name three rows that are not stored, and a page three.
-	return 3*(s.linkCount+counts.Pages) + counts.Inlinks + counts.InlinkCounts + 2*counts.Clusters + counts.Domains
+func encodeGob(value any) ([]byte, error) {
+	var encoded bytes.Buffer
+	err := gob.NewEncoder(&encoded).Encode(value)
+	return encoded.Bytes(), err
 }
 
-// scanViews scans every table. The report holds the row counts, the malformed
-// rows and, if checkSources is set, the results of checking source versions.
-func (s *viewScanner) scanViews(ctx context.Context, sink rowSink, checkSources bool) (*Report, error) {
-	var scans []*rangeScan
-	for _, table := range []string{pageTable, inlinkTable, clusterMemberTable, clusterSizeTable, domainTable} {
-		ranges, err := s.index.cluster.ListRanges(ctx, table)
-		if err != nil {
-			return nil, fmt.Errorf("list ranges of table %s: %w", table, err)
-		}
-		for _, rows := range ranges {
-			scans = append(scans, &rangeScan{scanner: s, sink: sink, rows: rows, checkSources: checkSources})
-		}
+func decodeGob(encoded []byte, value any) error {
+	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(value)
+}
+
+func newVerifyFunction(encoded []byte) (client.ReduceFunction, error) {
+	var argument verifyArgument
+	if err := decodeGob(encoded, &argument); err != nil {
+		return nil, err
 	}
-	var mutex sync.Mutex
-	report := &Report{Snapshot: s.snapshot.Timestamp(), Processed: s.processed}
-	s.linkCount = 0
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(verifyScansPerCore*runtime.GOMAXPROCS(0), maxVerifyScans))
-	for index, scan := range scans {
-		scans[index] = nil
-		group.Go(func() error {
-			if err := scan.scanRange(ctx); err != nil {
-				return fmt.Errorf("scan table %s from row %q: %w", scan.rows.Table, scan.rows.Start, err)
+	pass := &argument.Pass
+	if err := pass.validate(); err != nil {
+		return nil, err
+	}
+	domains, err := domain.NewResolver(argument.SuffixList)
+	return func(pages iter.Seq[client.RowPage]) ([]byte, error) {
+		collector := newRowCollector(&pass.Filter)
+		scan := &rangeScan{sink: collector, domains: domains, reportsDefects: pass.isFirst()}
+		if !pass.collectsRows() {
+			scan.result.Buckets = make([]bucketSum, pass.countBuckets())
+			scan.sink = &digest{&pass.Filter, pass.BucketBits, scan.result.Buckets}
+		}
+		for page := range pages {
+			for entry := range page.All() {
+				scan.addEntry(entry)
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			report.merge(&scan.report)
-			s.linkCount += scan.linkCount
-			return nil
-		})
-	}
-	return report, group.Wait()
+			if scan.finishPageRow(); scan.defectBytes+collector.byteCount >= maxResultBytes {
+				break
+			}
+		}
+		if !pass.isFirst() {
+			scan.result = rangeResult{Buckets: scan.result.Buckets, Rows: collector.listSideRows()}
+		}
+		return encodeGob(&scan.result)
+	}, err
 }
 
-// rangeScan is the scan of one range of one table.
+// rangeScan feeds the recomputed and the stored rows of one range to a sink.
 type rangeScan struct {
-	scanner      *viewScanner
-	sink         rowSink
-	rows         client.Range
-	checkSources bool
+	sink           rowSink
+	domains        *domain.Resolver
+	reportsDefects bool
 
-	report    Report
-	linkCount int64
-	// pendingCells holds the indexed cells of pending pages not yet checked.
-	pendingCells []client.Cell
+	result      rangeResult
+	defectBytes int
+
+	inlinks inlinkDecoder
+	page    pageDecoder
+	// source and indexed have the values of pageRow.
+	pageRow         []byte
+	source, indexed client.Cell
 }
 
 func newRowValue(numbers ...int64) (value rowValue) {
@@ -107,199 +136,106 @@ func newLinkValue(anchor string, rel crawl.Rel) rowValue {
 	return rowValue{numbers: [domainFieldCount]int64{1, int64(rel)}, anchor: anchor}
 }
 
-func (s *rangeScan) scanRange(ctx context.Context) error {
-	snapshot, counts := s.scanner.snapshot, &s.report.RowCounts
-	switch s.rows.Table {
-	case inlinkTable:
-		err := forEachRow(s, ViewInlinks, scanInlinks(ctx, snapshot, s.rows), func(link Inlink) {
-			counts.Inlinks++
-			s.sink.addRow(actualSide, rowID{ViewInlinks, link.Target, link.Source}, newLinkValue(link.Anchor, link.Rel))
-		})
-		if err != nil {
-			return err
-		}
-		return forEachRow(s, ViewInlinkCounts, scanInlinkCounts(ctx, snapshot, s.rows), func(count InlinkCount) {
-			counts.InlinkCounts++
-			s.sink.addRow(actualSide, rowID{view: ViewInlinkCounts, key: count.Target}, newRowValue(count.Count))
-		})
-	case clusterMemberTable:
-		return forEachRow(s, ViewClusterMembers, scanClusterMembers(ctx, snapshot, s.rows), func(member clusterMember) {
-			s.sink.addRow(actualSide, rowID{ViewClusterMembers, member.contentHash, member.url}, newRowValue(1))
-		})
-	case clusterSizeTable:
-		return forEachRow(s, ViewClusterSizes, scanClusterSizes(ctx, snapshot, s.rows), func(cluster Cluster) {
-			counts.Clusters++
-			s.sink.addRow(actualSide, rowID{view: ViewClusterSizes, key: cluster.ContentHash}, newRowValue(cluster.Size))
-		})
-	case domainTable:
-		return forEachRow(s, ViewDomains, scanDomains(ctx, snapshot, s.rows), func(summary DomainSummary) {
-			counts.Domains++
-			s.sink.addRow(actualSide, rowID{view: ViewDomains, key: summary.Domain},
-				newRowValue(summary.Pages, summary.Outlinks, summary.Inlinks, summary.ExternalInlinks))
-		})
-	default:
-		return s.scanPages(ctx)
+func (s *rangeScan) addEntry(entry *client.Entry) {
+	key, counts := client.Key{Row: aliasString(entry.Row), Column: aliasString(entry.Column)}, &s.result.RowCounts
+	switch table, isCounter := aliasString(entry.Table), entry.Sum != nil; {
+	case table == inlinkTable && !isCounter:
+		anchor, rel, isValid := s.inlinks.readLink(key.Row, key.Column, client.Write{Value: entry.Value})
+		counts.Inlinks += s.addStoredRow(entry, isValid, rowID{ViewInlinks, aliasString(s.inlinks.target), aliasString(s.inlinks.source)}, newLinkValue(aliasString(anchor), rel))
+	case table == inlinkTable:
+		isValid := s.inlinks.readCount(key.Row, key.Column, entry.Sum)
+		counts.InlinkCounts += s.addStoredRow(entry, isValid, rowID{view: ViewInlinkCounts, key: aliasString(s.inlinks.target)}, newRowValue(entry.Sum[0]))
+	case table == pageTable && !isCounter:
+		s.addPageCell(entry)
+	case table == clusterMemberTable && !isCounter:
+		member, err := decodeMemberCell(client.Cell{Key: key, Value: entry.Value})
+		s.addStoredRow(entry, err == nil, rowID{ViewClusterMembers, member.contentHash, member.url}, newRowValue(1))
+	case table == clusterSizeTable && isCounter:
+		cluster, err := decodeSizeCounter(client.Counter{Key: key, Values: entry.Sum})
+		counts.Clusters += s.addStoredRow(entry, err == nil, rowID{view: ViewClusterSizes, key: cluster.ContentHash}, newRowValue(cluster.Size))
+	case table == domainTable && isCounter:
+		_, err := decodeDomainCounter(client.Counter{Key: key, Values: entry.Sum})
+		counts.Domains += s.addStoredRow(entry, err == nil, rowID{view: ViewDomains, key: key.Row}, newRowValue(entry.Sum...))
 	}
 }
 
-// forEachRow calls handle for each well-formed row and reports the others.
-func forEachRow[Row any](s *rangeScan, view string, rows iter.Seq2[Row, error], handle func(Row)) error {
-	for row, err := range rows {
-		if err == nil {
-			handle(row)
-		} else if !s.reportIfMalformed(view, err) {
-			return err
-		}
+// addStoredRow returns 1 for a valid entry. For any other it reports a defect and returns 0.
+func (s *rangeScan) addStoredRow(entry *client.Entry, isValid bool, id rowID, value rowValue) int64 {
+	if !isValid {
+		s.reportMalformedEntry(id.view, entry, nil)
+		return 0
 	}
-	return nil
+	s.sink.addRow(actualSide, id, value)
+	return 1
 }
 
-func (s *rangeScan) reportDefect(key client.Key, difference Difference) {
-	if s.report.addDifference(difference); s.scanner.onDefect != nil {
-		s.scanner.onDefect(defect{difference, key})
+func (s *rangeScan) reportMalformedEntry(view string, entry *client.Entry, cause error) {
+	if s.reportsDefects {
+		malformed := &MalformedRowError{Key: entry.GetKey(), Cause: cause}
+		found := defect{Difference{View: view, Row: GetRowURL(malformed.Key.Row), Actual: malformed.Error()}, malformed.Key}
+		s.result.Defects, s.defectBytes = append(s.result.Defects, found), s.defectBytes+len(found.Row)+len(found.Actual)+len(entry.Row)
 	}
 }
 
-func (s *rangeScan) reportIfMalformed(view string, err error) bool {
-	malformed, ok := errors.AsType[*MalformedRowError](err)
-	if ok {
-		s.reportDefect(malformed.Key, Difference{View: view, Row: GetRowURL(malformed.Key.Row), Actual: malformed.Error()})
+func (s *rangeScan) addPageCell(entry *client.Entry) {
+	if !bytes.Equal(entry.Row, s.pageRow) {
+		s.finishPageRow()
+		s.pageRow = append(s.pageRow[:0], entry.Row...)
 	}
-	return ok
+	switch string(entry.Column) {
+	case sourceColumn:
+		s.source = client.Cell{Value: entry.Value, Exists: true}
+	case indexedColumn:
+		s.indexed = client.Cell{Value: entry.Value, Exists: true}
+		url, isValid := decodeURLKey(aliasString(entry.Row))
+		if !isValid {
+			s.reportMalformedEntry(ViewPages, entry, nil)
+		} else if err := s.recomputePage(url, entry.Value); err != nil {
+			s.reportMalformedEntry(ViewPages, entry, err)
+		} else {
+			s.result.RowCounts.Pages++
+		}
+	}
 }
 
-func (s *rangeScan) scanPages(ctx context.Context) error {
-	var row string
-	var source, indexed client.Cell
-	finishRow := func() error {
-		defer func() { source, indexed = client.Cell{}, client.Cell{} }()
-		if !s.checkSources || (source.Exists == indexed.Exists && bytes.Equal(source.Value, indexed.Value)) {
-			return nil
-		}
-		indexed.Row = row
-		return s.checkUnindexedSource(ctx, source, indexed)
+func (s *rangeScan) finishPageRow() {
+	if s.reportsDefects && (s.source.Exists != s.indexed.Exists || !bytes.Equal(s.source.Value, s.indexed.Value)) {
+		s.result.UnindexedRows, s.defectBytes = append(s.result.UnindexedRows, string(s.pageRow)), s.defectBytes+len(s.pageRow)
 	}
-	for cell, err := range s.scanner.snapshot.Scan(ctx, s.rows) {
-		if err != nil {
-			return err
-		}
-		if cell.Row != row {
-			if err := finishRow(); err != nil {
-				return err
-			}
-			row = cell.Row
-		}
-		switch cell.Column {
-		case sourceColumn:
-			source = cell
-		case indexedColumn:
-			indexed = cell
-			if change, err := decodePageCell(cell); !s.reportIfMalformed(ViewPages, err) {
-				s.report.RowCounts.Pages++
-				s.recomputePage(change)
-			}
-		}
-	}
-	if err := finishRow(); err != nil {
-		return err
-	}
-	return s.checkPendingPages(ctx)
+	s.source, s.indexed = client.Cell{}, client.Cell{}
 }
 
-// recomputePage adds what page contributes to each view. It follows the view
-// definitions directly and shares no logic with the observer's diff.
-func (s *rangeScan) recomputePage(page *crawl.Change) {
-	if page.Kind != crawl.KindLive {
-		return
+// recomputePage adds what a version of the page url contributes to each view, which is
+// nothing if it is malformed. It follows the view definitions directly and shares no
+// logic with the observer's diff.
+func (s *rangeScan) recomputePage(url string, encoded []byte) error {
+	page := &s.page
+	for isValid := page.readHeader(url, encoded) == nil; isValid; {
+		isValid = page.readLink()
 	}
-	addExpected := func(id rowID, value rowValue) { s.sink.addRow(expectedSide, id, value) }
-	sourceDomain := s.scanner.index.GetURLDomain(page.URL)
-	addExpected(rowID{view: ViewDomains, key: sourceDomain}, newRowValue(1, int64(len(page.Links))))
-	if page.ContentHash != "" {
-		addExpected(rowID{ViewClusterMembers, page.ContentHash, page.URL}, newRowValue(1))
-		addExpected(rowID{view: ViewClusterSizes, key: page.ContentHash}, newRowValue(1))
+	if page.err != nil || page.readHeader(url, encoded) != nil || page.kind != crawl.KindLive {
+		return page.err
 	}
+	if contentHash := aliasString(page.contentHash); contentHash != "" {
+		s.sink.addRow(expectedSide, rowID{ViewClusterMembers, contentHash, url}, newRowValue(1))
+		s.sink.addRow(expectedSide, rowID{view: ViewClusterSizes, key: contentHash}, newRowValue(1))
+	}
+	origin, sourceDomain := getOrigin(url), s.domains.GetDomain(urlnorm.GetHost(url))
 	var internalLinkCount int64
-	for _, link := range page.Links {
-		addExpected(rowID{ViewInlinks, link.URL, page.URL}, newLinkValue(link.Anchor, link.Rel))
-		addExpected(rowID{view: ViewInlinkCounts, key: link.URL}, newRowValue(1))
-		if targetDomain := s.scanner.index.GetURLDomain(link.URL); targetDomain == sourceDomain {
+	for page.readLink() {
+		target, targetDomain := aliasString(page.target), sourceDomain
+		s.sink.addRow(expectedSide, rowID{ViewInlinks, target, url}, newLinkValue(aliasString(page.anchor), page.rel))
+		s.sink.addRow(expectedSide, rowID{view: ViewInlinkCounts, key: target}, newRowValue(1))
+		if !hasOrigin(target, origin) {
+			targetDomain = s.domains.GetDomain(urlnorm.GetHost(target))
+		}
+		if targetDomain == sourceDomain {
 			internalLinkCount++
 		} else {
-			addExpected(rowID{view: ViewDomains, key: targetDomain}, newRowValue(0, 0, 1, 1))
+			s.sink.addRow(expectedSide, rowID{view: ViewDomains, key: targetDomain}, newRowValue(0, 0, 1, 1))
 		}
 	}
-	addExpected(rowID{view: ViewDomains, key: sourceDomain}, newRowValue(0, 0, internalLinkCount))
-	s.linkCount += int64(len(page.Links))
-}
-
-// checkUnindexedSource checks a page whose source version is not the indexed one.
-// That is correct only for a source version above the watermark that wins.
-func (s *rangeScan) checkUnindexedSource(ctx context.Context, source, indexed client.Cell) error {
-	if !source.Exists || source.Timestamp <= s.scanner.processed || !winsOver(source, indexed) {
-		s.reportUnindexedSource(source, indexed)
-		return nil
-	}
-	s.report.PendingPages++
-	if s.pendingCells = append(s.pendingCells, indexed); len(s.pendingCells) < maxPendingCheckCount {
-		return nil
-	}
-	return s.checkPendingPages(ctx)
-}
-
-// checkPendingPages reads the pending pages at the watermark, because a source
-// version above it may hide an earlier one that was never indexed.
-func (s *rangeScan) checkPendingPages(ctx context.Context) error {
-	pendingCells := s.pendingCells
-	s.pendingCells = nil
-	if len(pendingCells) == 0 || s.scanner.processed == 0 {
-		return nil
-	}
-	keys := make([]client.Key, len(pendingCells))
-	for index, indexed := range pendingCells {
-		keys[index] = client.Key{Table: pageTable, Row: indexed.Row, Column: sourceColumn}
-	}
-	var sources []client.Cell
-	snapshot, err := s.scanner.index.cluster.NewSnapshotAt(ctx, s.scanner.processed)
-	if err == nil {
-		sources, err = snapshot.BatchGet(ctx, keys)
-	}
-	if errors.Is(err, client.ErrSnapshotTooOld) {
-		// The hidden versions are garbage-collected, so no query can observe them.
-		return nil
-	}
-	for index, source := range sources {
-		if source.Exists && winsOver(source, pendingCells[index]) {
-			s.reportUnindexedSource(source, pendingCells[index])
-		}
-	}
-	return err
-}
-
-// winsOver reports whether source is a valid version that wins over indexed.
-func winsOver(source, indexed client.Cell) bool {
-	sourceChange, err := decodePageCell(source)
-	if err != nil || !indexed.Exists {
-		return err == nil
-	}
-	indexedChange, err := decodePageCell(indexed)
-	return err == nil && crawl.CompareVersions(sourceChange, indexedChange) > 0
-}
-
-func (s *rangeScan) reportUnindexedSource(source, indexed client.Cell) {
-	s.reportDefect(indexed.Key, Difference{
-		View: ViewPages, Row: GetRowURL(indexed.Row), Expected: formatPageCell(source), Actual: formatPageCell(indexed),
-	})
-}
-
-func formatPageCell(cell client.Cell) string {
-	if !cell.Exists {
-		return ""
-	}
-	change, err := decodePageCell(cell)
-	if err != nil {
-		return err.Error()
-	}
-	return fmt.Sprintf("fetched_at=%s links=%d committed_at=%s",
-		change.FetchedAt.Format(time.RFC3339Nano), len(change.Links), cell.Timestamp)
+	s.sink.addRow(expectedSide, rowID{view: ViewDomains, key: sourceDomain}, newRowValue(1, int64(page.linkCount), internalLinkCount))
+	s.result.LinkCount += int64(page.linkCount)
+	return nil
 }

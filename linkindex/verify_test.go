@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -155,7 +156,9 @@ func TestVerifyFailsOnlyForUnindexedSourceAtOrBelowWatermark(t *testing.T) {
 	// A watermark that ran ahead is detected, also behind a later source version.
 	for _, fetchSecond := range []int64{6, 7} {
 		f.writeChanges(parseChange(t, sourceA, fetchSecond, `"links":[]`))
-		report, err := f.index.verifySnapshot(t.Context(), f.takeSnapshot(), first, defaultMaxCollectedRows)
+		verification := f.beginVerification()
+		verification.state.Report.Processed = first
+		report, err := verification.RunUntil(t.Context(), time.Time{})
 		require.NoError(t, err)
 		require.Len(t, report.Differences, 1)
 		require.Equal(t, sourceA, report.Differences[0].Row)
@@ -179,11 +182,12 @@ func TestVerifyTruncatesLongListsOfDifferences(t *testing.T) {
 func TestVerifyRefinesBucketsThatAreTooLargeToCollect(t *testing.T) {
 	f := newIndexedFixture(t)
 	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(buildSizeKey("h"), 1) })
-	scanner, digest := &viewScanner{index: f.index, snapshot: f.takeSnapshot()}, newDigest()
-	report, err := scanner.scanViews(t.Context(), digest, false)
-	require.NoError(t, err)
+	verification := f.beginVerification()
 	// So many rows need two refinements.
-	require.NoError(t, nameDifferences(t.Context(), scanner, digest, 1<<52, defaultMaxCollectedRows, report))
+	verification.state.LinkCount = 1 << 50
+	report, err := verification.RunUntil(t.Context(), time.Time{})
+	require.NoError(t, err)
+	require.Equal(t, 4, verification.GetProgress().Pass)
 	require.Equal(t, []Difference{{ViewClusterSizes, `"h"`, "2", "3"}}, report.Differences)
 	require.False(t, report.IsTruncated)
 }
@@ -217,6 +221,6 @@ func TestBucketSumIsExactModulo128Bits(t *testing.T) {
 			expected.Add(expected, new(big.Int).Mul(big.NewInt(number), new(big.Int).SetUint64(hash)))
 		}
 		expected.Mod(expected, new(big.Int).Lsh(big.NewInt(1), 128))
-		require.Equal(t, fmt.Sprintf("%032x", expected), fmt.Sprintf("%016x%016x", sum.high.Load(), sum.low.Load()))
+		require.Equal(t, fmt.Sprintf("%032x", expected), fmt.Sprintf("%016x%016x", sum.High, sum.Low))
 	})
 }

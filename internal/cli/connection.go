@@ -208,6 +208,15 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 	}
 }
 
+// limitTotalTime applies --timeout to a command that makes several calls.
+func (c *connection) limitTotalTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	// The timeout of the first call expires earlier, and names its last error.
+	return context.WithTimeoutCause(ctx, c.timeout+maxRetryDelay, fmt.Errorf("timed out after %s", c.timeout))
+}
+
 // sendRequest is callGateway for a request that has no result.
 func (c *connection) sendRequest(ctx context.Context, attempt func(context.Context) error) error {
 	_, err := callGateway(ctx, c, func(ctx context.Context) (struct{}, error) { return struct{}{}, attempt(ctx) })

@@ -160,7 +160,7 @@ func (d *demo) verifyIndex(ctx context.Context, result *demoResult) error {
 	if _, err := waitForIndex(ctx, d.connection); err != nil {
 		return err
 	}
-	response, err := verifyViews(ctx, d.connection, api.VerifyOptions{})
+	response, err := verifyViews(ctx, d.connection, api.VerifyOptions{}, "")
 	if err != nil {
 		return err
 	}

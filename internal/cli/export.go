@@ -73,12 +73,8 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 
 	run := &exportRun{connection: connection, stagingDirectory: stagingDirectory, fileNames: fileNames, options: options, byteCounts: make([]atomic.Int64, len(fileNames))}
 	defer connection.stderr.showProgress(run.formatProgress)()
-	if connection.timeout > 0 {
-		var cancel context.CancelFunc
-		// The timeout of each call expires first, and names its last error.
-		ctx, cancel = context.WithTimeoutCause(ctx, connection.timeout+maxRetryDelay, fmt.Errorf("timed out after %s", connection.timeout))
-		defer cancel()
-	}
+	ctx, cancel := connection.limitTotalTime(ctx)
+	defer cancel()
 	result, err := run.writeFiles(ctx)
 	// The pin of the snapshot ends with a failed request. If it is lost, start over at a new one.
 	for hasErrorCode(err, api.CodeSnapshotTooOld) && options.Exact == 0 && run.hasRetried.Swap(false) {

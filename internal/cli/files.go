@@ -50,3 +50,10 @@ func checkFileWritable(path string) error {
 	}
 	return file.Close()
 }
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -40,11 +40,11 @@ func TestVerifyAndStatusOfAHealthyCluster(t *testing.T) {
 
 func TestVerifyNamesDifferencesAndFails(t *testing.T) {
 	t.Parallel()
-	proxy := startGateway(t).respondWith(t, "/v1/verify", api.VerifyResponse{
+	proxy := startGateway(t).respondWith(t, "/v1/verify", api.VerifyStepResponse{Result: &api.VerifyResponse{
 		Differences:       []api.Difference{{View: "inlink_counts", Row: testTarget, Expected: "2", Actual: "3"}, {View: "inlinks", Row: "a\x1bb", Expected: "anchor"}},
 		ReplicaMismatches: []client.ReplicaMismatch{{ShardID: 7, Checksums: map[string]string{"store-2": "bb", "store-1": "aa"}}},
 		Snapshot:          api.Snapshot{Timestamp: 42},
-	})
+	}})
 	result := proxy.runCommand(t, "verify", "--replicas").requireExitCode(t, exitFailure)
 	require.Equal(t, `inlink_counts: https://target.example/: expected 2, found 3
 inlinks: a\x1bb: expected anchor, found no row

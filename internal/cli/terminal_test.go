@@ -68,7 +68,7 @@ func TestErrorCausesCannotControlTheTerminal(t *testing.T) {
 	}
 	gateway.respondWith(t, "/v1/status", api.StatusResponse{Cluster: cluster, Index: &api.IndexStatus{BlockedRows: blockedRows}}).requirePlainOutput(t, "status")
 	gateway.respondWith(t, "/v1/status", api.StatusResponse{Cluster: &client.Status{}, IndexError: controlText}).requirePlainOutput(t, "status")
-	gateway.respondWith(t, "/v1/verify", api.VerifyResponse{Differences: []api.Difference{{Row: controlText, Expected: controlText, Actual: controlText}}}).
+	gateway.respondWith(t, "/v1/verify", api.VerifyStepResponse{Result: &api.VerifyResponse{Differences: []api.Difference{{Row: controlText, Expected: controlText, Actual: controlText}}}}).
 		requirePlainOutput(t, "verify")
 
 	for _, failure := range []api.Error{

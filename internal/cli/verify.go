@@ -5,29 +5,35 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 func newVerifyCommand() *cobra.Command {
 	var verifyOptions api.VerifyOptions
+	var checkpointPath string
 	command, options := newClientCommand(&cobra.Command{
 		Use:   "verify",
 		Short: "Recompute the views from the pages and compare",
 		Long: `Recompute all four views from the pages at one snapshot, and name the rows that
 differ. Also check that every version at or below the watermark is indexed. The
-exit code is 1 if anything differs. The command works under load.
+exit code is 1 if anything differs. The stores do the work in parallel, also under
+load. With --checkpoint, an interrupted command resumes when it is run again.
 
 With --repair, correct every row that differs and then verify. That also works
 under load, and is safe to interrupt or to run twice at once.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		response, err := verifyViews(ctx, connection, verifyOptions)
+		response, err := verifyViews(ctx, connection, verifyOptions, checkpointPath)
 		if err != nil {
 			return err
 		}
@@ -36,19 +42,76 @@ under load, and is safe to interrupt or to run twice at once.`,
 	})
 	command.Flags().BoolVar(&verifyOptions.CompareReplicas, "replicas", false, "also compare the replicas of every shard")
 	command.Flags().BoolVar(&verifyOptions.Repair, "repair", false, "correct the rows that differ")
+	command.Flags().StringVar(&checkpointPath, "checkpoint", "", "`file` that holds the progress until the verification ends")
+	command.MarkFlagsMutuallyExclusive("repair", "checkpoint")
 	options.addTimeoutFlag(command, 0)
 	return command
 }
 
-func verifyViews(ctx context.Context, connection *connection, options api.VerifyOptions) (*api.VerifyResponse, error) {
-	defer connection.stderr.showElapsed("verifying")()
-	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.VerifyResponse, error) {
-		return connection.gateway.Verify(ctx, options)
-	})
+// verifyViews keeps its progress in the file checkpointPath, unless that is empty.
+func verifyViews(ctx context.Context, connection *connection, options api.VerifyOptions, checkpointPath string) (response *api.VerifyResponse, err error) {
+	if options.Repair {
+		defer connection.stderr.showElapsed("repairing")()
+		response, err = callGateway(ctx, connection, func(ctx context.Context) (*api.VerifyResponse, error) { return connection.gateway.Verify(ctx, options) })
+	} else {
+		response, err = runVerifySteps(ctx, connection, options.CompareReplicas, checkpointPath)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("verification did not finish: %w", err)
 	}
 	return response, nil
+}
+
+func runVerifySteps(ctx context.Context, connection *connection, compareReplicas bool, checkpointPath string) (_ *api.VerifyResponse, err error) {
+	var checkpoint []byte
+	if checkpointPath != "" {
+		if checkpoint, err = os.ReadFile(checkpointPath); errors.Is(err, fs.ErrNotExist) {
+			err = checkFileWritable(checkpointPath)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := connection.limitTotalTime(ctx)
+	defer cancel()
+	var lastStep atomic.Pointer[api.VerifyStepResponse]
+	defer connection.stderr.showProgress(func() string { return formatVerifyProgress(lastStep.Load()) })()
+	for isFromFile := len(checkpoint) > 0; ; isFromFile = false {
+		step, err := callGateway(ctx, connection, func(ctx context.Context) (*api.VerifyStepResponse, error) {
+			return connection.gateway.RunVerifyStep(ctx, string(checkpoint), compareReplicas)
+		})
+		switch {
+		case isFromFile && hasErrorCode(err, api.CodeSnapshotTooOld):
+			connection.stderr.printLine("the snapshot of the checkpoint is no longer readable; starting over")
+			checkpoint = nil
+			continue
+		case err != nil:
+			return nil, err
+		case step.Result != nil && checkpointPath != "":
+			return step.Result, removeIfPresent(checkpointPath)
+		case step.Result != nil:
+			return step.Result, nil
+		case step.Checkpoint == "":
+			return nil, errors.New("the response has neither a result nor a checkpoint")
+		case checkpointPath != "":
+			if err := fileio.ReplaceFile(checkpointPath, []byte(step.Checkpoint)); err != nil {
+				return nil, err
+			}
+		}
+		checkpoint = []byte(step.Checkpoint)
+		lastStep.Store(step)
+	}
+}
+
+func formatVerifyProgress(step *api.VerifyStepResponse) string {
+	switch {
+	case step == nil:
+		return "verifying"
+	case step.Pass > 1:
+		return fmt.Sprintf("locating the rows that differ: %.0f%% of pass %d", 100*step.Fraction, step.Pass)
+	default:
+		return fmt.Sprintf("verified %.0f%%: %s", 100*step.Fraction, formatRowCounts(step.RowCounts))
+	}
 }
 
 func addVerifyRows(rows table, response *api.VerifyResponse, options api.VerifyOptions) {

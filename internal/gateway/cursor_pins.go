@@ -14,6 +14,8 @@ const (
 	minPinnedAge = time.Second
 	// cursorPinTimeout is how long a pin outlives the last request for its snapshot.
 	cursorPinTimeout = time.Minute
+	// maxJobPinTimeout is how long a long job may be interrupted and still resume.
+	maxJobPinTimeout = 15 * time.Minute
 	maxCursorPins    = 256
 )
 
@@ -55,6 +57,12 @@ func (p *cursorPins) extendPin(snapshot client.Timestamp, timeout time.Duration)
 	if expiry := time.Now().Add(timeout); !expiry.Before(p.expiryBySnapshot[snapshot]) {
 		p.expiryBySnapshot[snapshot] = expiry
 	}
+}
+
+// extendJobPin is extendPin for a verification, an export or a backup. The longer one has
+// run, the longer it is worth holding garbage for its resumption.
+func (p *cursorPins) extendJobPin(snapshot client.Timestamp) {
+	p.extendPin(snapshot, min(max(time.Since(snapshot.Time()), cursorPinTimeout), maxJobPinTimeout))
 }
 
 func (p *cursorPins) holdPin(snapshot client.Timestamp) {

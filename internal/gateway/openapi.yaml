@@ -352,6 +352,30 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/verify/step:
+    post:
+      operationId: runVerifyStep
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Run about 10 s of a verification
+      description: Repeat it, on any gateway, until the response has a `result`. A failed request is safe to repeat.
+      parameters:
+        - name: replicas
+          in: query
+          description: At the end, also compare the replicas of every shard.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        description: The last `checkpoint`. Without one, a new verification begins.
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The progress, or the result.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VerifyStepResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/repair:
     post:
       operationId: repairViews
@@ -1091,6 +1115,26 @@ components:
         row: {type: string}
         expected: {type: string, description: Empty for an extra row.}
         actual: {type: string, description: Empty for a missing row.}
+    RowCounts:
+      type: object
+      required: [pages, inlinks, inlink_counts, clusters, domains]
+      properties:
+        pages: {$ref: "#/components/schemas/Count"}
+        inlinks: {$ref: "#/components/schemas/Count"}
+        inlink_counts: {$ref: "#/components/schemas/Count"}
+        clusters: {$ref: "#/components/schemas/Count"}
+        domains: {$ref: "#/components/schemas/Count"}
+
+    VerifyStepResponse:
+      type: object
+      required: [pass, fraction, row_counts]
+      properties:
+        checkpoint: {type: string, description: Present unless `result` is.}
+        pass: {type: integer, description: "1, or greater while differences are being located."}
+        fraction: {type: number, description: An estimate of how much of the pass is complete.}
+        row_counts: {$ref: "#/components/schemas/RowCounts"}
+        result: {$ref: "#/components/schemas/VerifyResponse"}
+
     VerifyResponse:
       allOf:
         - type: object
@@ -1098,15 +1142,7 @@ components:
           properties:
             ok: {type: boolean, description: No row and no replica differs.}
             processed: {$ref: "#/components/schemas/Timestamp", description: Every source version committed at or below it must be indexed.}
-            row_counts:
-              type: object
-              required: [pages, inlinks, inlink_counts, clusters, domains]
-              properties:
-                pages: {$ref: "#/components/schemas/Count"}
-                inlinks: {$ref: "#/components/schemas/Count"}
-                inlink_counts: {$ref: "#/components/schemas/Count"}
-                clusters: {$ref: "#/components/schemas/Count"}
-                domains: {$ref: "#/components/schemas/Count"}
+            row_counts: {$ref: "#/components/schemas/RowCounts"}
             pending_pages: {$ref: "#/components/schemas/Count", description: "Pages above the watermark and not yet indexed, which is no error."}
             differences: {type: array, items: {$ref: "#/components/schemas/Difference"}}
             differences_truncated: {type: boolean}

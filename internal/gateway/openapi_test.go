@@ -37,6 +37,7 @@ var typeBySchemaName = map[string]any{
 	"ShardsResponse":       api.ShardsResponse{},
 	"PageResponse":         api.PageResponse{},
 	"StatusResponse":       api.StatusResponse{},
+	"VerifyStepResponse":   api.VerifyStepResponse{},
 	"VerifyResponse":       api.VerifyResponse{},
 	"ReadyResponse":        api.ReadyResponse{},
 	"WaitResponse":         api.WaitResponse{},
@@ -140,7 +141,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/ingest", jsonLinesMediaType,
 		strings.Join(sampleLines, "")+formatLine("http://c.net/", 1, `"html":"<a href=/a rel=sponsored>A</a>"`))), &ingested))
 	timestamp := ingested.CommitTimestamp.String()
-	for _, target := range []string{"/v1/wait?timeout=1m30s&through=" + timestamp, "/v1/verify?replicas=true", "/v1/repair?replicas=false"} {
+	for _, target := range []string{"/v1/wait?timeout=1m30s&through=" + timestamp, "/v1/verify?replicas=true", "/v1/verify/step", "/v1/repair?replicas=false"} {
 		send(http.MethodPost, target, "", "")
 	}
 	for _, target := range []string{

@@ -81,56 +81,6 @@ func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) 
 	}, nil
 }
 
-func (s *service) handleVerify(ctx context.Context, incoming *request) (any, error) {
-	return s.runVerification(ctx, incoming, func(ctx context.Context) (*linkindex.RepairReport, error) {
-		report, err := s.index.Verify(ctx)
-		return &linkindex.RepairReport{Report: report}, err
-	})
-}
-
-func (s *service) handleRepair(ctx context.Context, incoming *request) (any, error) {
-	return s.runVerification(ctx, incoming, s.index.Repair)
-}
-
-func (s *service) runVerification(ctx context.Context, incoming *request, verify func(context.Context) (*linkindex.RepairReport, error)) (any, error) {
-	compareReplicas, err := incoming.getBool("replicas")
-	if err != nil {
-		return nil, err
-	}
-	report, err := verify(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if report.RepairedCount > 0 {
-		s.logger.Warn("repaired the index", "row_count", report.RepairedCount)
-	}
-	response := api.VerifyResponse{
-		Processed:            report.Processed,
-		RowCounts:            api.RowCounts(report.RowCounts),
-		PendingPages:         report.PendingPages,
-		Differences:          convertDifferences(report.Differences),
-		DifferencesTruncated: report.IsTruncated,
-		RepairedCount:        report.RepairedCount,
-		Repaired:             convertDifferences(report.Repaired),
-	}
-	if compareReplicas {
-		if response.ReplicaMismatches, err = s.cluster.CompareReplicas(ctx); err != nil {
-			return nil, fmt.Errorf("compare replicas: %w", err)
-		}
-	}
-	response.OK = len(response.Differences) == 0 && len(response.ReplicaMismatches) == 0
-	response.Snapshot = describeSnapshot(report.Snapshot)
-	return response, nil
-}
-
-func convertDifferences(differences []linkindex.Difference) []api.Difference {
-	converted := make([]api.Difference, len(differences))
-	for index, difference := range differences {
-		converted[index] = api.Difference(difference)
-	}
-	return converted
-}
-
 func (s *service) handleDrain(ctx context.Context, incoming *request) (any, error) {
 	return s.runStoreCommand(ctx, incoming, s.cluster.Drain)
 }

@@ -40,6 +40,7 @@ func listRoutes() []route {
 	waits := newConcurrencyLimit("waits and operator commands", 1024)
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
 	backups := newBufferingLimit("backup and restore requests", 64, 8<<20)
+	verifications := newBufferingLimit("verifications", 4, 64<<20)
 	reading := func(names ...string) []string {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through")
 	}
@@ -55,7 +56,8 @@ func listRoutes() []route {
 		{post, "/v1/lookup", read, (*service).handleLookup, reading(), queryTimeout, lookups},
 		{get, "/v1/export/{file}", read, (*service).handleExport, reading("row_count"), 0, newBufferingLimit("export streams", 40, 24<<20)},
 		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
-		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, newBufferingLimit("verifications", 4, 64<<20)},
+		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, verifications},
+		{post, "/v1/verify/step", admin, (*service).handleVerifyStep, []string{"replicas"}, 0, verifications},
 		{post, "/v1/repair", admin, (*service).handleRepair, []string{"replicas"}, 0, newBufferingLimit("repairs", 2, 64<<20)},
 		{post, "/v1/backup/begin", admin, (*service).handleBeginBackup, nil, backupTimeout, backups},
 		{get, "/v1/backup/chunk", admin, (*service).handleBackupChunk, []string{"cursor", "since", "snapshot"}, backupTimeout, backups},

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/fileio"
 	storednode "github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
@@ -157,16 +158,7 @@ func (d *dataDirectory) writeJSON(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	temporaryPath := filepath.Join(d.path, "."+name+".tmp")
-	file, err := os.Create(temporaryPath)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(content, '\n'))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, filepath.Join(d.path, name))
+	return fileio.ReplaceFile(filepath.Join(d.path, name), append(content, '\n'))
 }
 
 func (d *dataDirectory) removeManifest() error {

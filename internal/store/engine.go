@@ -27,6 +27,7 @@ type engine struct {
 	directoryID uint64
 	catalog     *catalog
 	staged      stagingTable
+	bulkScans   *bulkScans
 	// compactionTotals is nil until the first storage round.
 	compactionTotals atomic.Pointer[compactionTotals]
 }
@@ -38,7 +39,7 @@ func (s *store) openEngine() (err error) {
 			err = fmt.Errorf("open the data engine in %s: %w", path, err)
 		}
 	}()
-	s.directoryID = rand.Uint64()
+	s.directoryID, s.bulkScans = rand.Uint64(), newBulkScans()
 	options := lsm.Options{
 		FS: s.FS, Path: s.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: s.Disk,
 		CacheBytes: s.config.MemoryBytes / 4, PartitionBytes: s.config.SplitBytes,

@@ -146,6 +146,10 @@ func (l *leader) serve(c call, response *pb.Response) error {
 		err = l.move(body.Move)
 	case *pb.Request_TransferLeader:
 		err = l.transferLeadership(body.TransferLeader.ToNodeId)
+	case *pb.Request_BulkScan:
+		response.BulkScan, err = l.serveBulkScan(c, body.BulkScan)
+	case *pb.Request_CutRange:
+		response.CutRange, err = l.cutRange(c, body.CutRange)
 	case *pb.Request_Backup:
 		response.Backup, err = l.readBackupChunk(c, body.Backup)
 	case *pb.Request_Occupancy:

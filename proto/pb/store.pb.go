@@ -454,6 +454,8 @@ type Request struct {
 	//	*Request_Occupancy
 	//	*Request_Restore
 	//	*Request_Import
+	//	*Request_BulkScan
+	//	*Request_CutRange
 	//	*Request_Sample
 	//	*Request_Claim
 	//	*Request_RenewClaim
@@ -731,6 +733,24 @@ func (x *Request) GetImport() *ImportCommand {
 	return nil
 }
 
+func (x *Request) GetBulkScan() *BulkScanRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_BulkScan); ok {
+			return x.BulkScan
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCutRange() *CutRangeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_CutRange); ok {
+			return x.CutRange
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetSample() *SampleRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Sample); ok {
@@ -905,6 +925,14 @@ type Request_Import struct {
 	Import *ImportCommand `protobuf:"bytes,73,opt,name=import,proto3,oneof"`
 }
 
+type Request_BulkScan struct {
+	BulkScan *BulkScanRequest `protobuf:"bytes,80,opt,name=bulk_scan,json=bulkScan,proto3,oneof"`
+}
+
+type Request_CutRange struct {
+	CutRange *CutRangeRequest `protobuf:"bytes,81,opt,name=cut_range,json=cutRange,proto3,oneof"`
+}
+
 type Request_Sample struct {
 	Sample *SampleRequest `protobuf:"bytes,100,opt,name=sample,proto3,oneof"`
 }
@@ -987,6 +1015,10 @@ func (*Request_Restore) isRequest_Body() {}
 
 func (*Request_Import) isRequest_Body() {}
 
+func (*Request_BulkScan) isRequest_Body() {}
+
+func (*Request_CutRange) isRequest_Body() {}
+
 func (*Request_Sample) isRequest_Body() {}
 
 func (*Request_Claim) isRequest_Body() {}
@@ -1023,6 +1055,8 @@ type Response struct {
 	Inspect       *InspectResponse   `protobuf:"bytes,60,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	Backup        *BackupResponse    `protobuf:"bytes,70,opt,name=backup,proto3" json:"backup,omitempty"`
 	Occupancy     *OccupancyResponse `protobuf:"bytes,71,opt,name=occupancy,proto3" json:"occupancy,omitempty"`
+	BulkScan      *BulkScanResponse  `protobuf:"bytes,80,opt,name=bulk_scan,json=bulkScan,proto3" json:"bulk_scan,omitempty"`
+	CutRange      *CutRangeResponse  `protobuf:"bytes,81,opt,name=cut_range,json=cutRange,proto3" json:"cut_range,omitempty"`
 	Description   *StoreDescription  `protobuf:"bytes,50,opt,name=description,proto3" json:"description,omitempty"`
 	Sample        *SampleResponse    `protobuf:"bytes,100,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1146,6 +1180,20 @@ func (x *Response) GetBackup() *BackupResponse {
 func (x *Response) GetOccupancy() *OccupancyResponse {
 	if x != nil {
 		return x.Occupancy
+	}
+	return nil
+}
+
+func (x *Response) GetBulkScan() *BulkScanResponse {
+	if x != nil {
+		return x.BulkScan
+	}
+	return nil
+}
+
+func (x *Response) GetCutRange() *CutRangeResponse {
+	if x != nil {
+		return x.CutRange
 	}
 	return nil
 }
@@ -1453,9 +1501,12 @@ type ReadRequest struct {
 	// A scan of all columns returns the reserved ones too.
 	IncludesReserved bool `protobuf:"varint,60,opt,name=includes_reserved,json=includesReserved,proto3" json:"includes_reserved,omitempty"`
 	// For a scan: if set, the first column to read in the row start.
-	StartColumn   *ColumnAddress `protobuf:"bytes,61,opt,name=start_column,json=startColumn,proto3" json:"start_column,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartColumn *ColumnAddress `protobuf:"bytes,61,opt,name=start_column,json=startColumn,proto3" json:"start_column,omitempty"`
+	// For a scan of changes: as in mvcc.ChangeOptions.
+	PartitionIndex uint32 `protobuf:"varint,80,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
+	PartitionCount uint32 `protobuf:"varint,81,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1563,6 +1614,20 @@ func (x *ReadRequest) GetStartColumn() *ColumnAddress {
 		return x.StartColumn
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetPartitionIndex() uint32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
 }
 
 type ReadResponse struct {
@@ -3828,7 +3893,7 @@ var File_cutwater_store_proto protoreflect.FileDescriptor
 
 const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14cutwater/store.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\\\n" +
+	"\x14cutwater/store.proto\x12\bcutwater\x1a\x13cutwater/scan.proto\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\\\n" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -3836,7 +3901,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rResponseBatch\x12(\n" +
 	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
-	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xf6\x0e\n" +
+	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xea\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3866,7 +3931,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06backup\x18F \x01(\v2\x17.cutwater.BackupRequestH\x00R\x06backup\x12:\n" +
 	"\toccupancy\x18G \x01(\v2\x1a.cutwater.OccupancyRequestH\x00R\toccupancy\x122\n" +
 	"\arestore\x18H \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
-	"\x06import\x18I \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x121\n" +
+	"\x06import\x18I \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x128\n" +
+	"\tbulk_scan\x18P \x01(\v2\x19.cutwater.BulkScanRequestH\x00R\bbulkScan\x128\n" +
+	"\tcut_range\x18Q \x01(\v2\x19.cutwater.CutRangeRequestH\x00R\bcutRange\x121\n" +
 	"\x06sample\x18d \x01(\v2\x17.cutwater.SampleRequestH\x00R\x06sample\x12.\n" +
 	"\x05claim\x18\x12 \x01(\v2\x16.cutwater.ClaimRequestH\x00R\x05claim\x12>\n" +
 	"\vrenew_claim\x18\x13 \x01(\v2\x1b.cutwater.RenewClaimRequestH\x00R\n" +
@@ -3878,7 +3945,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
 	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvageB\x06\n" +
-	"\x04body\"\xe3\x05\n" +
+	"\x04body\"\xd5\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -3892,7 +3959,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0echecksum_index\x18\t \x01(\x04R\rchecksumIndex\x123\n" +
 	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\x120\n" +
 	"\x06backup\x18F \x01(\v2\x18.cutwater.BackupResponseR\x06backup\x129\n" +
-	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x12<\n" +
+	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x127\n" +
+	"\tbulk_scan\x18P \x01(\v2\x1a.cutwater.BulkScanResponseR\bbulkScan\x127\n" +
+	"\tcut_range\x18Q \x01(\v2\x1a.cutwater.CutRangeResponseR\bcutRange\x12<\n" +
 	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\x120\n" +
 	"\x06sample\x18d \x01(\v2\x18.cutwater.SampleResponseR\x06sample\"\xd1\x02\n" +
 	"\aFailure\x12*\n" +
@@ -3924,7 +3993,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rColumnAddress\x12\x1d\n" +
 	"\n" +
 	"is_counter\x18\x01 \x01(\bR\tisCounter\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\fR\x06column\"\x9a\x03\n" +
+	"\x06column\x18\x02 \x01(\fR\x06column\"\xec\x03\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1d\n" +
@@ -3938,7 +4007,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"sum_column\x18\b \x01(\fR\tsumColumn\x12'\n" +
 	"\x0fsince_timestamp\x18\x0f \x01(\x04R\x0esinceTimestamp\x12+\n" +
 	"\x11includes_reserved\x18< \x01(\bR\x10includesReserved\x12:\n" +
-	"\fstart_column\x18= \x01(\v2\x17.cutwater.ColumnAddressR\vstartColumn\"\xa9\x02\n" +
+	"\fstart_column\x18= \x01(\v2\x17.cutwater.ColumnAddressR\vstartColumn\x12'\n" +
+	"\x0fpartition_index\x18P \x01(\rR\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18Q \x01(\rR\x0epartitionCount\"\xa9\x02\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
@@ -4209,12 +4280,16 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*RemoveObserverCommand)(nil),         // 53: cutwater.RemoveObserverCommand
 	(*RestoreState)(nil),                  // 54: cutwater.RestoreState
 	(*ImportCommand)(nil),                 // 55: cutwater.ImportCommand
-	(*MergeIntent)(nil),                   // 56: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),               // 57: cutwater.ShardDescriptor
-	(*ShardState)(nil),                    // 58: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 59: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 60: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 61: cutwater.TimestampResponse
+	(*BulkScanRequest)(nil),               // 56: cutwater.BulkScanRequest
+	(*CutRangeRequest)(nil),               // 57: cutwater.CutRangeRequest
+	(*MergeIntent)(nil),                   // 58: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),               // 59: cutwater.ShardDescriptor
+	(*BulkScanResponse)(nil),              // 60: cutwater.BulkScanResponse
+	(*CutRangeResponse)(nil),              // 61: cutwater.CutRangeResponse
+	(*ShardState)(nil),                    // 62: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 63: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 64: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 65: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -4241,67 +4316,71 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	47, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
 	54, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
 	55, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	38, // 24: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	21, // 25: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	24, // 26: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	56, // 27: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	52, // 28: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	30, // 29: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	26, // 30: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	57, // 31: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	29, // 32: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
-	9,  // 33: cutwater.Response.failure:type_name -> cutwater.Failure
-	14, // 34: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	17, // 35: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
-	19, // 36: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	33, // 37: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	22, // 38: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	57, // 39: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	35, // 40: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	46, // 41: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	48, // 42: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	27, // 43: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	39, // 44: cutwater.Response.sample:type_name -> cutwater.SampleResponse
-	0,  // 45: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	10, // 46: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	11, // 47: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	57, // 48: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	11, // 49: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	12, // 50: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
-	11, // 51: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	12, // 52: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
-	11, // 53: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 54: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
-	2,  // 55: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	3,  // 56: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	23, // 57: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	11, // 58: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	23, // 59: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	28, // 60: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	58, // 61: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	57, // 62: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	57, // 63: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	49, // 64: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	25, // 65: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	37, // 66: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 67: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	36, // 68: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	49, // 69: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	36, // 70: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	36, // 71: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	57, // 72: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	59, // 73: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	44, // 74: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	54, // 75: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 76: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	60, // 77: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 78: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	61, // 79: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	78, // [78:80] is the sub-list for method output_type
-	76, // [76:78] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	56, // 24: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	57, // 25: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	38, // 26: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	21, // 27: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	24, // 28: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	58, // 29: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	52, // 30: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	30, // 31: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	26, // 32: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	59, // 33: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	29, // 34: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	9,  // 35: cutwater.Response.failure:type_name -> cutwater.Failure
+	14, // 36: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	17, // 37: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
+	19, // 38: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	33, // 39: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	22, // 40: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	59, // 41: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	35, // 42: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	46, // 43: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	48, // 44: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	60, // 45: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
+	61, // 46: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
+	27, // 47: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	39, // 48: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	0,  // 49: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	10, // 50: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	11, // 51: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	59, // 52: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	11, // 53: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	12, // 54: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
+	11, // 55: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	12, // 56: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
+	11, // 57: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 58: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
+	2,  // 59: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 60: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	23, // 61: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	11, // 62: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	23, // 63: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	28, // 64: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	62, // 65: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	59, // 66: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	59, // 67: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	49, // 68: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	25, // 69: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	37, // 70: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 71: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	36, // 72: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	49, // 73: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	36, // 74: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	36, // 75: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	59, // 76: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	63, // 77: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	44, // 78: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	54, // 79: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 80: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	64, // 81: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 82: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	65, // 83: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	82, // [82:84] is the sub-list for method output_type
+	80, // [80:82] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -4309,6 +4388,7 @@ func file_cutwater_store_proto_init() {
 	if File_cutwater_store_proto != nil {
 		return
 	}
+	file_cutwater_scan_proto_init()
 	file_cutwater_shard_proto_init()
 	file_cutwater_timestamp_proto_init()
 	file_cutwater_store_proto_msgTypes[2].OneofWrappers = []any{
@@ -4334,6 +4414,8 @@ func file_cutwater_store_proto_init() {
 		(*Request_Occupancy)(nil),
 		(*Request_Restore)(nil),
 		(*Request_Import)(nil),
+		(*Request_BulkScan)(nil),
+		(*Request_CutRange)(nil),
 		(*Request_Sample)(nil),
 		(*Request_Claim)(nil),
 		(*Request_RenewClaim)(nil),

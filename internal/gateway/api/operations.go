@@ -1,6 +1,14 @@
 package api
 
-import "github.com/cutwater/cutwater/client"
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/cutwater/cutwater/client"
+)
 
 // VerifyOptions configures Client.Verify.
 type VerifyOptions struct {
@@ -49,6 +57,24 @@ type VerifyResponse struct {
 	RepairedCount int64        `json:"repaired_count,omitempty"`
 	Repaired      []Difference `json:"repaired,omitempty"`
 	Snapshot
+}
+
+// VerifyStepResponse has either a Checkpoint or a Result.
+type VerifyStepResponse struct {
+	// Checkpoint is the body of the next request, to any gateway.
+	Checkpoint string `json:"checkpoint,omitempty"`
+	// Pass is 1, or greater while differences are being located. Fraction estimates how
+	// much of it is complete.
+	Pass      int             `json:"pass"`
+	Fraction  float64         `json:"fraction"`
+	RowCounts RowCounts       `json:"row_counts"`
+	Result    *VerifyResponse `json:"result,omitempty"`
+}
+
+// RunVerifyStep does some seconds of the work of Verify. An empty checkpoint begins a new
+// verification. The call is safe to repeat.
+func (c *Client) RunVerifyStep(ctx context.Context, checkpoint string, compareReplicas bool) (*VerifyStepResponse, error) {
+	return call[VerifyStepResponse](ctx, c, http.MethodPost, "/v1/verify/step", url.Values{"replicas": {strconv.FormatBool(compareReplicas)}}, strings.NewReader(checkpoint))
 }
 
 // BlockedRow is a page that holds the watermark back.

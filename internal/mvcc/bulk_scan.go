@@ -1,0 +1,154 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// RowScanOptions selects what AppendRows reads.
+type RowScanOptions struct {
+	Timestamp                 uint64
+	OmitsCells, OmitsCounters bool
+	// The scan stops at the first row boundary after it has MaxBytes, and fails at a row
+	// of more than MaxRowBytes.
+	MaxBytes, MaxRowBytes int
+}
+
+// RowScanResult is the result of AppendRows.
+type RowScanResult struct {
+	Rows Batch
+	// ResumeRow is the first row that was not read, or nil.
+	ResumeRow []byte
+	// ByteCount is the size of the engine's keys and values from which Rows was built.
+	ByteCount int64
+}
+
+// AppendRows appends the reader's first rows to an empty batch, without their reserved
+// columns. A cell is a set, and a counter that is not zero an add. References come last
+// in their row: a copy if the version that they refer to is in the row, else a set.
+func (r *Reader) AppendRows(batch Batch, options RowScanOptions) (RowScanResult, error) {
+	scan := rowScan{reader: r, RowScanResult: RowScanResult{Rows: batch}}
+	r.startScan(nil)
+	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
+		key := r.getKey()
+		rowPrefixLength := getRowPrefixLength(key)
+		if len(r.columnPrefix) < rowPrefixLength || !bytes.Equal(key[:rowPrefixLength], r.columnPrefix[:rowPrefixLength]) {
+			if scan.finishRow(); len(scan.Rows) >= options.MaxBytes || columnCount >= maxScannedColumns {
+				scan.ResumeRow = DecodeRow(key)
+				break
+			}
+			scan.row = appendUnescaped(scan.row[:0], key[1:rowPrefixLength-1])
+		}
+		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
+		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
+		isSelected := (family == FamilyCell && !options.OmitsCells) || (family == FamilyCounter && !options.OmitsCounters)
+		if isSelected && escapedColumn[0] != ReservedColumnPrefix && (key.getTimestamp() <= options.Timestamp || r.advanceToVersion(options.Timestamp)) {
+			if scan.addColumn(family, escapedColumn[:len(escapedColumn)-1]); len(scan.mutations) > options.MaxRowBytes {
+				return RowScanResult{}, fmt.Errorf("row %.200q exceeds the limit of %d bytes", scan.row, options.MaxRowBytes)
+			}
+		}
+		// Most columns have one version.
+		if r.isInColumn() && r.advanceInColumn() {
+			r.skipColumn()
+		}
+	}
+	scan.finishRow()
+	return scan.RowScanResult, nil
+}
+
+// rowScan collects the columns of one row at a time.
+type rowScan struct {
+	RowScanResult
+	reader           *Reader
+	row, previousRow []byte
+	mutations        Mutations
+	// values and references are the row's cells. names holds their slices.
+	values     []cellVersion
+	references []referenceCell
+	names      []byte
+	encodedSum []byte
+}
+
+type cellVersion struct {
+	column    []byte
+	timestamp uint64
+}
+
+type referenceCell struct {
+	column []byte
+	target Reference
+}
+
+func (s *rowScan) addColumn(family Family, escapedColumn []byte) {
+	r, start := s.reader, len(s.names)
+	s.names = appendUnescaped(s.names, escapedColumn)
+	key, column := r.getKey(), s.names[start:]
+	s.ByteCount += int64(len(key) + len(r.getValue()))
+	switch {
+	case family == FamilyCounter:
+		r.sumDeltas()
+		if s.encodedSum = r.sum.AppendEncoded(s.encodedSum[:0]); len(s.encodedSum) > 0 {
+			s.mutations = s.mutations.Append(Mutation{Operation: OperationAdd, Column: column, Value: s.encodedSum})
+		}
+	case key.getKind() == kindValue:
+		s.mutations = s.mutations.Append(Mutation{Operation: OperationSet, Column: column, Value: r.getValue()})
+		s.values = append(s.values, cellVersion{column, key.getTimestamp()})
+	case key.getKind() == kindReference:
+		s.names = append(s.names, r.getValue()...)
+		s.references = append(s.references, referenceCell{column, s.names[start+len(column):]})
+	}
+}
+
+func (s *rowScan) finishRow() {
+	for _, reference := range s.references {
+		s.mutations = s.mutations.Append(s.resolveReference(reference))
+	}
+	if len(s.mutations) > 0 {
+		s.Rows = s.Rows.Append(s.previousRow, s.row, s.mutations)
+		s.row, s.previousRow = s.previousRow, s.row
+	}
+	s.mutations, s.values, s.references, s.names = s.mutations[:0], s.values[:0], s.references[:0], s.names[:0]
+}
+
+// resolveReference seeks only for a version that has been overwritten.
+func (s *rowScan) resolveReference(reference referenceCell) Mutation {
+	column, timestamp := reference.target.getColumn(), reference.target.getTimestamp()
+	if slices.ContainsFunc(s.values, func(value cellVersion) bool { return value.timestamp == timestamp && bytes.Equal(value.column, column) }) {
+		return Mutation{Operation: OperationCopy, Column: reference.column, Value: reference.target}
+	}
+	targets := NewReader(s.reader.view, nil, MaxRow)
+	target := targets.Get(FamilyCell, s.row, column, timestamp)
+	if s.reader.err = cmp.Or(s.reader.err, targets.Close()); target.Timestamp != timestamp {
+		s.reader.err = cmp.Or(s.reader.err, fmt.Errorf("%w: row %q, column %q", ErrDanglingReference, s.row, reference.column))
+	}
+	return Mutation{Operation: OperationSet, Column: reference.column, Value: target.Value}
+}
+
+// FindCopiedValue returns the value of a copy in a row of AppendRows.
+func (m Mutations) FindCopiedValue(copied Mutation) []byte {
+	for mutation := range m.All() {
+		if mutation.Operation == OperationSet && bytes.Equal(mutation.Column, Reference(copied.Value).getColumn()) {
+			return mutation.Value
+		}
+	}
+	return nil
+}
+
+// CutRange cuts the reader's rows as lsm.Partitions.CutPieces does. It ignores the rows
+// that are only in memory.
+func (r *Reader) CutRange(minBytes, maxCount int64) (pieces []*pb.RangeSize) {
+	end := DecodeRow(r.span.Upper)
+	for _, piece := range r.view.Partitions.CutPieces(r.span.Lower, r.span.Upper, minBytes, maxCount) {
+		// A prefix of a key may end inside an escaped pair.
+		row := DecodeRow(bytes.TrimRight(piece.Lower, "\x01"))
+		if len(pieces) == 0 || (bytes.Compare(row, pieces[len(pieces)-1].Start) > 0 && bytes.Compare(row, end) < 0) {
+			pieces = append(pieces, &pb.RangeSize{Start: row})
+		}
+		pieces[len(pieces)-1].ByteCount += piece.ByteCount
+	}
+	return pieces
+}

@@ -1,0 +1,98 @@
+package linkindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// maxSourceCheckCount bounds the pages of one read.
+const maxSourceCheckCount = 64
+
+// checkUnindexedSources checks pages whose source version is not the indexed one. That
+// is correct only for a source version above the watermark that wins: a pending page.
+func (v *Verification) checkUnindexedSources(ctx context.Context, pageRows []string, batchSize int) (defects []defect, pendingCount int64, err error) {
+	for batch := range slices.Chunk(pageRows, batchSize) {
+		batchDefects, batchPendingCount, err := v.checkSourceBatch(ctx, batch)
+		if errors.Is(err, client.ErrTooLarge) && len(batch) > 1 {
+			batchDefects, batchPendingCount, err = v.checkUnindexedSources(ctx, batch, len(batch)/2)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		defects, pendingCount = append(defects, batchDefects...), pendingCount+batchPendingCount
+	}
+	return defects, pendingCount, nil
+}
+
+func (v *Verification) checkSourceBatch(ctx context.Context, pageRows []string) (defects []defect, pendingCount int64, err error) {
+	var keys []client.Key
+	for _, row := range pageRows {
+		keys = append(keys, client.Key{Table: pageTable, Row: row, Column: sourceColumn}, client.Key{Table: pageTable, Row: row, Column: indexedColumn})
+	}
+	cells, err := v.snapshot.BatchGet(ctx, keys)
+	if err != nil {
+		return nil, 0, err
+	}
+	var pendingKeys []client.Key
+	var indexedCells []client.Cell
+	for pair := range slices.Chunk(cells, 2) {
+		if source, indexed := pair[0], pair[1]; !source.Exists || source.Timestamp <= v.state.Report.Processed || !winsOver(source, indexed) {
+			defects = append(defects, newUnindexedSourceDefect(source, indexed))
+		} else {
+			pendingKeys, indexedCells = append(pendingKeys, source.Key), append(indexedCells, indexed)
+		}
+	}
+	// A source version above the watermark may hide an earlier one that was never indexed.
+	hiddenSources, err := v.readAtWatermark(ctx, pendingKeys)
+	for index, source := range hiddenSources {
+		if source.Exists && winsOver(source, indexedCells[index]) {
+			defects = append(defects, newUnindexedSourceDefect(source, indexedCells[index]))
+		}
+	}
+	return defects, int64(len(pendingKeys)), err
+}
+
+// readAtWatermark returns nothing if those versions are garbage-collected, since no query
+// can then observe them.
+func (v *Verification) readAtWatermark(ctx context.Context, keys []client.Key) (cells []client.Cell, err error) {
+	snapshot, err := v.index.cluster.NewSnapshotAt(ctx, v.state.Report.Processed)
+	if err == nil {
+		cells, err = snapshot.BatchGet(ctx, keys)
+	}
+	if errors.Is(err, client.ErrSnapshotTooOld) {
+		return nil, nil
+	}
+	return cells, err
+}
+
+// winsOver reports whether source is a valid version that wins over indexed.
+func winsOver(source, indexed client.Cell) bool {
+	sourceChange, err := decodePageCell(source)
+	if err != nil || !indexed.Exists {
+		return err == nil
+	}
+	indexedChange, err := decodePageCell(indexed)
+	return err == nil && crawl.CompareVersions(sourceChange, indexedChange) > 0
+}
+
+func newUnindexedSourceDefect(source, indexed client.Cell) defect {
+	return defect{Difference{View: ViewPages, Row: GetRowURL(indexed.Row), Expected: formatPageCell(source), Actual: formatPageCell(indexed)}, indexed.Key}
+}
+
+func formatPageCell(cell client.Cell) string {
+	if !cell.Exists {
+		return ""
+	}
+	change, err := decodePageCell(cell)
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprintf("fetched_at=%s links=%d committed_at=%s",
+		change.FetchedAt.Format(time.RFC3339Nano), len(change.Links), cell.Timestamp)
+}
