@@ -65,12 +65,15 @@ func (s *Snapshot) ScanChangePages(ctx context.Context, rows Range, since Timest
 		start, end, err := rows.getSpan()
 		switch {
 		case err != nil:
+		case uint(rows.ChangePartition.Index) >= uint(rows.ChangePartition.GetCount()):
+			err = fmt.Errorf("ChangePartition is %s, expected an index below the count", rows.ChangePartition)
 		case since == 0:
 			err = fmt.Errorf("%w: timestamp 0 precedes the cluster", ErrSnapshotTooOld)
 		case since > s.Timestamp():
 			err = fmt.Errorf("%w: since %s is above the snapshot %s", ErrFutureTimestamp, since, s.Timestamp())
 		default:
 			request := &pb.ReadRequest{SinceTimestamp: uint64(since), Timestamp: uint64(s.Timestamp()), Column: []byte(rows.Column)}
+			request.PartitionIndex, request.PartitionCount = uint32(rows.ChangePartition.Index), uint32(rows.ChangePartition.Count)
 			err = visitChangePages(ctx, s.router, start, end, request, func(changes mvcc.Batch) bool { return yield(ChangePage{rows.Table, changes}, nil) })
 		}
 		if err != nil {

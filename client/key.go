@@ -78,6 +78,8 @@ type Range struct {
 	IncludesReserved bool
 	// Limit is the greatest number of results, or zero for no limit.
 	Limit int
+	// ChangePartition restricts a scan of changes by a fixed hash of each row up to its first byte 0 or 1.
+	ChangePartition Partition
 }
 
 // NewPrefixRange returns the range of the rows that start with prefix.

@@ -3,15 +3,13 @@ package linkindex
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
-	"strings"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 )
 
-// ErrInvalidFilter reports a ChangeQuery whose filter cannot apply to a selected view.
+// ErrInvalidFilter reports a filter that cannot apply to a selected view.
 var ErrInvalidFilter = errors.New("invalid filter")
 
 // LinkChangeKind says what happened to a link.
@@ -53,6 +51,9 @@ type ChangeQuery struct {
 	// links and counts by their target and pages by their URL. Neither applies to
 	// clusters, and only Domain applies to domains.
 	Domain, URLPrefix string
+	// Partition selects links and counts by a hash of their target, and other rows by a hash
+	// of their key. The hash never changes.
+	Partition client.Partition
 	// ReadsTotals passes the new totals to OnCount and OnDomain, at the cost of one
 	// point read each. Otherwise they are zero.
 	ReadsTotals bool
@@ -75,18 +76,15 @@ type ChangeHandlers struct {
 
 // Validate returns the error that VisitChanges would return for the filter.
 func (q *ChangeQuery) Validate() error {
-	switch {
-	case q.Domain != "" && q.URLPrefix != "":
-		return fmt.Errorf("%w: a domain and a URL prefix exclude each other", ErrInvalidFilter)
-	case q.hasView(ClusterChanges) && q.Domain+q.URLPrefix != "":
-		return fmt.Errorf("%w: clusters cannot be filtered by domain or URL prefix", ErrInvalidFilter)
-	case q.hasView(DomainChanges) && q.URLPrefix != "":
-		return fmt.Errorf("%w: domains cannot be filtered by URL prefix", ErrInvalidFilter)
-	case q.URLPrefix != "":
-		return validateURL(q.URLPrefix)
-	default:
-		return nil
+	filter := Filter{q.Domain, q.URLPrefix}
+	err := filter.Validate()
+	if err == nil && q.hasView(ClusterChanges) {
+		_, err = filter.getRange(clusterSizeTable)
 	}
+	if err == nil && q.hasView(DomainChanges) {
+		_, err = filter.getRange(domainTable)
+	}
+	return err
 }
 
 // VisitChanges calls handlers with the net changes that turn the views at
@@ -111,11 +109,9 @@ type ChangePart func(ctx context.Context, handlers ChangeHandlers) error
 // SplitChanges is VisitChanges in parts that may run concurrently. The sequence ends
 // after yielding an error.
 func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) iter.Seq2[ChangePart, error] {
-	scan := &changeScan{query: query, index: x, snapshot: snapshot, since: since}
-	domainRows, pageRows := client.Range{Table: domainTable}, scan.getURLRange(pageTable)
-	if pageRows.Column = indexedColumn; query.Domain != "" {
-		domainRows.Start, domainRows.End = query.Domain, query.Domain+"\x00"
-	}
+	scan := &changeScan{query: query, filter: Filter{query.Domain, query.URLPrefix}, index: x, snapshot: snapshot, since: since}
+	pageRows := scan.getRange(pageTable)
+	pageRows.Column = indexedColumn
 	return func(yield func(ChangePart, error) bool) {
 		if err := query.Validate(); err != nil {
 			yield(nil, err)
@@ -125,9 +121,9 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 			isSelected bool
 			parts      iter.Seq2[ChangePart, error]
 		}{
-			{query.hasView(LinkChanges | CountChanges), scan.splitRange(ctx, scan.getURLRange(inlinkTable), scan.visitInlinks)},
+			{query.hasView(LinkChanges | CountChanges), scan.splitRange(ctx, scan.getRange(inlinkTable), scan.visitInlinks)},
 			{query.hasView(ClusterChanges), scan.splitClusters(ctx)},
-			{query.hasView(DomainChanges), scan.splitRange(ctx, domainRows, scan.visitDomains)},
+			{query.hasView(DomainChanges), scan.splitRange(ctx, scan.getRange(domainTable), scan.visitDomains)},
 			{query.hasView(PageChanges), scan.splitRange(ctx, pageRows, scan.visitPages)},
 		} {
 			if !view.isSelected {
@@ -145,6 +141,7 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 // changeScan is one call of SplitChanges. Its parts only read it.
 type changeScan struct {
 	query    ChangeQuery
+	filter   Filter
 	index    *Index
 	snapshot *client.Snapshot
 	since    client.Timestamp
@@ -157,23 +154,11 @@ func (s *changeScan) splitRange(ctx context.Context, rows client.Range, visit fu
 	})
 }
 
-// getURLRange returns the rows of table, which start with a URL key, that may pass the filter.
-func (s *changeScan) getURLRange(table string) client.Range {
-	switch {
-	case s.query.URLPrefix != "":
-		return client.NewPrefixRange(table, encodeURLKey(s.query.URLPrefix))
-	case s.query.Domain != "":
-		var host strings.Builder
-		writeReversedHost(&host, s.query.Domain)
-		return client.Range{Table: table, Start: host.String() + ".", End: client.NewPrefixRange(table, host.String()+"/").End}
-	default:
-		return client.Range{Table: table}
-	}
-}
-
-// isInDomain excludes the hosts under s.query.Domain that the suffix list puts in another domain.
-func (s *changeScan) isInDomain(url string) bool {
-	return s.query.Domain == "" || s.index.GetURLDomain(url) == s.query.Domain
+// getRange returns the rows of table to scan. ChangeQuery.Validate reports a filter that does not apply.
+func (s *changeScan) getRange(table string) client.Range {
+	rows, _ := s.filter.getRange(table)
+	rows.ChangePartition = s.query.Partition
+	return rows
 }
 
 func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
@@ -209,7 +194,7 @@ func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, h
 }
 
 func (s *changeScan) isTargetInDomain(decoder *inlinkDecoder) bool {
-	return s.query.Domain == "" || s.isInDomain(decoder.getTargetText())
+	return s.query.Domain == "" || s.filter.isInDomain(s.index, decoder.getTargetText())
 }
 
 // classifyLinkChange infers from the first write whether the link existed before it:
@@ -246,7 +231,7 @@ func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, h
 func (s *changeScan) visitPages(_ context.Context, page client.ChangePage, handlers ChangeHandlers) error {
 	for row, change := range page.All() {
 		version, err := decodePageCell(client.Cell{Key: change.GetKey(row), Value: change.Last.Value})
-		if err == nil && s.isInDomain(version.URL) {
+		if err == nil && s.filter.isInDomain(s.index, version.URL) {
 			err = handlers.OnPage(version)
 		}
 		if err != nil {

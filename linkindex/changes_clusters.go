@@ -37,7 +37,7 @@ func (s *changeScan) splitClusters(ctx context.Context) iter.Seq2[ChangePart, er
 	}
 	return func(yield func(ChangePart, error) bool) {
 		var clusters []changedCluster
-		for change, err := range s.snapshot.ScanChanges(ctx, client.Range{Table: clusterMemberTable}, s.since) {
+		for change, err := range s.snapshot.ScanChanges(ctx, s.getRange(clusterMemberTable), s.since) {
 			contentHash, url, ok := decodeMemberKey(change.Row)
 			if err == nil && !ok {
 				err = &MalformedRowError{Key: change.Key}

@@ -72,11 +72,15 @@ func ListClusterMembers(ctx context.Context, reader client.Reader, contentHash, 
 // ScanClusters yields every cluster, in order of content hash. Any error ends the
 // sequence.
 func ScanClusters(ctx context.Context, reader client.Reader) iter.Seq2[Cluster, error] {
+	return joinCanonicalURLs(scanClusterSizes(ctx, reader, client.Range{Table: clusterSizeTable}), scanClusterMembers(ctx, reader, client.Range{Table: clusterMemberTable}))
+}
+
+func joinCanonicalURLs(sizes iter.Seq2[Cluster, error], members iter.Seq2[clusterMember, error]) iter.Seq2[Cluster, error] {
 	return func(yield func(Cluster, error) bool) {
 		// Both tables are ordered by content hash, so one pass joins them.
-		nextMember, stop := iter.Pull2(scanClusterMembers(ctx, reader, client.Range{Table: clusterMemberTable}))
+		nextMember, stop := iter.Pull2(members)
 		defer stop()
-		for cluster, err := range scanClusterSizes(ctx, reader, client.Range{Table: clusterSizeTable}) {
+		for cluster, err := range sizes {
 			for err == nil && cluster.CanonicalURL == "" {
 				member, memberErr, found := nextMember()
 				switch {

@@ -137,7 +137,7 @@ func newLinkValue(anchor string, rel crawl.Rel) rowValue {
 }
 
 func (s *rangeScan) addEntry(entry *client.Entry) {
-	key, counts := client.Key{Row: aliasString(entry.Row), Column: aliasString(entry.Column)}, &s.result.RowCounts
+	key, counts := aliasEntryKey(entry), &s.result.RowCounts
 	switch table, isCounter := aliasString(entry.Table), entry.Sum != nil; {
 	case table == inlinkTable && !isCounter:
 		anchor, rel, isValid := s.inlinks.readLink(key.Row, key.Column, client.Write{Value: entry.Value})

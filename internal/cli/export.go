@@ -2,25 +2,22 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
+	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 // stagingDirectoryName is the subdirectory of the output directory that holds the
 // files until all of them are complete.
 const stagingDirectoryName = ".cutwater-export"
+
+// minResumableDuration is the work from which a failed export leaves its staging directory.
+const minResumableDuration = time.Minute
 
 type exportResult struct {
 	OutputDirectory string           `json:"output_dir"`
@@ -30,142 +27,111 @@ type exportResult struct {
 
 func newExportCommand() *cobra.Command {
 	var outputDirectory string
-	var readOptions api.ReadOptions
-	format := api.FormatJSONLines
+	var resumes bool
+	exportOptions := api.ExportOptions{Format: api.FormatJSONLines}
 	command, options := newClientCommand(&cobra.Command{
 		Use:   "export --output-dir D",
 		Short: "Write the views and the pages at one snapshot as JSON Lines or Parquet",
 		Long: `Write inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl and
 pages.jsonl at one snapshot, or with --format parquet the same five as .parquet
 files. They appear in D, replacing those of an earlier export in that format, only
-after all five are complete.`,
+after all five are complete.
+
+To use N machines, run one command on each, with its own D and gateway, the same
+--snapshot, and --partition 0/N, 1/N and so on.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		result, err := exportFiles(ctx, connection, outputDirectory, format.ListFiles(), readOptions)
+		if !exportOptions.Partition.IsWhole() && exportOptions.Exact == 0 {
+			return newUsageError("--partition %s requires the same --snapshot in all partitions, such as that of 'cutwater wait --json'", exportOptions.Partition)
+		}
+		result, err := exportFiles(ctx, connection, outputDirectory, exportOptions, resumes)
 		if err != nil {
 			return fmt.Errorf("export to %s: %w", outputDirectory, err)
 		}
 		return connection.printResult(result, func(rows table) {
-			for _, fileName := range format.ListFiles() {
-				rows.addRow(filepath.Join(outputDirectory, fileName), formatCount(result.RowCounts[fileName], "row"))
+			for _, fileName := range exportOptions.Format.ListFiles() {
+				if rowCount, isWritten := result.RowCounts[fileName]; isWritten {
+					rows.addRow(filepath.Join(outputDirectory, fileName), formatCount(rowCount, "row"))
+				}
 			}
 			rows.addRow("snapshot", result.Timestamp)
 		})
 	})
 	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the files; created if missing")
-	addChoiceFlag(command, &format, "format", "format of the files", api.FormatJSONLines, api.FormatParquet)
+	addChoiceFlag(command, &exportOptions.Format, "format", "format of the files", api.FormatJSONLines, api.FormatParquet)
 	options.addTimeoutFlag(command, 0)
-	addSnapshotFlags(command, &readOptions)
+	addSnapshotFlags(command, &exportOptions.ReadOptions)
+	addFilterFlags(command, &exportOptions.Filter.Domain, &exportOptions.Filter.URLPrefix)
+	command.MarkFlagsMutuallyExclusive("domain", "url-prefix")
+	addPartitionFlag(command, &exportOptions.Partition, "write only share I, from 0, of N; requires --snapshot")
+	command.Flags().BoolVar(&resumes, "resume", false, "continue the interrupted export in D, at its snapshot, if there is one")
 	return command
 }
 
-func exportFiles(ctx context.Context, connection *connection, outputDirectory string, fileNames []string, options api.ReadOptions) (*exportResult, error) {
+func exportFiles(ctx context.Context, connection *connection, outputDirectory string, options api.ExportOptions, resumes bool) (*exportResult, error) {
 	directory, err := lockOutputDirectory(outputDirectory, "export")
 	if err != nil {
 		return nil, err
 	}
 	defer directory.Close()
-	stagingDirectory := filepath.Join(outputDirectory, stagingDirectoryName)
-	if err := os.MkdirAll(stagingDirectory, 0o777); err != nil {
+	run := &exportRun{connection: connection, stagingDirectory: filepath.Join(outputDirectory, stagingDirectoryName), options: options}
+	if err := os.MkdirAll(run.stagingDirectory, 0o777); err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(stagingDirectory)
-
-	run := &exportRun{connection: connection, stagingDirectory: stagingDirectory, fileNames: fileNames, options: options, byteCounts: make([]atomic.Int64, len(fileNames))}
-	defer connection.stderr.showProgress(run.formatProgress)()
-	ctx, cancel := connection.limitTotalTime(ctx)
-	defer cancel()
-	result, err := run.writeFiles(ctx)
-	// The pin of the snapshot ends with a failed request. If it is lost, start over at a new one.
-	for hasErrorCode(err, api.CodeSnapshotTooOld) && options.Exact == 0 && run.hasRetried.Swap(false) {
-		result, err = run.writeFiles(ctx)
+	startTime := time.Now()
+	if err = stageExport(ctx, run, resumes); err != nil && (resumes || time.Since(startTime) >= minResumableDuration) {
+		connection.stderr.printLine("to continue this export, run the command again with --resume")
+		return nil, err
 	}
+	defer os.RemoveAll(run.stagingDirectory)
 	if err != nil {
 		return nil, err
 	}
-	result.OutputDirectory = outputDirectory
-	return result, publishExport(stagingDirectory, directory, fileNames)
-}
-
-// exportRun is one export in progress.
-type exportRun struct {
-	connection       *connection
-	stagingDirectory string
-	fileNames        []string
-	options          api.ReadOptions
-	// byteCounts has the progress of each of fileNames.
-	byteCounts []atomic.Int64
-	hasRetried atomic.Bool
-}
-
-func (r *exportRun) formatProgress() string {
-	var byteCount int64
-	for index := range r.byteCounts {
-		byteCount += r.byteCounts[index].Load()
+	plan := run.checkpoint.Plan
+	result := &exportResult{OutputDirectory: outputDirectory, RowCounts: map[string]int64{}, Snapshot: plan.Snapshot}
+	for index, file := range plan.Files {
+		result.RowCounts[file.Name] = run.checkpoint.Files[index].RowCount
 	}
-	return "exported " + humanize.IBytes(uint64(byteCount))
+	return result, publishExport(run.stagingDirectory, directory, options.Format, plan.Files)
 }
 
-// writeFiles stages all files concurrently, at the snapshot of the first one's first
-// response. A failed request is repeated alone: behind a load balancer with a stopped
-// gateway, five in a row may never succeed.
-func (r *exportRun) writeFiles(ctx context.Context) (*exportResult, error) {
-	result, hasSnapshot := &exportResult{RowCounts: map[string]int64{}}, make(chan struct{})
-	openFile := func(ctx context.Context, index int) (*api.ExportStream, error) {
-		if index == 0 && result.Timestamp == 0 {
-			stream, err := r.connection.gateway.OpenExport(ctx, r.fileNames[index], r.options)
-			if err == nil {
-				result.Snapshot = stream.Snapshot
-				close(hasSnapshot)
-			}
-			return stream, err
-		}
-		select {
-		case <-hasSnapshot:
-			return r.connection.gateway.OpenExport(ctx, r.fileNames[index], api.ReadOptions{Exact: result.Timestamp})
-		case <-ctx.Done():
-			return nil, ctx.Err()
+func stageExport(ctx context.Context, run *exportRun, resumes bool) (err error) {
+	defer run.connection.stderr.showProgress(run.formatProgress)()
+	ctx, cancel := run.connection.limitTotalTime(ctx)
+	defer cancel()
+	isResumed := false
+	if resumes {
+		if isResumed, err = run.loadCheckpoint(ctx); err != nil {
+			return err
 		}
 	}
-	var resultMutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	for index, fileName := range r.fileNames {
-		group.Go(func() error {
-			attemptCount := 0
-			return r.connection.sendRequest(ctx, func(ctx context.Context) error {
-				if attemptCount++; attemptCount > 1 {
-					r.hasRetried.Store(true)
-				}
-				r.byteCounts[index].Store(0)
-				stream, err := openFile(ctx, index)
-				if err != nil {
-					return err
-				}
-				defer stream.Close()
-				err = writeSyncedFile(filepath.Join(r.stagingDirectory, fileName), fileio.NewCountingReader(stream, &r.byteCounts[index]))
-				resultMutex.Lock()
-				defer resultMutex.Unlock()
-				result.RowCounts[fileName] = stream.GetRowCount()
+	for ; ; isResumed = false {
+		if !isResumed {
+			if err := run.planFiles(ctx); err != nil {
 				return err
-			})
-		})
+			}
+		}
+		// The pin of the snapshot can end during a failure. Then start over at a new one.
+		err := run.writeFiles(ctx)
+		if hasFailedBefore := run.hasRetried.Swap(false) || isResumed; !hasFailedBefore || run.options.Exact != 0 || !hasErrorCode(err, api.CodeSnapshotTooOld) {
+			return err
+		}
 	}
-	return result, group.Wait()
 }
 
 // publishExport moves the staged files into directory. It removes the earlier
 // export first, so a crash leaves files missing but never a mix of two snapshots.
-func publishExport(stagingDirectory string, directory *os.File, fileNames []string) error {
-	for _, fileName := range fileNames {
-		if err := os.Remove(filepath.Join(directory.Name(), fileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func publishExport(stagingDirectory string, directory *os.File, format api.ExportFormat, files []api.PlannedFile) error {
+	for _, fileName := range format.ListFiles() {
+		if err := removeIfPresent(filepath.Join(directory.Name(), fileName)); err != nil {
 			return err
 		}
 	}
 	if err := directory.Sync(); err != nil {
 		return err
 	}
-	for _, fileName := range fileNames {
-		if err := os.Rename(filepath.Join(stagingDirectory, fileName), filepath.Join(directory.Name(), fileName)); err != nil {
+	for _, file := range files {
+		if err := os.Rename(filepath.Join(stagingDirectory, file.Name), filepath.Join(directory.Name(), file.Name)); err != nil {
 			return err
 		}
 	}

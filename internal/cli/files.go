@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 
@@ -20,17 +19,6 @@ func lockOutputDirectory(path, commandName string) (*os.File, error) {
 		return nil, errors.Join(fmt.Errorf("another %s is writing to this directory", commandName), directory.Close())
 	}
 	return directory, err
-}
-
-func writeSyncedFile(path string, content io.Reader) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	if _, err = io.Copy(file, content); err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
 }
 
 // checkFileWritable fails if path cannot be written. It leaves path as it was.

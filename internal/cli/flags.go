@@ -56,6 +56,27 @@ func addTimestampFlag(command *cobra.Command, target *client.Timestamp, name, us
 	command.Flags().Var(parsedValue[client.Timestamp]{target, "timestamp", client.ParseTimestamp}, name, usage)
 }
 
+func addPartitionFlag(command *cobra.Command, target *client.Partition, usage string) {
+	command.Flags().Var(parsedValue[client.Partition]{target, "I/N", client.ParsePartition}, "partition", usage)
+}
+
+func addFilterFlags(command *cobra.Command, domain, urlPrefix *string) {
+	for _, filter := range []struct {
+		target                *string
+		name, typeName, usage string
+	}{
+		{domain, "domain", "name", "only the links to this registrable domain, and its counts, summary and pages"},
+		{urlPrefix, "url-prefix", "URL", "only the links to the URLs that start with this one, and their counts and pages"},
+	} {
+		command.Flags().Var(parsedValue[string]{filter.target, filter.typeName, func(text string) (string, error) {
+			if text == "" {
+				return "", errors.New("expected a " + filter.typeName)
+			}
+			return text, nil
+		}}, filter.name, filter.usage)
+	}
+}
+
 func addIntegerFlag(command *cobra.Command, target *int, minimum int, name, usage string) {
 	command.Flags().Var(parsedValue[int]{target, "int", func(text string) (int, error) {
 		value, err := strconv.ParseInt(text, 10, 32)

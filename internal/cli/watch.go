@@ -42,20 +42,8 @@ checkpoint. A lost connection is resumed without losing or repeating a line.`,
 		return text, err
 	}}, "until", `print one batch that ends at this timestamp or at "now", and exit`)
 	flags.StringSliceVar(&options.Views, "views", nil, "any of "+strings.Join(api.ListFeedViews(), ", ")+" (default: all but pages)")
-	for _, filter := range []struct {
-		target                *string
-		name, typeName, usage string
-	}{
-		{&options.Domain, "domain", "name", "only the links to this registrable domain, and its counts, summary and pages"},
-		{&options.URLPrefix, "url-prefix", "URL", "only the links to the URLs that start with this one, and their counts and pages"},
-	} {
-		flags.Var(parsedValue[string]{filter.target, filter.typeName, func(text string) (string, error) {
-			if text == "" {
-				return "", errors.New("expected a " + filter.typeName)
-			}
-			return text, nil
-		}}, filter.name, filter.usage)
-	}
+	addFilterFlags(command, &options.Domain, &options.URLPrefix)
+	addPartitionFlag(command, &options.Partition, "only share I, from 0, of N; a row always belongs to the same share")
 	flags.BoolVar(&options.HasTotals, "totals", false, "add the new totals to the deltas of counts and domains; costs the stores one read each")
 	addDurationFlag(command, &options.Interval, "interval", "time between batches")
 	return command

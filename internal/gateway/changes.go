@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/changefeed"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -44,13 +44,7 @@ type changeStream struct {
 }
 
 func (s *service) handleChanges(ctx context.Context, incoming *request) (any, error) {
-	// This may be the gateway's first request since a restore replaced the suffix list.
-	if incoming.parameters.Has("domain") {
-		if err := s.index.Reload(ctx); err != nil {
-			return nil, err
-		}
-	}
-	options, err := s.getChangeOptions(incoming)
+	options, err := s.getChangeOptions(ctx, incoming)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +116,8 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		return err
 	}
 	var eventCount int64
-	err := c.feedMemory.sendBatch(ctx, c, func(output io.Writer) (err error) {
-		eventCount, err = writeEvents(ctx, output, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
+	err := c.feedMemory.SendBatch(ctx, c, func(output io.Writer) (err error) {
+		eventCount, err = changefeed.WriteEvents(ctx, output, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
 			return c.index.SplitChanges(ctx, until, c.checkpoint, c.query)
 		}, c.options.HasTotals)
 		return err
@@ -170,7 +164,7 @@ func (c *changeStream) explainError(err error) error {
 		c.checkpoint, c.checkpoint.Time().UTC().Format(time.RFC3339), restartAdvice)
 }
 
-func (s *service) getChangeOptions(incoming *request) (options api.ChangeOptions, err error) {
+func (s *service) getChangeOptions(ctx context.Context, incoming *request) (options api.ChangeOptions, err error) {
 	parameters := incoming.parameters
 	if options.Since, err = incoming.getTimestamp("since"); err != nil {
 		return options, err
@@ -195,25 +189,23 @@ func (s *service) getChangeOptions(incoming *request) (options api.ChangeOptions
 			return options, newInvalidRequestError("parameter interval is %.100q, expected a duration from %s to %s", text, api.MinChangeInterval, api.MaxChangeInterval)
 		}
 	}
-	return options, s.parseChangeFilter(incoming, &options)
+	return options, s.parseChangeFilter(ctx, incoming, &options)
 }
 
-// parseChangeFilter sets the views, and the normalized domain or URL prefix.
-func (s *service) parseChangeFilter(incoming *request, options *api.ChangeOptions) (err error) {
+// parseChangeFilter sets the views, the partition, and the normalized domain or URL prefix.
+func (s *service) parseChangeFilter(ctx context.Context, incoming *request, options *api.ChangeOptions) (err error) {
 	parameters := incoming.parameters
 	options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedClusters, api.FeedDomains}
-	if name := parameters.Get("domain"); parameters.Has("domain") {
-		host, err := domain.NormalizeName(name)
-		if err != nil {
-			return newInvalidRequestError("parameter domain is %.200q: %v", name, err)
-		}
-		options.Domain, options.Views = s.index.GetDomain(host), []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedDomains}
-	}
-	if parameters.Has("url_prefix") {
-		if options.URLPrefix, err = incoming.getNamedURL("url_prefix"); err != nil {
-			return err
-		}
+	filter, filterErr := s.getFilter(ctx, incoming)
+	options.Domain, options.URLPrefix = filter.Domain, filter.URLPrefix
+	options.Partition, err = incoming.getPartition()
+	switch err := cmp.Or(filterErr, err); {
+	case err != nil:
+		return err
+	case filter.URLPrefix != "":
 		options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts}
+	case filter.Domain != "":
+		options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedDomains}
 	}
 	if parameters.Has("views") {
 		options.Views = strings.Split(parameters.Get("views"), ",")
@@ -235,7 +227,7 @@ var changeViewByName = map[string]linkindex.ChangeViews{
 }
 
 func buildChangeQuery(options api.ChangeOptions) linkindex.ChangeQuery {
-	query := linkindex.ChangeQuery{Domain: options.Domain, URLPrefix: options.URLPrefix, ReadsTotals: options.HasTotals}
+	query := linkindex.ChangeQuery{Domain: options.Domain, URLPrefix: options.URLPrefix, Partition: options.Partition, ReadsTotals: options.HasTotals}
 	for _, name := range options.Views {
 		query.Views |= changeViewByName[name]
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/changefeed"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -40,7 +41,7 @@ func BenchmarkChangeBatch(b *testing.B) {
 	query := buildChangeQuery(api.ChangeOptions{Views: []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedClusters, api.FeedDomains}})
 	var eventCount int64
 	for b.Loop() {
-		eventCount, err = writeEvents(b.Context(), io.Discard, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
+		eventCount, err = changefeed.WriteEvents(b.Context(), io.Discard, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
 			return index.SplitChanges(ctx, until, since, query)
 		}, false)
 		require.NoError(b, err)

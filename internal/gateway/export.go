@@ -4,77 +4,54 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/internal/gateway/export"
 )
 
-// exportParallelism bounds the shards that one export file scans at once.
-const exportParallelism = 8
-
-// exporter writes one file and returns its number of rows.
-type exporter func(context.Context, *linkindex.Index, *client.Snapshot, *streamWriter) (int64, error)
-
-// scanSplitter returns the rows of a file as sequences that may run concurrently.
-type scanSplitter[Row any] func(*linkindex.Index, context.Context, *client.Snapshot) ([]iter.Seq2[Row, error], error)
-
-// rowEncoder buffers the rows of one goroutine and writes them to the response.
-type rowEncoder[Row any] interface {
-	addRow(Row) error
-	flushRows() error
-}
-
-var exporterByFile = map[string]exporter{}
-
-func init() {
-	addExporters(api.FileInlinkCounts, (*linkindex.Index).SplitInlinkCountScan, appendInlinkCountLine, newInlinkCountRecord)
-	addExporters(api.FileInlinks, (*linkindex.Index).SplitInlinkScan, appendInlinkLine, newInlinkRecord)
-	addExporters(api.FileClusters, newSerialScan(linkindex.ScanClusters), appendClusterLine, newClusterRecord)
-	addExporters(api.FileDomains, newSerialScan(linkindex.ScanDomains), appendDomainLine, newDomainRecord)
-	addExporters(api.FilePages, (*linkindex.Index).SplitPageScan, jsonl.AppendLine, newPageRecord)
-}
-
-// addExporters registers the JSON Lines file fileName and its Parquet form.
-func addExporters[Row, Record any](fileName string, split scanSplitter[Row], appendLine func([]byte, Row) []byte, newRecord func(Row) (Record, int)) {
-	exporterByFile[fileName] = func(ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, output *streamWriter) (int64, error) {
-		return encodeRows(ctx, index, snapshot, split, func() rowEncoder[Row] { return &lineEncoder[Row]{output: output, appendLine: appendLine} })
+func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any, error) {
+	options, optionsErr := incoming.getReadOptions()
+	filter, filterErr := s.getFilter(ctx, incoming)
+	partition, partitionErr := incoming.getPartition()
+	format, formatErr := incoming.getChoice("format", []string{string(api.FormatJSONLines), string(api.FormatParquet)})
+	if err := cmp.Or(optionsErr, filterErr, partitionErr, formatErr); err != nil {
+		return nil, err
 	}
-	exporterByFile[api.FormatParquet.GetFileName(fileName)] = func(ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, output *streamWriter) (int64, error) {
-		file := newParquetFile(output, snapshot.Timestamp(), newRecord)
-		rowCount, err := encodeRows(ctx, index, snapshot, split, file.newEncoder)
-		if err != nil {
-			return 0, err
-		}
-		return rowCount, file.writer.Close()
+	if !partition.IsWhole() && options.Exact == 0 {
+		return nil, newInvalidRequestError("parameter partition is %s, which requires the same parameter snapshot in all partitions", partition)
 	}
-}
-
-func newSerialScan[Row any](scan func(context.Context, client.Reader) iter.Seq2[Row, error]) scanSplitter[Row] {
-	return func(_ *linkindex.Index, ctx context.Context, snapshot *client.Snapshot) ([]iter.Seq2[Row, error], error) {
-		return []iter.Seq2[Row, error]{scan(ctx, snapshot)}, nil
+	snapshot, release, err := s.openPinnedSnapshot(ctx, options)
+	if err != nil {
+		return nil, err
 	}
+	// The requests for segments take the pin over, on whichever gateway they arrive.
+	defer s.releaseAfter(cursorPinTimeout, release)
+	source := export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}
+	files, err := export.PlanFiles(ctx, source, cmp.Or(api.ExportFormat(format), api.FormatJSONLines), partition)
+	return api.ExportPlan{Files: files, IndexID: s.index.GetCreationTimestamp(), Snapshot: describeSnapshot(snapshot.Timestamp())}, err
 }
 
 func (s *service) handleExport(ctx context.Context, incoming *request) (any, error) {
 	fileName := incoming.PathValue("file")
-	export := exporterByFile[fileName]
-	if export == nil {
+	file := export.FindFile(fileName)
+	if file == nil {
 		return nil, newError(api.CodeNotFound, "no export file is named %.100q; the files are: %s, and each of them with the extension .parquet",
 			fileName, strings.Join(api.ListExportFiles(), ", "))
 	}
 	options, optionsErr := incoming.getReadOptions()
 	endsWithRowCount, rowCountErr := incoming.getBool("row_count")
-	if err := cmp.Or(optionsErr, rowCountErr); err != nil {
+	filter, filterErr := s.getFilter(ctx, incoming)
+	rows, rangeErr := file.GetRange(filter)
+	if err := cmp.Or(optionsErr, rowCountErr, filterErr, rangeErr); err != nil {
 		return nil, err
+	}
+	if bounds, isValid := incoming.parameters.Get("range"), false; incoming.parameters.Has("range") {
+		if rows, isValid = export.SelectSegment(rows, bounds); !isValid {
+			return nil, newInvalidRequestError("parameter range is %.100q, expected that of a segment from /v1/export", bounds)
+		}
 	}
 	if endsWithRowCount && api.GetExportFormat(fileName) != api.FormatJSONLines {
 		return nil, newInvalidRequestError("parameter row_count applies only to JSON Lines; the footer of %s has its number of rows", fileName)
@@ -84,7 +61,14 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 		return nil, err
 	}
 	startTime, releaseDelay := time.Now(), time.Duration(0)
-	defer func() { s.releaseAfter(releaseDelay, release) }()
+	defer func() {
+		// The next segment may be requested only after an interruption.
+		if incoming.parameters.Has("range") {
+			s.cursorPins.extendJobPin(snapshot.Timestamp())
+			releaseDelay = max(releaseDelay, pinOverlap)
+		}
+		s.releaseAfter(releaseDelay, release)
+	}()
 
 	header, description := incoming.writer.Header(), describeSnapshot(snapshot.Timestamp())
 	output := &streamWriter{writer: incoming.writer, format: api.GetExportFormat(fileName)}
@@ -95,7 +79,7 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	var rowCount int64
 	// The client opens its other files once the headers tell it the snapshot.
 	if _, err = output.Write(nil); err == nil {
-		rowCount, err = export(ctx, s.index, snapshot, output)
+		rowCount, err = file.WriteRange(ctx, export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}, rows, output)
 	}
 	if err == nil && endsWithRowCount {
 		_, err = fmt.Fprintf(output, `{"row_count":%d}`+"\n", rowCount)
@@ -108,38 +92,4 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	releaseDelay = time.Since(startTime)
 	header.Set(api.TrailerRowCount, strconv.FormatInt(rowCount, 10))
 	return nil, nil
-}
-
-// encodeRows runs the scans of split on up to exportParallelism goroutines, each
-// with its own encoder, and returns the number of rows.
-func encodeRows[Row any](ctx context.Context, index *linkindex.Index, snapshot *client.Snapshot, split scanSplitter[Row], newEncoder func() rowEncoder[Row]) (int64, error) {
-	group, ctx := errgroup.WithContext(ctx)
-	scans, err := split(index, ctx, snapshot)
-	pendingScans := make(chan iter.Seq2[Row, error], len(scans))
-	for _, scan := range scans {
-		pendingScans <- scan
-	}
-	close(pendingScans)
-	var totalRowCount atomic.Int64
-	for range min(len(scans), exportParallelism) {
-		encoder := newEncoder()
-		group.Go(func() error {
-			var rowCount int64
-			for scan := range pendingScans {
-				for row, err := range scan {
-					if err == nil {
-						err = encoder.addRow(row)
-					}
-					if err != nil {
-						return err
-					}
-					rowCount++
-				}
-			}
-			totalRowCount.Add(rowCount)
-			return encoder.flushRows()
-		})
-	}
-	err = cmp.Or(err, group.Wait())
-	return totalRowCount.Load(), err
 }

@@ -212,6 +212,34 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/export:
+    get:
+      operationId: planExport
+      tags: [queries]
+      summary: List the files of an export, and the segments of each
+      description: |
+        Request each segment from `/v1/export/{file}` with its `range`, this `snapshot` and the same
+        filter. A file is the concatenation of its segments. With `partition`, `snapshot` is required.
+      parameters:
+        - name: format
+          in: query
+          schema: {type: string, enum: [jsonl, parquet], default: jsonl}
+        - $ref: "#/components/parameters/domain"
+        - $ref: "#/components/parameters/url_prefix"
+        - $ref: "#/components/parameters/partition"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The plan. Its snapshot stays pinned for a minute.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ExportPlan"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/export/{file}:
     get:
       operationId: exportFile
@@ -231,6 +259,12 @@ paths:
             type: string
             enum: [inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl, pages.jsonl,
               inlink_counts.parquet, inlinks.parquet, clusters.parquet, domains.parquet, pages.parquet]
+        - name: range
+          in: query
+          description: The `range` of a segment from `/v1/export`. The default is the whole file.
+          schema: {type: string}
+        - $ref: "#/components/parameters/domain"
+        - $ref: "#/components/parameters/url_prefix"
         - name: row_count
           in: query
           description: End a complete JSON Lines stream with a line that has only `row_count`. Unlike the trailer, it passes every proxy.
@@ -293,14 +327,9 @@ paths:
           schema:
             type: array
             items: {type: string, enum: [inlinks, inlink_counts, clusters, domains, pages]}
-        - name: domain
-          in: query
-          description: A host or URL. Selects the links to its registrable domain, and that domain's counts, summary and pages.
-          schema: {type: string}
-        - name: url_prefix
-          in: query
-          description: A URL, which is normalized. Selects the links to the URLs that start with it, and their counts and pages.
-          schema: {type: string}
+        - $ref: "#/components/parameters/domain"
+        - $ref: "#/components/parameters/url_prefix"
+        - $ref: "#/components/parameters/partition"
         - name: totals
           in: query
           description: Add the new totals to `count` and `domain` events. Each costs the stores one read.
@@ -706,6 +735,21 @@ components:
       scheme: bearer
       description: Required by a gateway that serves HTTPS. Scope `admin` includes `write`, which includes `read`.
   parameters:
+    domain:
+      name: domain
+      in: query
+      description: A host or URL. Selects the links to its registrable domain, and that domain's counts, summary and pages.
+      schema: {type: string}
+    url_prefix:
+      name: url_prefix
+      in: query
+      description: A URL, which is normalized. Selects the links to the URLs that start with it, and their counts and pages.
+      schema: {type: string}
+    partition:
+      name: partition
+      in: query
+      description: "`I/N` selects share I, from 0, of N disjoint shares that together have every row. N is at most 1,024."
+      schema: {type: string, default: 0/1}
     backup:
       name: backup
       in: query
@@ -1115,6 +1159,29 @@ components:
         row: {type: string}
         expected: {type: string, description: Empty for an extra row.}
         actual: {type: string, description: Empty for a missing row.}
+    ExportPlan:
+      allOf:
+        - type: object
+          required: [files, index_id]
+          properties:
+            index_id: {$ref: "#/components/schemas/Timestamp"}
+            files:
+              type: array
+              items:
+                type: object
+                required: [name, segments]
+                properties:
+                  name: {type: string}
+                  segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+        - $ref: "#/components/schemas/Snapshot"
+
+    Segment:
+      type: object
+      required: [range, bytes]
+      properties:
+        range: {type: string}
+        bytes: {$ref: "#/components/schemas/Count", description: An estimate of the uncompressed size in the stores.}
+
     RowCounts:
       type: object
       required: [pages, inlinks, inlink_counts, clusters, domains]

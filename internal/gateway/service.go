@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/changefeed"
 	"github.com/cutwater/cutwater/internal/gateway/ingest"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
@@ -35,7 +36,7 @@ type service struct {
 	ingestSlots      *semaphore.Weighted
 	largeRecordSlots *semaphore.Weighted
 	readMemory       *semaphore.Weighted
-	feedMemory       *feedMemory
+	feedMemory       *changefeed.Memory
 	counters         ingestCounters
 
 	cursorPins *cursorPins
@@ -65,7 +66,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		GetSchedule: cluster.GetSchedule,
 	}
 	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, config), newBulkBatcher(ctx, config)
-	s.feedMemory = newFeedMemory(s.readMemory, limits.maxReservedBytes)
+	s.feedMemory = changefeed.NewMemory(s.readMemory, limits.maxReservedBytes)
 	s.floor.raise(floor)
 	s.sampler.readStatus = s.readStatus
 	return s

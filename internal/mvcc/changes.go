@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -31,6 +33,13 @@ type ChangeOptions struct {
 	// The scan stops at the first row boundary after it has MaxBytes of changes, or inside
 	// a row of which alone it has that much.
 	MaxBytes int
+	// If PartitionCount is not zero, only the groups whose hash has that remainder are read.
+	PartitionIndex, PartitionCount uint32
+}
+
+// isInPartition must never change its result: consumers keep the rows of their partition.
+func (o *ChangeOptions) isInPartition(key []byte) bool {
+	return o.PartitionCount == 0 || xxh3.Hash(key[1:findEscapedByte(key)])%uint64(o.PartitionCount) == uint64(o.PartitionIndex)
 }
 
 // ScanChanges returns the writes to the reader's rows in an interval of commit
@@ -84,7 +93,7 @@ func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, r
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
 		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != ReservedColumnPrefix)
-		if isSelected && (family == FamilyCell || family == FamilyCounter) {
+		if isSelected && (family == FamilyCell || family == FamilyCounter) && options.isInPartition(key) {
 			if len(scan.mutations) >= options.MaxBytes {
 				finishRow()
 				return changes, decodePosition(key), nil

@@ -130,6 +130,7 @@ func (l *leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 	if request.SinceTimestamp != 0 {
 		changes, resume, splitRows := reader.ScanChanges(mvcc.ChangeOptions{
 			Column: request.Column, StartColumn: request.StartColumn, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
+			PartitionIndex: request.PartitionIndex, PartitionCount: request.PartitionCount,
 		})
 		response.Changes, response.ResumeRow, response.ResumeColumn, response.SplitRows = changes, resume.Row, resume.Column, splitRows
 		return

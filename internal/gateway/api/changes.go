@@ -72,6 +72,8 @@ type ChangeOptions struct {
 	Views []string
 	// Domain or URLPrefix filters links and counts by their target.
 	Domain, URLPrefix string
+	// Partition selects rows by a hash of their target, URL, domain or content hash.
+	Partition client.Partition
 	// HasTotals adds the new totals to the deltas of counts and domains.
 	HasTotals bool
 	// Interval is the time between batches. Zero means DefaultChangeInterval.
@@ -82,11 +84,12 @@ type ChangeOptions struct {
 func (o *ChangeOptions) HasEnd() bool { return o.Until != 0 || o.IsUntilNow }
 
 func (o *ChangeOptions) encodeQuery() url.Values {
-	query := url.Values{}
-	for name, value := range map[string]string{"views": strings.Join(o.Views, ","), "domain": o.Domain, "url_prefix": o.URLPrefix} {
-		if value != "" {
-			query.Set(name, value)
-		}
+	query := Filter{o.Domain, o.URLPrefix}.encodeQuery(url.Values{})
+	if views := strings.Join(o.Views, ","); views != "" {
+		query.Set("views", views)
+	}
+	if !o.Partition.IsWhole() {
+		query.Set("partition", o.Partition.String())
 	}
 	if o.IsUntilNow {
 		query.Set("until", UntilNow)

@@ -129,7 +129,11 @@ func (c *Client) Export(ctx context.Context, options ReadOptions, consume func(f
 
 // OpenExport opens the export file fileName. The caller closes the stream.
 func (c *Client) OpenExport(ctx context.Context, fileName string, options ReadOptions) (*ExportStream, error) {
-	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/export/"+url.PathEscape(fileName), options.encodeQuery(url.Values{}), nil)
+	return c.openExportStream(ctx, fileName, options.encodeQuery(url.Values{}))
+}
+
+func (c *Client) openExportStream(ctx context.Context, fileName string, query url.Values) (*ExportStream, error) {
+	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/export/"+url.PathEscape(fileName), query, nil)
 	if err != nil {
 		return nil, err
 	}

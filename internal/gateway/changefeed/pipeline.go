@@ -1,4 +1,5 @@
-package gateway
+// Package changefeed encodes the batches of a change feed, in parallel and in bounded memory.
+package changefeed
 
 import (
 	"context"
@@ -21,9 +22,9 @@ const (
 
 var eventChunkPool = sync.Pool{New: func() any { return new([eventChunkCapacity]byte) }}
 
-// writeEvents encodes the parts of split in parallel, writes their lines to output in order, and
+// WriteEvents encodes the parts of split in parallel, writes their lines to output in order, and
 // returns the number of lines.
-func writeEvents(ctx context.Context, output io.Writer, split func(context.Context) iter.Seq2[linkindex.ChangePart, error], hasTotals bool) (eventCount int64, err error) {
+func WriteEvents(ctx context.Context, output io.Writer, split func(context.Context) iter.Seq2[linkindex.ChangePart, error], hasTotals bool) (eventCount int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -1,6 +1,7 @@
-package gateway
+package export
 
 import (
+	"io"
 	"sync"
 
 	"github.com/parquet-go/parquet-go"
@@ -35,7 +36,7 @@ type parquetFile[Row, Record any] struct {
 	writer *parquet.GenericWriter[Record]
 }
 
-func newParquetFile[Row, Record any](output *streamWriter, snapshot client.Timestamp, newRecord func(Row) (Record, int)) *parquetFile[Row, Record] {
+func newParquetFile[Row, Record any](output io.Writer, snapshot client.Timestamp, newRecord func(Row) (Record, int)) *parquetFile[Row, Record] {
 	// Version 1 data pages in plain encoding are what every reader supports.
 	return &parquetFile[Row, Record]{newRecord: newRecord, writer: parquet.NewGenericWriter[Record](output,
 		parquet.Compression(parquetCodec),

@@ -1,4 +1,4 @@
-package gateway
+package changefeed
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/export"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -28,7 +29,7 @@ func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
 	return linkindex.ChangeHandlers{
 		OnLink: e.addLink, OnCount: e.addCount, OnDomain: e.addDomain,
 		OnCluster: func(cluster linkindex.Cluster) error {
-			return e.addEvent(appendRowEvent(e.buffer, api.EventCluster, appendClusterLine, cluster))
+			return e.addEvent(appendRowEvent(e.buffer, api.EventCluster, export.AppendClusterLine, cluster))
 		},
 		OnPage: func(page *crawl.Change) error {
 			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendLine, page))
@@ -48,20 +49,20 @@ func (e *eventEncoder) addLink(link *linkindex.LinkChange) error {
 	switch link.Kind {
 	case linkindex.LinkAdded:
 		line := e.appendTarget(`{"type":"`+api.EventLinkAdded+`"`, link.Target)
-		return e.addEvent(appendLinkFields(line, link.Source, link.Anchor, link.Rel))
+		return e.addEvent(export.AppendLinkFields(line, link.Source, link.Anchor, link.Rel))
 	case linkindex.LinkChanged:
 		line := e.appendTarget(`{"type":"`+api.EventLinkChanged+`"`, link.Target)
-		return e.addEvent(appendLinkFields(line, link.Source, link.Anchor, link.Rel))
+		return e.addEvent(export.AppendLinkFields(line, link.Source, link.Anchor, link.Rel))
 	default:
 		line := e.appendTarget(`{"type":"`+api.EventLinkRemoved+`"`, link.Target)
-		return e.addEvent(append(appendStringField(line, `,"source":`, link.Source), "}\n"...))
+		return e.addEvent(append(export.AppendStringField(line, `,"source":`, link.Source), "}\n"...))
 	}
 }
 
 // appendTarget returns e.buffer with the start of a line. Consecutive events share the encoding of their target.
 func (e *eventEncoder) appendTarget(typeField string, target []byte) []byte {
 	if !bytes.Equal(target, e.target) {
-		e.target, e.targetField = append(e.target[:0], target...), appendStringField(e.targetField[:0], `,"target":`, target)
+		e.target, e.targetField = append(e.target[:0], target...), export.AppendStringField(e.targetField[:0], `,"target":`, target)
 	}
 	return append(append(e.buffer, typeField...), e.targetField...)
 }
@@ -69,17 +70,17 @@ func (e *eventEncoder) appendTarget(typeField string, target []byte) []byte {
 func (e *eventEncoder) addCount(target []byte, delta, total int64) error {
 	line := e.appendTarget(`{"type":"`+api.EventCount+`"`, target)
 	if e.hasTotals {
-		line = appendNumberField(line, `,"count":`, total)
+		line = export.AppendNumberField(line, `,"count":`, total)
 	}
-	return e.addEvent(append(appendNumberField(line, `,"delta":`, delta), "}\n"...))
+	return e.addEvent(append(export.AppendNumberField(line, `,"delta":`, delta), "}\n"...))
 }
 
 func (e *eventEncoder) addDomain(delta, total linkindex.DomainSummary) error {
-	line := appendStringField(e.buffer, `{"type":"`+api.EventDomain+`","domain":`, delta.Domain)
+	line := export.AppendStringField(e.buffer, `{"type":"`+api.EventDomain+`","domain":`, delta.Domain)
 	if e.hasTotals {
-		line = appendDomainTotals(append(line, ','), total)
+		line = export.AppendDomainTotals(append(line, ','), total)
 	}
-	return e.addEvent(append(appendDomainTotals(append(line, `,"delta":{`...), delta), "}}\n"...))
+	return e.addEvent(append(export.AppendDomainTotals(append(line, `,"delta":{`...), delta), "}}\n"...))
 }
 
 // appendRowEvent appends the line of an export's row, with a type before its first field.

@@ -1,7 +1,8 @@
-package gateway
+package export
 
 import (
 	"encoding/binary"
+	"io"
 	"slices"
 	"strconv"
 
@@ -16,7 +17,7 @@ const exportChunkBytes = 128 << 10
 
 // lineEncoder is the rowEncoder of JSON Lines. It writes whole lines only.
 type lineEncoder[Row any] struct {
-	output     *streamWriter
+	output     io.Writer
 	appendLine func([]byte, Row) []byte
 	buffer     []byte
 }
@@ -34,8 +35,8 @@ func (e *lineEncoder[Row]) flushRows() error {
 	return err
 }
 
-// appendStringField appends prefix, which ends in a field name, and value.
-func appendStringField[Text string | []byte](line []byte, prefix string, value Text) []byte {
+// AppendStringField appends prefix, which ends in a field name, and value.
+func AppendStringField[Text string | []byte](line []byte, prefix string, value Text) []byte {
 	line = append(line, prefix...)
 	quoted := append(append(line, '"'), value...)
 	if isPlainText(quoted[len(line)+1:]) {
@@ -64,47 +65,50 @@ func isPlainText(text []byte) bool {
 	return borrows&highBits == 0
 }
 
-func appendNumberField(line []byte, prefix string, value int64) []byte {
+// AppendNumberField is AppendStringField for a number.
+func AppendNumberField(line []byte, prefix string, value int64) []byte {
 	return strconv.AppendInt(append(line, prefix...), value, 10)
 }
 
 func appendInlinkCountLine(line []byte, count linkindex.InlinkCount) []byte {
-	line = appendStringField(line, `{"target":`, count.Target)
-	line = appendNumberField(line, `,"count":`, count.Count)
+	line = AppendStringField(line, `{"target":`, count.Target)
+	line = AppendNumberField(line, `,"count":`, count.Count)
 	return append(line, "}\n"...)
 }
 
 func appendInlinkLine(line []byte, link linkindex.Inlink) []byte {
-	return appendLinkFields(appendStringField(line, `{"target":`, link.Target), link.Source, link.Anchor, link.Rel)
+	return AppendLinkFields(AppendStringField(line, `{"target":`, link.Target), link.Source, link.Anchor, link.Rel)
 }
 
-// appendLinkFields appends the rest of a link's line after its target.
-func appendLinkFields[Text string | []byte](line []byte, source, anchor Text, rel crawl.Rel) []byte {
-	line = appendStringField(line, `,"source":`, source)
-	line = appendStringField(line, `,"anchor":`, anchor)
+// AppendLinkFields appends the rest of a link's line after its target.
+func AppendLinkFields[Text string | []byte](line []byte, source, anchor Text, rel crawl.Rel) []byte {
+	line = AppendStringField(line, `,"source":`, source)
+	line = AppendStringField(line, `,"anchor":`, anchor)
 	line = append(line, `,"rel":[`...)
 	separator := ""
 	for _, name := range rel.ListNames() {
-		line, separator = appendStringField(line, separator, name), ","
+		line, separator = AppendStringField(line, separator, name), ","
 	}
 	return append(line, "]}\n"...)
 }
 
-func appendClusterLine(line []byte, cluster linkindex.Cluster) []byte {
-	line = appendStringField(line, `{"content_hash":`, cluster.ContentHash)
-	line = appendNumberField(line, `,"size":`, cluster.Size)
-	line = appendStringField(line, `,"canonical_url":`, cluster.CanonicalURL)
+// AppendClusterLine appends a line of clusters.jsonl.
+func AppendClusterLine(line []byte, cluster linkindex.Cluster) []byte {
+	line = AppendStringField(line, `{"content_hash":`, cluster.ContentHash)
+	line = AppendNumberField(line, `,"size":`, cluster.Size)
+	line = AppendStringField(line, `,"canonical_url":`, cluster.CanonicalURL)
 	return append(line, "}\n"...)
 }
 
 func appendDomainLine(line []byte, summary linkindex.DomainSummary) []byte {
-	line = appendStringField(line, `{"domain":`, summary.Domain)
-	return append(appendDomainTotals(append(line, ','), summary), "}\n"...)
+	line = AppendStringField(line, `{"domain":`, summary.Domain)
+	return append(AppendDomainTotals(append(line, ','), summary), "}\n"...)
 }
 
-func appendDomainTotals(line []byte, summary linkindex.DomainSummary) []byte {
-	line = appendNumberField(line, `"pages":`, summary.Pages)
-	line = appendNumberField(line, `,"outlinks":`, summary.Outlinks)
-	line = appendNumberField(line, `,"inlinks":`, summary.Inlinks)
-	return appendNumberField(line, `,"external_inlinks":`, summary.ExternalInlinks)
+// AppendDomainTotals appends the four numbers of summary as fields.
+func AppendDomainTotals(line []byte, summary linkindex.DomainSummary) []byte {
+	line = AppendNumberField(line, `"pages":`, summary.Pages)
+	line = AppendNumberField(line, `,"outlinks":`, summary.Outlinks)
+	line = AppendNumberField(line, `,"inlinks":`, summary.Inlinks)
+	return AppendNumberField(line, `,"external_inlinks":`, summary.ExternalInlinks)
 }

@@ -1,12 +1,10 @@
-package gateway
+package export
 
 import (
 	"bytes"
 	"encoding/hex"
 	"math/rand/v2"
-	"net/http/httptest"
 	"testing"
-	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
@@ -14,11 +12,6 @@ import (
 
 	"github.com/cutwater/cutwater/linkindex"
 )
-
-// deadlineRecorder accepts the write deadlines that an streamWriter sets.
-type deadlineRecorder struct{ *httptest.ResponseRecorder }
-
-func (deadlineRecorder) SetWriteDeadline(time.Time) error { return nil }
 
 func TestConcurrentEncodersWriteEveryRowInBoundedRowGroups(t *testing.T) {
 	// Each encoder gets 1.5 row groups of random bytes, which do not compress.
@@ -29,8 +22,8 @@ func TestConcurrentEncodersWriteEveryRowInBoundedRowGroups(t *testing.T) {
 		_, _ = rand.NewChaCha8([32]byte{byte(rowIndex), byte(rowIndex >> 8)}).Read(content)
 		return hex.EncodeToString(content)
 	}
-	response := deadlineRecorder{httptest.NewRecorder()}
-	file := newParquetFile(&streamWriter{writer: response}, 7, newInlinkCountRecord)
+	response := new(bytes.Buffer)
+	file := newParquetFile(response, 7, newInlinkCountRecord)
 	var group errgroup.Group
 	for encoderIndex := range int64(encoderCount) {
 		encoder := file.newEncoder()
@@ -47,7 +40,7 @@ func TestConcurrentEncodersWriteEveryRowInBoundedRowGroups(t *testing.T) {
 	require.NoError(t, file.writer.Close())
 	require.GreaterOrEqual(t, len(file.writer.File().Metadata().RowGroups), 2*encoderCount)
 
-	records, err := parquet.Read[inlinkCountRecord](bytes.NewReader(response.Body.Bytes()), int64(response.Body.Len()))
+	records, err := parquet.Read[inlinkCountRecord](bytes.NewReader(response.Bytes()), int64(response.Len()))
 	require.NoError(t, err)
 	require.Len(t, records, encoderCount*rowsPerEncoder)
 	isSeen := map[int64]bool{}

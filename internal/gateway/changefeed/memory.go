@@ -1,4 +1,4 @@
-package gateway
+package changefeed
 
 import (
 	"context"
@@ -14,24 +14,28 @@ import (
 // feedBatchBytes is what the scans and encoders of one batch buffer.
 const feedBatchBytes = 16 << 20
 
+// maxSmallBatchBytes is what a feed may hold without a reservation, as a query may.
+const maxSmallBatchBytes = 256 << 10
+
 var errBatchIsLarge = errors.New("batch exceeds the buffer of a feed without a reservation")
 
-// feedMemory lends memory for large reads to change feeds, one batch at a time. So an idle
+// Memory lends memory for large reads to change feeds, one batch at a time. So an idle
 // feed holds none, and all feeds together leave half of it to other requests.
-type feedMemory struct {
+type Memory struct {
 	readMemory *semaphore.Weighted
 	// streamSlots are held for as long as a consumer takes to receive a batch. bufferSlots
 	// are held only while the cluster is read, so that no consumer delays a small batch.
 	streamSlots, bufferSlots *semaphore.Weighted
 }
 
-func newFeedMemory(readMemory *semaphore.Weighted, readMemoryBytes int64) *feedMemory {
+// NewMemory returns a Memory that borrows from readMemory, whose size is readMemoryBytes.
+func NewMemory(readMemory *semaphore.Weighted, readMemoryBytes int64) *Memory {
 	slotCount := readMemoryBytes / 2 / feedBatchBytes
-	return &feedMemory{readMemory, semaphore.NewWeighted(max(slotCount-slotCount/4, 1)), semaphore.NewWeighted(max(slotCount/4, 1))}
+	return &Memory{readMemory, semaphore.NewWeighted(max(slotCount-slotCount/4, 1)), semaphore.NewWeighted(max(slotCount/4, 1))}
 }
 
-// sendBatch writes one batch to output. It may call writeBatch twice, and discard the first result.
-func (m *feedMemory) sendBatch(ctx context.Context, output io.Writer, writeBatch func(io.Writer) error) error {
+// SendBatch writes one batch to output. It may call writeBatch twice, and discard the first result.
+func (m *Memory) SendBatch(ctx context.Context, output io.Writer, writeBatch func(io.Writer) error) error {
 	if !m.tryReserve() {
 		if err := m.sendSmallBatch(ctx, output, writeBatch); !errors.Is(err, errBatchIsLarge) {
 			return err
@@ -48,7 +52,7 @@ func (m *feedMemory) sendBatch(ctx context.Context, output io.Writer, writeBatch
 	return writeBatch(output)
 }
 
-func (m *feedMemory) tryReserve() bool {
+func (m *Memory) tryReserve() bool {
 	if !m.streamSlots.TryAcquire(1) {
 		return false
 	}
@@ -60,7 +64,7 @@ func (m *feedMemory) tryReserve() bool {
 }
 
 // sendSmallBatch fails with errBatchIsLarge, having sent nothing, if the batch needs a reservation.
-func (m *feedMemory) sendSmallBatch(ctx context.Context, output io.Writer, writeBatch func(io.Writer) error) error {
+func (m *Memory) sendSmallBatch(ctx context.Context, output io.Writer, writeBatch func(io.Writer) error) error {
 	if err := m.bufferSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -76,7 +80,7 @@ func (m *feedMemory) sendSmallBatch(ctx context.Context, output io.Writer, write
 type smallBatchBuffer []byte
 
 func (b *smallBatchBuffer) Write(content []byte) (int, error) {
-	if len(*b)+len(content) > minReservationBytes {
+	if len(*b)+len(content) > maxSmallBatchBytes {
 		return 0, errBatchIsLarge
 	}
 	*b = append(*b, content...)

@@ -1,4 +1,4 @@
-package gateway
+package export
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ func TestStringFieldEscapesEachByteAtEachOffset(t *testing.T) {
 				value[index] = byte(character)
 				expected := jx.Writer{Buf: []byte("line,")}
 				expected.Str(string(value))
-				require.Equal(t, expected.Buf, appendStringField(append(make([]byte, 0, 64), "line"...), ",", string(value)))
+				require.Equal(t, expected.Buf, AppendStringField(append(make([]byte, 0, 64), "line"...), ",", string(value)))
 			}
 		}
 	}

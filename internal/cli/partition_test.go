@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+const testPartitionCount = 4
+
+// startSpreadIndex returns an index that has pages and links in each shard of their tables.
+func startSpreadIndex(t *testing.T) (system testSystem, emptySnapshot string) {
+	system = startSystem(t, clustertest.Options{})
+	system.startWorker(t)
+	emptySnapshot = system.waitForSnapshot(t)
+	var lines []string
+	for index := range 60 {
+		host := []string{"a.com", "www.n.com", "z.org"}[index%3]
+		line := formatPageLine(fmt.Sprintf("https://%s/%d", host, index), fmt.Sprintf("https://%s/target/%d", host, index%7), backupTarget)
+		lines = append(lines, fmt.Sprintf(`{"content_hash":"h%d",%s`, index%9, line[1:]))
+	}
+	system.indexLines(t, lines...)
+	return system, emptySnapshot
+}
+
+func (g testGateway) waitForSnapshot(t *testing.T) string {
+	return decodeResult[api.WaitResponse](t, g.requireSuccess(t, "wait", "--json")).Timestamp.String()
+}
+
+func formatPartition(index int) string { return fmt.Sprintf("%d/%d", index, testPartitionCount) }
+
+// readSortedLines returns the lines of each file name, over all directories.
+func readSortedLines(t *testing.T, directories ...string) map[string][]string {
+	linesByFile := map[string][]string{}
+	for _, directory := range directories {
+		for name, content := range readDirectory(t, directory) {
+			linesByFile[name] = slices.AppendSeq(linesByFile[name], strings.Lines(content))
+			slices.Sort(linesByFile[name])
+		}
+	}
+	return linesByFile
+}
+
+func TestExportPartitionsHaveEachRowOnceWhileShardsSplit(t *testing.T) {
+	t.Parallel()
+	system, _ := startSpreadIndex(t)
+	snapshot := system.waitForSnapshot(t)
+	// This boundary lies between the size of a cluster and its members.
+	require.NoError(t, system.client.Split(t.Context(), "cs", "h4\x00\x01\x00"))
+	var directories []string
+	for index := range testPartitionCount {
+		directories = append(directories, t.TempDir())
+		arguments := []string{"export", "--partition", formatPartition(index), "--snapshot", snapshot, "--json", "--output-dir"}
+		lines := decodeResult[exportResult](t, system.requireSuccess(t, append(arguments, directories[index])...))
+		require.Less(t, lines.RowCounts[api.FilePages], int64(60))
+		records := decodeResult[exportResult](t, system.requireSuccess(t, append(arguments, t.TempDir(), "--format", "parquet")...))
+		require.Equal(t, lines.RowCounts[api.FileInlinks], records.RowCounts["inlinks.parquet"])
+		require.NoError(t, system.client.Split(t.Context(), "pg", fmt.Sprintf("com.a/s/%d", index+1)))
+	}
+	require.Equal(t, system.exportSortedLines(t), readSortedLines(t, directories...))
+	system.runCommand(t, "export", "--partition", "0/2", "--output-dir", t.TempDir()).requireExitCode(t, exitUsage)
+}
+
+func TestFilteredExportReplacesAllFilesByThoseOfTheFilter(t *testing.T) {
+	t.Parallel()
+	system, _ := startSpreadIndex(t)
+	system.indexLines(t, formatPageLine("https://github.io/"), formatPageLine("https://user.github.io/"))
+	directory := t.TempDir()
+	exportRowCounts := func(arguments ...string) map[string]int64 {
+		rowCounts := decodeResult[exportResult](t, system.requireSuccess(t, append([]string{"export", "--json", "--output-dir", directory}, arguments...)...)).RowCounts
+		require.Equal(t, slices.Sorted(maps.Keys(rowCounts)), slices.Sorted(maps.Keys(readDirectory(t, directory))))
+		return rowCounts
+	}
+	require.Len(t, exportRowCounts(), 5)
+	require.Equal(t, map[string]int64{api.FilePages: 20, api.FileInlinks: 20, api.FileInlinkCounts: 7, api.FileDomains: 1}, exportRowCounts("--domain", "shop.N.com"))
+	require.Equal(t, map[string]int64{api.FilePages: 0, api.FileInlinks: 20, api.FileInlinkCounts: 7}, exportRowCounts("--url-prefix", "https://z.org/target/"))
+	require.EqualValues(t, 1, exportRowCounts("--domain", "github.io")[api.FilePages], "user.github.io is another domain")
+}
+
+func TestExportResumesAfterItsLastSegmentAtTheSameSnapshot(t *testing.T) {
+	t.Parallel()
+	system, _ := startSpreadIndex(t)
+	expected, directory, boundary := system.exportSortedLines(t), t.TempDir(), base64.RawURLEncoding.EncodeToString([]byte("com.m"))
+	var firstSegmentCount, secondSegmentCount atomic.Int32
+	proxy := system.interceptRequests(t, "/v1/export", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		switch bounds := request.URL.Query().Get("range"); {
+		case request.URL.Path == "/v1/export":
+			recorder, plan := httptest.NewRecorder(), api.ExportPlan{}
+			forward.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, system.endpoint+request.URL.String(), nil))
+			assert.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &plan))
+			plan.Files[len(plan.Files)-1].Segments = []api.Segment{{Range: "." + boundary}, {Range: boundary + "."}}
+			assert.NoError(t, json.NewEncoder(response).Encode(plan))
+			return
+		case bounds == "."+boundary:
+			firstSegmentCount.Add(1)
+		case bounds == boundary+"." && secondSegmentCount.Add(1) == 1:
+			truncateExport(response)
+		}
+		forward.ServeHTTP(response, request)
+	})
+	proxy.runCommand(t, "export", "--output-dir", directory, "--resume", "--retry-timeout", "0").requireExitCode(t, exitFailure)
+	system.indexLines(t, formatPageLine("https://later.org/", backupTarget))
+	proxy.requireSuccess(t, "export", "--output-dir", directory, "--resume")
+	require.Equal(t, expected, readSortedLines(t, directory))
+	require.EqualValues(t, 1, firstSegmentCount.Load())
+}
+
+func TestFeedPartitionsHaveEachEventOnceAndKeepATargetTogether(t *testing.T) {
+	t.Parallel()
+	system, since := startSpreadIndex(t)
+	until := system.waitForSnapshot(t)
+	listEvents := func(partition string) []string {
+		lines := slices.Collect(strings.Lines(system.requireSuccess(t, "watch", "--json", "--since", since, "--until", until, "--totals",
+			"--views", strings.Join(api.ListFeedViews(), ","), "--partition", partition).stdout))
+		return lines[1 : len(lines)-1]
+	}
+	var events []string
+	partitionByTarget := map[string]int{}
+	for index := range testPartitionCount {
+		partitionEvents := listEvents(formatPartition(index))
+		require.NotEmpty(t, partitionEvents)
+		for _, line := range partitionEvents {
+			if target := decodeResult[struct{ Target string }](t, commandResult{stdout: line}).Target; target != "" {
+				require.Contains(t, []int{0, index + 1}, partitionByTarget[target])
+				partitionByTarget[target] = index + 1
+			}
+		}
+		events = append(events, partitionEvents...)
+	}
+	require.ElementsMatch(t, listEvents("0/1"), events)
+}
+
+func TestVerifyResumesFromItsCheckpointFile(t *testing.T) {
+	t.Parallel()
+	gateway, path := startGateway(t), filepath.Join(t.TempDir(), "checkpoint")
+	proxy := gateway.interceptRequests(t, "/v1/verify/step", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.ContentLength == 0 {
+			assert.NoError(t, json.NewEncoder(response).Encode(api.VerifyStepResponse{Checkpoint: "AAAA"}))
+		} else {
+			writeErrorResponse(response, api.Error{Code: api.CodeInternal})
+		}
+	})
+	proxy.runCommand(t, "verify", "--checkpoint", path).requireExitCode(t, exitFailure)
+	require.Contains(t, gateway.runCommand(t, "verify", "--checkpoint", path).requireExitCode(t, exitFailure).stderr, "invalid checkpoint")
+	require.NoError(t, os.Truncate(path, 0))
+	gateway.requireSuccess(t, "verify", "--checkpoint", path)
+	require.NoFileExists(t, path)
+}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// Filter selects links and counts by their target, and pages by their URL. At most one field is set.
+type Filter struct{ Domain, URLPrefix string }
+
+func (f Filter) encodeQuery(query url.Values) url.Values {
+	for name, value := range map[string]string{"domain": f.Domain, "url_prefix": f.URLPrefix} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return query
+}
+
+// ExportOptions selects an export.
+type ExportOptions struct {
+	ReadOptions
+	Filter    Filter
+	Format    ExportFormat
+	Partition client.Partition
+}
+
+// ExportPlan lists the requests that make up an export.
+type ExportPlan struct {
+	Files   []PlannedFile    `json:"files"`
+	IndexID client.Timestamp `json:"index_id"`
+	Snapshot
+}
+
+// PlannedFile is the concatenation of its segments, of which it has at least one.
+type PlannedFile struct {
+	Name     string    `json:"name"`
+	Segments []Segment `json:"segments"`
+}
+
+// Segment is some consecutive rows.
+type Segment struct {
+	// Range is opaque.
+	Range string `json:"range"`
+	// ByteCount estimates their uncompressed size in the stores.
+	ByteCount int64 `json:"bytes"`
+}
+
+// PlanExport selects a snapshot, which stays pinned while its segments are requested.
+func (c *Client) PlanExport(ctx context.Context, options ExportOptions) (*ExportPlan, error) {
+	query := options.Filter.encodeQuery(url.Values{"format": {string(options.Format)}, "partition": {options.Partition.String()}})
+	return call[ExportPlan](ctx, c, http.MethodGet, "/v1/export", options.encodeQuery(query), nil)
+}
+
+// OpenSegment is OpenExport for one segment of a plan.
+func (c *Client) OpenSegment(ctx context.Context, fileName string, segment Segment, snapshot client.Timestamp, filter Filter) (*ExportStream, error) {
+	return c.openExportStream(ctx, fileName, filter.encodeQuery(url.Values{"range": {segment.Range}, "snapshot": {snapshot.String()}}))
+}

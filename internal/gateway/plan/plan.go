@@ -1,0 +1,99 @@
+// Package plan divides work on whole tables between requests and between processes.
+package plan
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// Span is the rows [Start, End). An empty End is no bound.
+type Span struct {
+	Start, End []byte
+	ByteCount  int64
+}
+
+// maxBoundaryBytes lets a span fit in the request line that a proxy accepts.
+const maxBoundaryBytes = 256
+
+// JoinPieces joins consecutive pieces into at most maxCount spans of about equal size,
+// which cover the same rows. None is empty.
+func JoinPieces(pieces []client.SizedRange, maxCount int) (spans []Span) {
+	// One more byte for each piece spreads those that are only in memory.
+	var totalWeight, weightBelow int64
+	for _, piece := range pieces {
+		totalWeight += piece.ByteCount + 1
+	}
+	for _, piece := range pieces {
+		boundary := piece.Start[:min(len(piece.Start), maxBoundaryBytes)]
+		spanIndex := min(int(float64(weightBelow+piece.ByteCount/2)/float64(totalWeight)*float64(maxCount)), maxCount-1)
+		if len(spans) == 0 {
+			spans = append(spans, Span{Start: []byte(piece.Start)})
+		} else if last := &spans[len(spans)-1]; len(spans) <= spanIndex && boundary > string(last.Start) {
+			last.End = []byte(boundary)
+			spans = append(spans, Span{Start: last.End})
+		}
+		last := &spans[len(spans)-1]
+		last.End, last.ByteCount, weightBelow = []byte(piece.End), last.ByteCount+piece.ByteCount, weightBelow+piece.ByteCount+1
+	}
+	return spans
+}
+
+const (
+	rowPrefix = "plan/"
+	// maxStoredPlans bounds what holders of a read token can make the cluster store.
+	maxStoredPlans = 256
+)
+
+func buildKey(name string) client.Key {
+	return client.Key{Table: linkindex.MetadataTable, Row: rowPrefix + name, Column: "v"}
+}
+
+// LoadOrStore returns the plan that the cluster has under name, after storing the result
+// of buildPlan if it has none. Sizes and shards change, so processes that cut a table on
+// their own would not agree. A plan is kept for as long as any earlier snapshot is readable.
+func LoadOrStore[Plan any](ctx context.Context, cluster *client.Client, name string, buildPlan func() (Plan, error)) (stored Plan, err error) {
+	var encoded []byte
+	_, err = cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+		cell, err := transaction.Get(ctx, buildKey(name))
+		if encoded = cell.Value; err != nil || cell.Exists {
+			return err
+		}
+		proposed, err := buildPlan()
+		if err != nil {
+			return err
+		}
+		if err := deleteExpiredPlans(ctx, cluster, transaction); err != nil {
+			return err
+		}
+		encoded, err = json.Marshal(proposed)
+		transaction.Set(buildKey(name), encoded)
+		return err
+	})
+	if err == nil {
+		err = json.Unmarshal(encoded, &stored)
+	}
+	return stored, err
+}
+
+func deleteExpiredPlans(ctx context.Context, cluster *client.Client, transaction client.ReadWriter) error {
+	status, err := cluster.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	planCount := 0
+	for cell, err := range transaction.Scan(ctx, client.NewPrefixRange(linkindex.MetadataTable, rowPrefix)) {
+		if err != nil {
+			return err
+		}
+		if cell.Timestamp <= status.SafePoint {
+			transaction.Delete(cell.Key)
+		} else if planCount++; planCount == maxStoredPlans {
+			return fmt.Errorf("%w: %d partitioned exports and backups have begun within the retention period", client.ErrOverloaded, planCount)
+		}
+	}
+	return nil
+}

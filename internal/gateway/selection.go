@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// getFilter returns the parameters domain and url_prefix, normalized.
+func (s *service) getFilter(ctx context.Context, incoming *request) (filter linkindex.Filter, err error) {
+	if name := incoming.parameters.Get("domain"); incoming.parameters.Has("domain") {
+		host, err := domain.NormalizeName(name)
+		if err != nil {
+			return filter, newInvalidRequestError("parameter domain is %.200q: %v", name, err)
+		}
+		// This may be the gateway's first request since a restore replaced the suffix list.
+		if err := s.index.Reload(ctx); err != nil {
+			return filter, err
+		}
+		filter.Domain = s.index.GetDomain(host)
+	}
+	if incoming.parameters.Has("url_prefix") {
+		filter.URLPrefix, err = incoming.getNamedURL("url_prefix")
+	}
+	return filter, err
+}
+
+func (r *request) getPartition() (partition client.Partition, err error) {
+	if text := r.parameters.Get("partition"); r.parameters.Has("partition") {
+		if partition, err = client.ParsePartition(text); err != nil {
+			err = newInvalidRequestError("parameter partition is %.100q, %v", text, err)
+		}
+	}
+	return partition, err
+}

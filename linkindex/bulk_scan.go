@@ -1,0 +1,115 @@
+package linkindex
+
+import (
+	"context"
+	"iter"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// BulkScan reads a whole view, in ranges that different goroutines or machines can take.
+// It uses client.Snapshot.ScanRowPages.
+type BulkScan[Row any] struct {
+	table    string
+	scanRows func(context.Context, *client.Snapshot, client.Range) iter.Seq2[Row, error]
+	// getURL is nil if the range of a filter is exact.
+	getURL func(Row) string
+}
+
+// The bulk forms of ScanPages, ScanInlinks, ScanInlinkCounts, ScanClusters and ScanDomains.
+var (
+	PageScan        = BulkScan[*crawl.Change]{pageTable, scanPageRange, func(page *crawl.Change) string { return page.URL }}
+	InlinkScan      = BulkScan[Inlink]{inlinkTable, scanInlinkRange, func(link Inlink) string { return link.Target }}
+	InlinkCountScan = BulkScan[InlinkCount]{inlinkTable, scanCountRange, func(count InlinkCount) string { return count.Target }}
+	ClusterScan     = BulkScan[Cluster]{clusterSizeTable, scanClusterRange, nil}
+	DomainScan      = BulkScan[DomainSummary]{domainTable, scanDomainRange, nil}
+)
+
+// GetRange returns the stored rows to read, which may be cut anywhere. It fails with
+// ErrInvalidFilter if filter does not apply to the view.
+func (s BulkScan[Row]) GetRange(filter Filter) (client.Range, error) {
+	if err := filter.Validate(); err != nil {
+		return client.Range{}, err
+	}
+	return filter.getRange(s.table)
+}
+
+// ScanRange yields what passes filter in rows, a part of GetRange(filter).
+func (s BulkScan[Row]) ScanRange(ctx context.Context, x *Index, snapshot *client.Snapshot, filter Filter, rows client.Range) iter.Seq2[Row, error] {
+	scan := s.scanRows(ctx, snapshot, rows)
+	if filter.Domain == "" || s.getURL == nil {
+		return scan
+	}
+	return func(yield func(Row, error) bool) {
+		scan(func(row Row, err error) bool {
+			return (err == nil && !filter.isInDomain(x, s.getURL(row))) || yield(row, err)
+		})
+	}
+}
+
+// decodeEntries is decodeRows for the entries of one kind, and of rows.Column if that is set.
+func decodeEntries[Row any](ctx context.Context, snapshot *client.Snapshot, rows client.Range, kind client.EntryKinds, decode func(*client.Entry) (Row, error)) iter.Seq2[Row, error] {
+	return decodeRows(func(yield func(*client.Entry, error) bool) {
+		for page, err := range snapshot.ScanRowPages(ctx, rows, kind) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for entry := range page.All() {
+				if (rows.Column == "" || rows.Column == string(entry.Column)) && !yield(entry, nil) {
+					return
+				}
+			}
+		}
+	}, decode)
+}
+
+func scanPageRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[*crawl.Change, error] {
+	rows.Column = indexedColumn
+	return decodeEntries(ctx, snapshot, rows, client.Cells, func(entry *client.Entry) (*crawl.Change, error) {
+		return decodePageCell(client.Cell{Key: entry.GetKey(), Value: entry.Value})
+	})
+}
+
+func aliasEntryKey(entry *client.Entry) client.Key {
+	return client.Key{Row: aliasString(entry.Row), Column: aliasString(entry.Column)}
+}
+
+func scanInlinkRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[Inlink, error] {
+	var decoder inlinkDecoder
+	return decodeEntries(ctx, snapshot, rows, client.Cells, func(entry *client.Entry) (link Inlink, err error) {
+		if link, err = decoder.decodeLink(aliasEntryKey(entry), client.Write{Value: entry.Value}); err != nil {
+			err = &MalformedRowError{Key: entry.GetKey()}
+		}
+		return link, err
+	})
+}
+
+func scanCountRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[InlinkCount, error] {
+	var decoder inlinkDecoder
+	return decodeEntries(ctx, snapshot, rows, client.Counters, func(entry *client.Entry) (count InlinkCount, err error) {
+		if count, err = decoder.decodeCount(client.Counter{Key: aliasEntryKey(entry), Values: entry.Sum}); err != nil {
+			err = &MalformedRowError{Key: entry.GetKey()}
+		}
+		return count, err
+	})
+}
+
+// scanClusterRange reads the members without an end, since those of the last cluster may
+// lie beyond rows.End. The join stops at the last size.
+func scanClusterRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[Cluster, error] {
+	sizes := decodeEntries(ctx, snapshot, rows, client.Counters, func(entry *client.Entry) (Cluster, error) {
+		return decodeSizeCounter(client.Counter{Key: entry.GetKey(), Values: entry.Sum})
+	})
+	members := decodeEntries(ctx, snapshot, client.Range{Table: clusterMemberTable, Start: rows.Start}, client.Cells, func(entry *client.Entry) (clusterMember, error) {
+		return decodeMemberCell(client.Cell{Key: entry.GetKey(), Value: entry.Value})
+	})
+	return joinCanonicalURLs(sizes, members)
+}
+
+func scanDomainRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[DomainSummary, error] {
+	return decodeEntries(ctx, snapshot, rows, client.Counters, func(entry *client.Entry) (DomainSummary, error) {
+		return decodeDomainCounter(client.Counter{Key: entry.GetKey(), Values: entry.Sum})
+	})
+}

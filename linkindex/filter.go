@@ -1,0 +1,53 @@
+package linkindex
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// Filter restricts links and counts by their target, and pages by their URL. The zero
+// value selects everything.
+type Filter struct {
+	// Domain is a result of Index.GetDomain, and URLPrefix a normalized URL.
+	Domain, URLPrefix string
+}
+
+// Validate refuses a filter that has both fields, or an invalid URL.
+func (f Filter) Validate() error {
+	switch {
+	case f.Domain != "" && f.URLPrefix != "":
+		return fmt.Errorf("%w: a domain and a URL prefix exclude each other", ErrInvalidFilter)
+	case f.URLPrefix != "":
+		return validateURL(f.URLPrefix)
+	default:
+		return nil
+	}
+}
+
+// getRange returns the rows of table that may pass the filter. It fails with
+// ErrInvalidFilter if the filter does not apply to the table.
+func (f Filter) getRange(table string) (client.Range, error) {
+	switch {
+	case f == Filter{}:
+		return client.Range{Table: table}, nil
+	case table == clusterSizeTable:
+		return client.Range{}, fmt.Errorf("%w: clusters cannot be filtered by domain or URL prefix", ErrInvalidFilter)
+	case table == domainTable && f.URLPrefix != "":
+		return client.Range{}, fmt.Errorf("%w: domains cannot be filtered by URL prefix", ErrInvalidFilter)
+	case table == domainTable:
+		return client.Range{Table: table, Start: f.Domain, End: f.Domain + "\x00"}, nil
+	case f.URLPrefix != "":
+		return client.NewPrefixRange(table, encodeURLKey(f.URLPrefix)), nil
+	default:
+		var host strings.Builder
+		writeReversedHost(&host, f.Domain)
+		return client.Range{Table: table, Start: host.String() + ".", End: client.NewPrefixRange(table, host.String()+"/").End}, nil
+	}
+}
+
+// isInDomain excludes the hosts under f.Domain that the suffix list puts in another domain.
+func (f Filter) isInDomain(x *Index, url string) bool {
+	return f.Domain == "" || x.GetURLDomain(url) == f.Domain
+}
