@@ -2,9 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -28,6 +30,23 @@ func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
 		cursors, start = append(cursors, pb.MustMarshal(&pb.BackupCursor{Start: start, End: end})), end
 	}
 	return cursors, nil
+}
+
+// CutBackupRange is CutRange across tables: rows and the results have no Table, and their
+// bounds are opaque. The zero Range is all tables.
+func (c *Client) CutBackupRange(ctx context.Context, rows Range, maxPiecesPerShard int) ([]SizedRange, error) {
+	end := cmp.Or(rows.End, string(mvcc.MaxRow))
+	pieces, err := c.cutSpan(ctx, []byte(rows.Start), []byte(end), maxPiecesPerShard)
+	ranges := make([]SizedRange, len(pieces))
+	for index, piece := range slices.Backward(pieces) {
+		ranges[index], end = SizedRange{Range{Start: string(piece.Start), End: end}, piece.ByteCount}, string(piece.Start)
+	}
+	return ranges, err
+}
+
+// EncodeBackupCursor returns the cursor of a result of CutBackupRange.
+func EncodeBackupCursor(rows Range) []byte {
+	return pb.MustMarshal(&pb.BackupCursor{Start: []byte(rows.Start), End: []byte(rows.End)})
 }
 
 // ReadBackupChunk returns the next chunk of a range, which may be empty, and the cursor

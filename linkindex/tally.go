@@ -19,12 +19,15 @@ import (
 // missing ranges of rows. Only Verify detects altered ones. It is safe for concurrent use.
 type Tally struct {
 	mutex  sync.Mutex
-	totals [totalCount]int64
+	totals Totals
 	// A pending page has a source version that is not the indexed one.
 	storedPages, pendingPages, notifiedPages rowBitmap
 }
 
-// The indexes of Tally.totals.
+// Totals is the part of a Tally that adds up between processes.
+type Totals [totalCount]int64
+
+// The indexes of Totals.
 const (
 	totalMetadataCells = iota
 	totalMalformedPages
@@ -63,7 +66,7 @@ func (b *rowBitmap) isSubsetOf(other *rowBitmap) bool {
 // row, and a value only until the next cell.
 type RangeTally struct {
 	parent *Tally
-	totals [totalCount]int64
+	totals Totals
 	// pageRow is the row of the last cell of the page table.
 	pageRow []byte
 	// The indexed version of pageRow is indexedValue, or a copy of its source version.
@@ -76,12 +79,24 @@ type RangeTally struct {
 func (t *Tally) AddRange(addRows func(*RangeTally) error) error {
 	part := &RangeTally{parent: t}
 	err := addRows(part)
+	t.AddTotals(part.totals)
+	return err
+}
+
+// AddTotals adds the result of another tally's GetTotals.
+func (t *Tally) AddTotals(totals Totals) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index, total := range part.totals {
+	for index, total := range totals {
 		t.totals[index] += total
 	}
-	return err
+}
+
+// GetTotals returns the totals so far.
+func (t *Tally) GetTotals() Totals {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.totals
 }
 
 // AddCell counts a cell of any table. If isCopy is set, the cell refers to a later column

@@ -23,8 +23,8 @@ var ErrInconsistent = errors.New("the backup is inconsistent")
 
 // CheckContent verifies the checksum of every file and decodes every chunk, parallelism
 // files at a time. Only if all are intact can it fail with ErrInconsistent. It adds its
-// progress to checkedBytes.
-func (r *Reader) CheckContent(ctx context.Context, parallelism int, checkedBytes *atomic.Int64) error {
+// progress to checkedBytes. The totals of a partition are left to JoinSummaries.
+func (r *Reader) CheckContent(ctx context.Context, parallelism int, checkedBytes *atomic.Int64) (Summary, error) {
 	tally := new(linkindex.Tally)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelism)
@@ -33,12 +33,18 @@ func (r *Reader) CheckContent(ctx context.Context, parallelism int, checkedBytes
 			return tally.AddRange(func(rows *linkindex.RangeTally) error { return r.checkFile(ctx, file, rows, checkedBytes) })
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	err := group.Wait()
+	summary := Summary{tally.GetTotals(), r.Observers}
+	if err != nil || !r.Partition.IsWhole() {
+		return summary, err
 	}
 	hasNotifications := slices.ContainsFunc(r.Observers, func(observer api.Observer) bool {
 		return observer.Name == linkindex.ObserverName && !observer.IsBackfilling
 	})
+	return summary, checkTotals(tally, hasNotifications)
+}
+
+func checkTotals(tally *linkindex.Tally, hasNotifications bool) error {
 	if err := tally.CheckTotals(hasNotifications); err != nil {
 		return fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}

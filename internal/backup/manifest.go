@@ -14,6 +14,10 @@ import (
 // FormatVersion is the version of everything in a backup directory.
 const FormatVersion = 1
 
+// partitionFormatVersion is FormatVersion with Manifest.Partition. A release that would take
+// such a directory for a whole backup refuses it.
+const partitionFormatVersion = 2
+
 const (
 	manifestFileName = "manifest.json"
 	// checksumFileName is written last, in the format of sha256sum.
@@ -26,7 +30,9 @@ const (
 // Manifest describes a backup.
 type Manifest struct {
 	FormatVersion int `json:"format_version"`
-	// ID is random.
+	// Partition is set if the directory has only one share of the backup.
+	Partition client.Partition `json:"partition,omitzero"`
+	// ID is unique to the backup, and the same in all its partitions.
 	ID       string           `json:"id"`
 	Snapshot client.Timestamp `json:"snapshot"`
 	// SchemaVersion is that of the link index.
@@ -66,11 +72,16 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 		FormatVersion int `json:"format_version"`
 	}
 	manifest := &Manifest{}
-	if json.Unmarshal(encoded, &header) == nil && header.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("the backup has format version %d; this release reads version %d", header.FormatVersion, FormatVersion)
+	if json.Unmarshal(encoded, &header) == nil && header.FormatVersion != FormatVersion && header.FormatVersion != partitionFormatVersion {
+		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d and %d", header.FormatVersion, FormatVersion, partitionFormatVersion)
 	}
 	if err := json.Unmarshal(encoded, manifest); err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)
+	}
+	for _, file := range manifest.Files {
+		if file.ByteCount < 0 {
+			return nil, fmt.Errorf("the backup is damaged: %s gives %s a size of %d", manifestFileName, file.Name, file.ByteCount)
+		}
 	}
 	return manifest, nil
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,53 +18,54 @@ import (
 	"sync"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-// markerFileName exists while a directory holds an incomplete backup. It is renamed to
-// checksumFileName.
+// markerFileName exists while a directory holds an incomplete backup.
 const markerFileName = "INCOMPLETE"
 
 // Writer writes one backup. It is safe for concurrent use.
 type Writer struct {
 	directory *os.File
 	mutex     sync.Mutex
-	files     []File
+	files     map[string]File
+	// checkpoint is nil until SaveCheckpoint.
+	checkpoint *Checkpoint
 }
 
 // NewWriter starts a backup in directory, which the caller has locked. It must be
 // empty, or hold an incomplete backup, whose files are deleted.
 func NewWriter(directory *os.File) (*Writer, error) {
-	w := &Writer{directory: directory}
+	w := &Writer{directory: directory, files: map[string]File{}}
 	names, err := directory.Readdirnames(0)
 	if err != nil {
 		return nil, err
 	}
-	isIncomplete := slices.Contains(names, markerFileName)
+	isIncomplete := slices.Contains(names, markerFileName) && !slices.Contains(names, checksumFileName)
 	names = slices.DeleteFunc(names, func(name string) bool { return name == markerFileName || name == "lost+found" })
 	for _, name := range names {
-		if !isIncomplete || (name != manifestFileName && !strings.HasSuffix(name, chunkFileSuffix)) {
+		if !isIncomplete || (name != manifestFileName && !strings.HasSuffix(name, chunkFileSuffix) && !strings.HasSuffix(name, fileio.TemporarySuffix)) {
 			return nil, fmt.Errorf("the directory holds %q; use an empty one", name)
 		}
+	}
+	// The journal must be empty before a new file takes the name of one that it lists.
+	marker, err := os.Create(w.getPath(markerFileName))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(marker.Sync(), marker.Close()); err != nil {
+		return nil, err
 	}
 	for _, name := range names {
 		if err := os.Remove(w.getPath(name)); err != nil {
 			return nil, err
 		}
 	}
-	return w, errors.Join(w.writeSmallFile(markerFileName, nil), directory.Sync())
+	return w, directory.Sync()
 }
 
 func (w *Writer) getPath(name string) string { return filepath.Join(w.directory.Name(), name) }
-
-func (w *Writer) writeSmallFile(name string, content []byte) error {
-	output, err := os.Create(w.getPath(name))
-	if err != nil {
-		return err
-	}
-	_, err = output.Write(content)
-	return errors.Join(err, output.Sync(), output.Close())
-}
 
 // WriteFile stores chunks in a file whose name starts with baseName. If there are
 // none, it creates no file.
@@ -96,30 +98,31 @@ func (w *Writer) WriteFile(baseName string, chunks iter.Seq2[[]byte, error]) (er
 		return err
 	}
 	file.SHA256 = hex.EncodeToString(hash.Sum(nil))
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.files = append(w.files, file)
-	return nil
+	return w.recordFile(file)
 }
 
 // Finish makes the backup complete and durable. Every WriteFile must have succeeded.
 func (w *Writer) Finish(snapshot client.Timestamp, schemaVersion string, observers []api.Observer) (*Manifest, error) {
-	slices.SortFunc(w.files, func(first, second File) int { return strings.Compare(first.Name, second.Name) })
-	manifest := &Manifest{FormatVersion: FormatVersion, ID: rand.Text(), Snapshot: snapshot, SchemaVersion: schemaVersion, Observers: observers, Files: w.files}
+	files := slices.SortedFunc(maps.Values(w.files), func(first, second File) int { return strings.Compare(first.Name, second.Name) })
+	manifest := &Manifest{FormatVersion: FormatVersion, ID: rand.Text(), Snapshot: snapshot, SchemaVersion: schemaVersion, Observers: observers, Files: files}
+	if w.checkpoint != nil && !w.checkpoint.Share.Partition.IsWhole() {
+		manifest.FormatVersion, manifest.Partition = partitionFormatVersion, w.checkpoint.Share.Partition
+		manifest.ID = fmt.Sprintf("%s-%s", w.checkpoint.Plan.IndexID, snapshot)
+	}
 	encoded, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return nil, err
 	}
 	encoded = append(encoded, '\n')
-	if err := errors.Join(w.writeSmallFile(manifestFileName, encoded), w.writeSmallFile(markerFileName, formatChecksums(manifest, encoded)), w.directory.Sync()); err != nil {
+	if err := fileio.ReplaceFile(w.getPath(manifestFileName), encoded); err != nil {
 		return nil, err
 	}
-	if err := os.Rename(w.getPath(markerFileName), w.getPath(checksumFileName)); err != nil {
+	if err := fileio.ReplaceFile(w.getPath(checksumFileName), formatChecksums(manifest, encoded)); err != nil {
 		return nil, err
 	}
 	parent, err := os.Open(w.getPath(".."))
 	if err != nil {
 		return nil, err
 	}
-	return manifest, errors.Join(w.directory.Sync(), parent.Sync(), parent.Close())
+	return manifest, errors.Join(os.Remove(w.getPath(markerFileName)), parent.Sync(), parent.Close())
 }

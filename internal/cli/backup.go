@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,97 +27,179 @@ type backupResult struct {
 	Snapshot  client.Timestamp `json:"snapshot"`
 	FileCount int              `json:"files"`
 	ByteCount int64            `json:"bytes"`
+	Partition client.Partition `json:"partition,omitzero"`
+	// PendingPartitions have yet to be restored before the cluster serves.
+	PendingPartitions []client.Partition `json:"pending_partitions,omitempty"`
 }
 
-func (c *connection) printBackupResult(verb string, manifest *backup.Manifest) error {
-	result := backupResult{ID: manifest.ID, Snapshot: manifest.Snapshot, FileCount: len(manifest.Files), ByteCount: manifest.CountBytes()}
+func (c *connection) printBackupResult(verb string, manifest *backup.Manifest, pendingPartitions []client.Partition) error {
+	result := backupResult{ID: manifest.ID, Snapshot: manifest.Snapshot, FileCount: len(manifest.Files), ByteCount: manifest.CountBytes(),
+		Partition: manifest.Partition, PendingPartitions: pendingPartitions}
 	return c.printResult(result, func(rows table) {
 		rows.addRow(verb, fmt.Sprintf("%s in %s", humanize.IBytes(uint64(result.ByteCount)), formatCount(result.FileCount, "file")))
 		rows.addRow("backup", result.ID)
 		rows.addRow("snapshot", formatTimestamp(result.Snapshot))
+		if !result.Partition.IsWhole() {
+			rows.addRow("partition", result.Partition.String())
+		}
+		if len(pendingPartitions) > 0 {
+			rows.addRow("pending", fmt.Sprintf("the cluster serves once the partitions %v are restored too", pendingPartitions))
+		}
 	})
 }
 
 func newBackupCommand() *cobra.Command {
 	var outputDirectory string
-	parallelism := defaultBackupParallelism
+	run := &backupRun{parallelism: defaultBackupParallelism}
 	command, _ := newClientCommand(&cobra.Command{
 		Use:   "backup --output-dir D",
 		Short: "Copy all tables at one snapshot to a directory",
 		Long: `Copy all tables at one snapshot, with their observers and pending notifications.
-The command works under load. D must be empty, or hold a backup that was interrupted.`,
+The command works under load. D must be empty, or hold a backup that was interrupted.
+
+To use N machines, run one command on each, with its own D and gateway, the same new
+--min-snapshot, and --partition 0/N, 1/N and so on. The backup is all N directories.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		manifest, err := writeBackup(ctx, connection, outputDirectory, parallelism)
+		if !run.share.Partition.IsWhole() && run.share.Minimum == 0 {
+			return newUsageError("--partition %s requires the same --min-snapshot in all partitions, such as the snapshot of 'cutwater wait --json'", run.share.Partition)
+		}
+		run.connection = connection
+		manifest, err := run.writeBackup(ctx, outputDirectory)
 		if err != nil {
 			return fmt.Errorf("back up to %s: %w", outputDirectory, err)
 		}
-		return connection.printBackupResult("wrote", manifest)
+		return connection.printBackupResult("wrote", manifest, nil)
 	})
 	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
-	addIntegerFlag(command, &parallelism, 1, "parallelism", "shards to read at once")
+	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read at once")
+	addPartitionFlag(command, &run.share.Partition, "write only share I, from 0, of N; requires --min-snapshot")
+	addTimestampFlag(command, &run.share.Minimum, "min-snapshot", "read at this snapshot or a later one, which all partitions with this value share")
+	command.Flags().BoolVar(&run.resumes, "resume", false, "continue the interrupted backup in D, at its snapshot, if there is one")
 	return command
 }
 
 // backupRun is one backup in progress.
 type backupRun struct {
 	connection  *connection
-	writer      *backup.Writer
+	share       api.BackupShare
 	parallelism int
+	resumes     bool
+
+	writer *backup.Writer
 	// since is the snapshot of the first pass.
 	since     client.Timestamp
 	byteCount atomic.Int64
+	// These count the ranges of the current pass.
+	rangeCount, completeRangeCount atomic.Int64
 }
 
-func writeBackup(ctx context.Context, connection *connection, outputDirectory string, parallelism int) (*backup.Manifest, error) {
+func (r *backupRun) writeBackup(ctx context.Context, outputDirectory string) (*backup.Manifest, error) {
 	directory, err := lockOutputDirectory(outputDirectory, "backup")
 	if err != nil {
 		return nil, err
 	}
 	defer directory.Close()
-	run := &backupRun{connection: connection, parallelism: parallelism}
-	if run.writer, err = backup.NewWriter(directory); err != nil {
+	defer r.connection.stderr.showProgress(func() string {
+		return fmt.Sprintf("copied %d of %d ranges: wrote %s", r.completeRangeCount.Load(), r.rangeCount.Load(), humanize.IBytes(uint64(r.byteCount.Load())))
+	})()
+	// A partition cannot choose a new snapshot, so starting over would gain it nothing.
+	if r.resumes || !r.share.Partition.IsWhole() {
+		manifest, err := r.resumeBackup(ctx, directory)
+		if hasErrorCode(err, api.CodeSnapshotTooOld) && r.share.Partition.IsWhole() {
+			r.connection.stderr.printLine("the snapshot of the interrupted backup is no longer readable; starting over")
+		} else if manifest != nil || err != nil {
+			return manifest, err
+		}
+	}
+	if r.writer, err = backup.NewWriter(directory); err != nil {
 		return nil, err
 	}
-	defer connection.stderr.showProgress(func() string { return "wrote " + humanize.IBytes(uint64(run.byteCount.Load())) })()
+	checkpoint, err := r.runFirstPass(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.runSecondPass(ctx, checkpoint)
+}
 
-	first, err := callGateway(ctx, connection, connection.gateway.BeginBackup)
+// resumeBackup returns nil unless directory has an interrupted backup of this index and share.
+func (r *backupRun) resumeBackup(ctx context.Context, directory *os.File) (*backup.Manifest, error) {
+	writer, checkpoint, err := backup.ResumeWriter(directory)
+	if err != nil || checkpoint == nil || checkpoint.Share != r.share {
+		return nil, err
+	}
+	if indexID, err := callGateway(ctx, r.connection, r.connection.gateway.GetIndexID); err != nil || indexID != checkpoint.Plan.IndexID {
+		return nil, err
+	}
+	r.writer = writer
+	return r.runSecondPass(ctx, checkpoint)
+}
+
+// runFirstPass copies the notifications of all rows in partition 0, and only waits for
+// that in the others.
+func (r *backupRun) runFirstPass(ctx context.Context) (_ *backup.Checkpoint, err error) {
+	first, second := &api.BackupResponse{}, &api.BackupResponse{}
+	if r.share.Partition.Index == 0 {
+		if first, err = callGateway(ctx, r.connection, r.connection.gateway.BeginBackup); err != nil {
+			return nil, err
+		}
+		r.since = first.Snapshot
+		if err := r.copyRanges(ctx, "notifications", first.Cursors, 0); err != nil {
+			return nil, err
+		}
+		if second, err = callGateway(ctx, r.connection, r.connection.gateway.BeginBackup); err != nil {
+			return nil, err
+		}
+	}
+	plan, err := callGateway(ctx, r.connection, func(ctx context.Context) (*api.BackupPlan, error) {
+		return r.connection.gateway.PlanBackup(ctx, r.share, first.Snapshot, second.Snapshot)
+	})
 	if err != nil {
 		return nil, err
 	}
-	run.since = first.Snapshot
-	if err := run.copyRanges(ctx, "notifications", first.Cursors, 0); err != nil {
-		return nil, err
+	checkpoint := &backup.Checkpoint{Share: r.share, Plan: *plan, FirstObservers: first.Observers}
+	return checkpoint, r.writer.SaveCheckpoint(checkpoint)
+}
+
+func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkpoint) (*backup.Manifest, error) {
+	plan := &checkpoint.Plan
+	cursors := make([]string, len(plan.Segments))
+	for index, segment := range plan.Segments {
+		cursors[index] = segment.Range
 	}
-	second, err := callGateway(ctx, connection, connection.gateway.BeginBackup)
-	if err != nil {
-		return nil, err
-	}
-	if err := run.copyRanges(ctx, "rows", second.Cursors, second.Snapshot); err != nil {
+	r.since = plan.Since
+	if err := r.copyRanges(ctx, "rows", cursors, plan.Snapshot); err != nil {
 		return nil, err
 	}
 	// The chunks lack the notifications of an observer that was removed meanwhile.
-	last, err := callGateway(ctx, connection, connection.gateway.BeginBackup)
+	last, err := callGateway(ctx, r.connection, r.connection.gateway.BeginBackup)
 	if err != nil {
 		return nil, err
 	}
 	// The first pass has the notifications of a backfill only if that had written them
 	// all. A restore starts any other again, and its oracle starts above the snapshot.
 	for index, observer := range last.Observers {
-		if observer.BackfillTimestamp != 0 && !slices.Contains(first.Observers, observer) {
-			last.Observers[index].IsBackfilling, last.Observers[index].BackfillTimestamp = true, min(observer.BackfillTimestamp, second.Snapshot)
+		if observer.BackfillTimestamp != 0 && !slices.Contains(checkpoint.FirstObservers, observer) {
+			last.Observers[index].IsBackfilling, last.Observers[index].BackfillTimestamp = true, min(observer.BackfillTimestamp, plan.Snapshot)
 		}
 	}
-	return run.writer.Finish(second.Snapshot, second.SchemaVersion, last.Observers)
+	return r.writer.Finish(plan.Snapshot, plan.SchemaVersion, last.Observers)
 }
 
-// copyRanges writes one pass, as a file for each range.
+// copyRanges writes what is missing of one pass, as a file for each range.
 func (r *backupRun) copyRanges(ctx context.Context, namePrefix string, cursors []string, snapshot client.Timestamp) error {
+	r.rangeCount.Store(int64(len(cursors)))
+	r.completeRangeCount.Store(0)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(r.parallelism)
-	for index, cursor := range cursors {
+	// Neighboring ranges are on one store.
+	for _, index := range rand.Perm(len(cursors)) {
 		group.Go(func() error {
-			return r.writer.WriteFile(fmt.Sprintf("%s-%06d", namePrefix, index), r.readChunks(ctx, cursor, snapshot))
+			defer r.completeRangeCount.Add(1)
+			if baseName := fmt.Sprintf("%s-%06d", namePrefix, index); !r.writer.HasFile(baseName) {
+				return r.writer.WriteFile(baseName, r.readChunks(ctx, cursors[index], snapshot))
+			}
+			return nil
 		})
 	}
 	return group.Wait()

@@ -161,3 +161,62 @@ func TestVerifyResumesFromItsCheckpointFile(t *testing.T) {
 	gateway.requireSuccess(t, "verify", "--checkpoint", path)
 	require.NoFileExists(t, path)
 }
+
+func (g testGateway) countRequests(t *testing.T, path string, requestCount *atomic.Int32) testGateway {
+	return g.interceptRequests(t, path, func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		requestCount.Add(1)
+		forward.ServeHTTP(response, request)
+	})
+}
+
+func TestPartitionedRestoreServesOnlyAfterItsLastPartition(t *testing.T) {
+	t.Parallel()
+	source, _ := startSpreadIndex(t)
+	expected, minimum := source.exportSortedLines(t), source.waitForSnapshot(t)
+	wholeDirectory, _ := source.writeBackup(t)
+	var ownDirectories, sharedDirectory [][]string
+	for index := range testPartitionCount {
+		directory := t.TempDir()
+		source.requireSuccess(t, "backup", "--output-dir", directory, "--partition", formatPartition(index), "--min-snapshot", minimum)
+		source.indexLines(t, formatPageLine(fmt.Sprintf("https://z.org/later/%d", index), backupTarget))
+		require.NoError(t, source.client.Split(t.Context(), "pg", fmt.Sprintf("com.a/s/%d", index+1)))
+		ownDirectories, sharedDirectory = append(ownDirectories, []string{directory}), append(sharedDirectory, []string{wholeDirectory, "--partition", formatPartition(index)})
+	}
+	result := source.runCommand(t, "backup", "--output-dir", t.TempDir(), "--partition", formatPartition(0), "--min-snapshot", minimum)
+	require.Contains(t, result.requireExitCode(t, exitFailure).stderr, "another backup has used")
+
+	for _, arguments := range [][][]string{ownDirectories, sharedDirectory} {
+		target := startIndex(t)
+		for step, index := range []int{0, 3, 1, 2} {
+			if step > 0 {
+				target.runCommand(t, "count", backupTarget, "--retry-timeout", "1ms").requireExitCode(t, exitFailure)
+			}
+			result := decodeResult[backupResult](t, target.requireSuccess(t, append([]string{"restore", "--json", "--input-dir"}, arguments[index]...)...))
+			require.Len(t, result.PendingPartitions, testPartitionCount-1-step)
+		}
+		require.Equal(t, expected, target.exportSortedLines(t))
+		target.requireSuccess(t, "verify")
+	}
+}
+
+func TestBackupAndRestoreResumeAfterTheirCompleteFiles(t *testing.T) {
+	t.Parallel()
+	source, _ := startSpreadIndex(t)
+	expected, directory := source.exportSortedLines(t), t.TempDir()
+	var requestCount atomic.Int32
+	// The third request follows the second pass.
+	source.failRequests(t, "/v1/backup/begin", 2).runCommand(t, "backup", "--output-dir", directory).requireExitCode(t, exitFailure)
+	paths, err := filepath.Glob(filepath.Join(directory, "rows-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[len(paths)-1], 1))
+	source.indexLines(t, formatPageLine("https://z.org/later", backupTarget))
+	source.countRequests(t, "/v1/backup/chunk", &requestCount).requireSuccess(t, "backup", "--output-dir", directory, "--resume")
+	require.Less(t, int(requestCount.Swap(0)), len(paths))
+
+	target := startSystem(t, clustertest.Options{})
+	target.failRequests(t, "/v1/restore/chunk", 3).runCommand(t, "restore", "--input-dir", directory, "--parallelism", "1").requireExitCode(t, exitFailure)
+	result := decodeResult[backupResult](t, target.countRequests(t, "/v1/restore/chunk", &requestCount).requireSuccess(t, "restore", "--json", "--input-dir", directory))
+	require.EqualValues(t, result.FileCount-3, requestCount.Load())
+	require.Equal(t, expected, target.exportSortedLines(t))
+	require.Equal(t, readTable(t, source.takeSnapshot(t), "linkindex"), readTable(t, target.takeSnapshot(t), "linkindex"))
+}

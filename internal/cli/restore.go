@@ -5,38 +5,51 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/backup"
 )
 
 func newRestoreCommand() *cobra.Command {
 	var inputDirectory string
 	var acceptsInconsistency bool
+	var partition client.Partition
 	parallelism := defaultBackupParallelism
 	command, _ := newClientCommand(&cobra.Command{
 		Use:   "restore --input-dir D",
 		Short: "Load a backup into an empty cluster",
 		Long: `Decode and check all of a backup, and then load it into a running, empty cluster
 of any size. The cluster answers no query and accepts no write until the restore
-is complete. If the command is interrupted, run it again.`,
+is complete. If the command is interrupted, run it again, and it continues.
+
+To use N machines, run one command on each: with one of the N directories of a
+partitioned backup, or with a whole backup and --partition 0/N, 1/N and so on.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		reader, err := backup.Open(inputDirectory)
 		if err == nil {
-			err = (&restoreRun{connection: connection, reader: reader, parallelism: parallelism, acceptsInconsistency: acceptsInconsistency}).restoreBackup(ctx)
+			err = reader.SelectPartition(partition)
+		}
+		var pendingPartitions []client.Partition
+		if err == nil {
+			pendingPartitions, err = (&restoreRun{connection: connection, reader: reader, parallelism: parallelism, acceptsInconsistency: acceptsInconsistency}).restoreBackup(ctx)
 		}
 		if err != nil {
 			return fmt.Errorf("restore from %s: %w", inputDirectory, err)
 		}
-		return connection.printBackupResult("restored", reader.Manifest)
+		return connection.printBackupResult("restored", reader.Manifest, pendingPartitions)
 	})
 	addDirectoryFlag(command, &inputDirectory, "input-dir", "the directory of the backup")
 	addIntegerFlag(command, &parallelism, 1, "parallelism", "chunks to load at once")
+	addPartitionFlag(command, &partition, "load only share I, from 0, of N of a whole backup")
 	command.Flags().BoolVar(&acceptsInconsistency, "accept-inconsistent", false, "restore a backup whose views and pages disagree")
 	return command
 }
@@ -49,33 +62,37 @@ type restoreRun struct {
 	acceptsInconsistency bool
 }
 
-func (r *restoreRun) restoreBackup(ctx context.Context) error {
-	gateway, manifest := r.connection.gateway, r.reader.Manifest
-	if err := r.checkBackup(ctx); err != nil {
-		return err
-	}
-	err := r.connection.sendRequest(ctx, func(ctx context.Context) error {
-		return gateway.BeginRestore(ctx, manifest.ID, manifest.Snapshot, manifest.SchemaVersion)
-	})
+// restoreBackup returns the other partitions that have yet to be restored.
+func (r *restoreRun) restoreBackup(ctx context.Context) (pending []client.Partition, err error) {
+	summary, err := r.checkBackup(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err = r.splitShards(ctx); err == nil {
-		err = r.importChunks(ctx)
+	progress, err := r.beginRestore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err = r.splitShards(ctx, progress.StoreCount); err == nil {
+		err = r.importFiles(ctx, progress.Receipts)
 	}
 	if err == nil {
-		err = r.connection.sendRequest(ctx, func(ctx context.Context) error { return gateway.FinishRestore(ctx, manifest.ID, manifest.Observers) })
+		pending, err = r.finishRestore(ctx, summary)
 	}
 	if err != nil {
 		r.connection.stderr.printLine("the restore is incomplete, and the cluster will not serve until it is run again")
 	}
-	return err
+	return pending, err
 }
 
-func (r *restoreRun) checkBackup(ctx context.Context) error {
+func (r *restoreRun) checkBackup(ctx context.Context) (backup.Summary, error) {
 	var byteCount atomic.Int64
 	defer r.showProgress("checked", &byteCount)()
-	err := r.reader.CheckContent(ctx, r.parallelism, &byteCount)
+	summary, err := r.reader.CheckContent(ctx, r.parallelism, &byteCount)
+	return summary, r.explainInconsistency(err)
+}
+
+// explainInconsistency returns any other error unchanged.
+func (r *restoreRun) explainInconsistency(err error) error {
 	switch {
 	case !errors.Is(err, backup.ErrInconsistent):
 		return err
@@ -102,50 +119,68 @@ func (r *restoreRun) importChunk(ctx context.Context, chunk []byte, startsShard 
 	})
 }
 
-// splitShards gives each file of several chunks a shard. Shards spread over the stores
-// fastest while they are nearly empty.
-func (r *restoreRun) splitShards(ctx context.Context) error {
+// restoreShardsPerStore is about what placement arrives at by itself.
+const restoreShardsPerStore = 3
+
+// splitShards cuts the files into this partition's share of the cluster's shards, which
+// spread over the stores fastest while they are nearly empty.
+func (r *restoreRun) splitShards(ctx context.Context, storeCount int) error {
 	defer r.connection.stderr.showElapsed("splitting shards")()
-	return r.visitFiles(ctx, func(ctx context.Context, file backup.File) error {
-		if file.ChunkCount > 1 {
-			for chunk, err := range r.reader.ReadChunks(file) {
-				if err != nil {
-					return err
-				}
-				return r.importChunk(ctx, chunk, true)
+	var firstFiles []backup.File
+	for _, files := range r.reader.GroupFiles(restoreShardsPerStore*storeCount/r.reader.Partition.GetCount() + 1) {
+		if index := slices.IndexFunc(files, func(file backup.File) bool { return file.ChunkCount > 1 }); index >= 0 {
+			firstFiles = append(firstFiles, files[index])
+		}
+	}
+	return r.visitFiles(ctx, firstFiles, func(ctx context.Context, file backup.File) error {
+		for chunk, err := range r.reader.ReadChunks(file) {
+			if err != nil {
+				return err
 			}
+			return r.importChunk(ctx, chunk, true)
 		}
 		return nil
 	})
 }
 
-func (r *restoreRun) visitFiles(ctx context.Context, visit func(context.Context, backup.File) error) error {
+func (r *restoreRun) visitFiles(ctx context.Context, files []backup.File, visit func(context.Context, backup.File) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(r.parallelism)
-	for _, file := range r.reader.Files {
-		group.Go(func() error { return visit(ctx, file) })
+	// Neighboring files go to one shard.
+	for _, index := range rand.Perm(len(files)) {
+		group.Go(func() error { return visit(ctx, files[index]) })
 	}
 	return group.Wait()
 }
 
-// importChunks imports every chunk, r.parallelism at a time, and verifies the checksum
-// of every file again.
-func (r *restoreRun) importChunks(ctx context.Context) error {
+// importFiles imports the files without a receipt, r.parallelism chunks at a time, and
+// verifies their checksums again.
+func (r *restoreRun) importFiles(ctx context.Context, receipts map[string]string) error {
 	var byteCount atomic.Int64
 	defer r.showProgress("restored", &byteCount)()
-	imports, ctx := errgroup.WithContext(ctx)
-	imports.SetLimit(r.parallelism)
-	err := r.visitFiles(ctx, func(fileContext context.Context, file backup.File) error {
+	chunkSlots := semaphore.NewWeighted(int64(r.parallelism))
+	return r.visitFiles(ctx, r.reader.Files, func(ctx context.Context, file backup.File) error {
+		if _, isImported := receipts[r.getFileReceiptName(file)]; isImported {
+			byteCount.Add(file.ByteCount)
+			return nil
+		}
+		imports, importContext := errgroup.WithContext(ctx)
 		for chunk, err := range r.reader.ReadChunks(file) {
-			if err := cmp.Or(err, context.Cause(fileContext)); err != nil {
-				return err
+			if err == nil {
+				err = chunkSlots.Acquire(importContext, 1)
+			}
+			if err != nil {
+				return cmp.Or(imports.Wait(), err)
 			}
 			imports.Go(func() error {
+				defer chunkSlots.Release(1)
 				defer byteCount.Add(int64(len(chunk)))
-				return r.importChunk(ctx, chunk, false)
+				return r.importChunk(importContext, chunk, false)
 			})
 		}
-		return nil
+		if err := imports.Wait(); err != nil {
+			return err
+		}
+		return r.addReceipt(ctx, r.getFileReceiptName(file), "")
 	})
-	return cmp.Or(imports.Wait(), err)
 }

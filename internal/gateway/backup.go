@@ -62,7 +62,7 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	if err != nil {
 		return nil, newInvalidRequestError("parameter cursor is not a backup cursor: %v", err)
 	}
-	s.cursorPins.extendPin(since, cursorPinTimeout)
+	s.cursorPins.extendJobPin(since)
 	chunk, nextCursor, err := s.cluster.ReadBackupChunk(ctx, cursor, since, snapshot)
 	if err != nil {
 		return nil, err
@@ -153,5 +153,5 @@ func (s *service) handleFinishRestore(ctx context.Context, incoming *request) (a
 	if err := s.cluster.FinishRestore(ctx, backupID, subscriptions); err != nil {
 		return nil, err
 	}
-	return struct{}{}, s.index.Reload(ctx)
+	return struct{}{}, cmp.Or(s.index.Reload(ctx), s.cluster.DeleteRestoreReceipts(ctx, newRestoreOptions(backupID)))
 }

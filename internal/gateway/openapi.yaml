@@ -445,6 +445,27 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backup/plan:
+    post:
+      operationId: planBackup
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: Cut the second pass, or a partition of it, into ranges of bounded size
+      description: Partition 0 gives `since` and `snapshot`. The others get 429 until it has.
+      parameters:
+        - {name: since, in: query, description: The snapshot of the first pass., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: snapshot, in: query, description: The snapshot of the second pass., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: min_snapshot, in: query, description: A recent timestamp that all partitions of one backup share., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - $ref: "#/components/parameters/partition"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The `range` of each segment is a cursor.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupPlan"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/backup/chunk:
     get:
       operationId: readBackupChunk
@@ -525,6 +546,45 @@ paths:
         "200":
           description: The chunk is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/restore/receipt:
+    post:
+      operationId: addRestoreReceipt
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: Record a completed step of a restore
+      description: A name must always have the same body.
+      parameters:
+        - {name: backup, in: query, required: true, description: The ID of the backup., schema: {type: string}}
+        - {name: name, in: query, required: true, description: The name of the step., schema: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        content: {text/plain: {schema: {type: string}}}
+      responses:
+        "200":
+          description: The receipt is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/restore/progress:
+    get:
+      operationId: getRestoreProgress
+      tags: [operations]
+      security: [{token: [admin]}]
+      summary: List the receipts of a restore
+      description: There are none once it has finished.
+      parameters:
+        - {name: backup, in: query, required: true, description: The ID of the backup., schema: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The receipts by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RestoreProgress"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -1181,6 +1241,23 @@ components:
       properties:
         range: {type: string}
         bytes: {$ref: "#/components/schemas/Count", description: An estimate of the uncompressed size in the stores.}
+
+    BackupPlan:
+      type: object
+      required: [since, snapshot, index_id, schema_version, segments]
+      properties:
+        since: {$ref: "#/components/schemas/Timestamp"}
+        snapshot: {$ref: "#/components/schemas/Timestamp"}
+        index_id: {$ref: "#/components/schemas/Timestamp"}
+        schema_version: {type: string}
+        segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+
+    RestoreProgress:
+      type: object
+      required: [receipts, store_count]
+      properties:
+        receipts: {type: object, additionalProperties: {type: string}}
+        store_count: {$ref: "#/components/schemas/Count"}
 
     RowCounts:
       type: object

@@ -27,6 +27,8 @@ var typeBySchemaName = map[string]any{
 	"DuplicatesResponse":   api.DuplicatesResponse{},
 	"Empty":                struct{}{},
 	"ExportPlan":           api.ExportPlan{},
+	"BackupPlan":           api.BackupPlan{},
+	"RestoreProgress":      api.RestoreProgress{},
 	"ErrorResponse":        api.ErrorResponse{},
 	"IngestResponse":       api.IngestResponse{},
 	"InlinksResponse":      api.InlinksResponse{},
@@ -127,6 +129,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	var begun api.BackupResponse
 	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/backup/begin", "", "")), &begun))
 	snapshot := begun.Snapshot.String()
+	send(http.MethodPost, "/v1/backup/plan?partition=0/2&min_snapshot=1&since="+snapshot+"&snapshot="+snapshot, "", "")
 	var chunks []string
 	for _, cursor := range begun.Cursors {
 		chunks = append(chunks, send(http.MethodGet, "/v1/backup/chunk?since="+snapshot+"&snapshot="+snapshot+"&cursor="+cursor, "", ""))
@@ -135,6 +138,8 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	for _, chunk := range slices.DeleteFunc(chunks, func(chunk string) bool { return chunk == "" }) {
 		send(http.MethodPost, "/v1/restore/chunk?backup=b&split=false", "application/zstd", chunk)
 	}
+	send(http.MethodPost, "/v1/restore/receipt?backup=b&name=step", "text/plain", "value")
+	require.Contains(t, send(http.MethodGet, "/v1/restore/progress?backup=b", "", ""), `{"step":"value"}`)
 	send(http.MethodPost, "/v1/restore/finish?backup=b", "application/json", `{"observers":[{"name":"links","table":"pg","column_base64":"cw=="}]}`)
 
 	send(http.MethodPost, "/v1/ingest", "application/octet-stream", "not JSON\n")

@@ -7,12 +7,12 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// readBackupChunk waits for the stable timestamp and not for single locks. Up to it,
-// every change has its version and its notification, even on a deposed leader.
 func (l *leader) readBackupChunk(c call, request *pb.BackupRequest) (*pb.BackupResponse, error) {
-	if l.getStableTimestamp() < max(request.SinceTimestamp, request.Timestamp) {
-		return nil, errPending
+	release, err := l.admitBulkScan(c, max(request.SinceTimestamp, request.Timestamp))
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	if request.Timestamp == 0 {
 		return l.listPendingNotifications(c, request.ColumnKey)
 	}

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"strings"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// A receipt records a step of a restore in the cluster that is being restored, so that
+// another process, or another run, can continue from it. It is a cell of the metadata table.
+
+const receiptColumn = "v"
+
+func (o RestoreOptions) getReceiptRows() Range {
+	rows := NewPrefixRange(o.MetadataTable, "restore/"+o.BackupID+"\x00")
+	// This also keeps a store from remembering the rows as empty while they are imported.
+	rows.IncludesReserved = true
+	return rows
+}
+
+// AddRestoreReceipt is allowed whenever ImportBackupChunk is. A name must always have the same value.
+func (c *Client) AddRestoreReceipt(ctx context.Context, options RestoreOptions, name, value string) error {
+	mutations := mvcc.Mutations(nil).Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(receiptColumn), Value: []byte(value)})
+	cells := mvcc.Batch(nil).Append(nil, encodeRowKey(options.MetadataTable, options.getReceiptRows().Start+name), mutations)
+	return c.ImportBackupChunk(ctx, options.BackupID, pb.MustMarshal(&pb.BackupChunk{Cells: cells}), false)
+}
+
+// ListRestoreReceipts returns the values by name. It omits those of an earlier restore.
+func (c *Client) ListRestoreReceipts(ctx context.Context, options RestoreOptions) (map[string]string, error) {
+	rows, receipts := options.getReceiptRows(), map[string]string{}
+	shard, err := c.router.CallRow(ctx, encodeRowKey(rows.Table, rows.Start), &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	snapshot, err := c.NewSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for cell, err := range snapshot.Scan(ctx, rows) {
+		if err != nil {
+			return nil, err
+		}
+		if uint64(cell.Timestamp) == shard.Occupancy.Restore.GetTimestamp() {
+			receipts[strings.TrimPrefix(cell.Row, rows.Start)] = string(cell.Value)
+		}
+	}
+	return receipts, nil
+}
+
+// DeleteRestoreReceipts deletes all at once. It must follow FinishRestore.
+func (c *Client) DeleteRestoreReceipts(ctx context.Context, options RestoreOptions) error {
+	_, err := c.Update(ctx, func(transaction ReadWriter) error {
+		for cell, err := range transaction.Scan(ctx, options.getReceiptRows()) {
+			if err != nil {
+				return err
+			}
+			transaction.Delete(cell.Key)
+		}
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/backup"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+// The commands of one restore coordinate through receipts in the cluster: beginReceipt once
+// all shards import, one for each imported file, and one with the backup.Summary of each
+// complete partition. Each command adds its own before it lists them, so at least one finds all.
+const (
+	beginReceipt      = "begin"
+	beginPollInterval = 250 * time.Millisecond
+)
+
+func (r *restoreRun) getFileReceiptName(file backup.File) string {
+	return r.reader.Partition.String() + "/" + file.Name
+}
+
+func (r *restoreRun) addReceipt(ctx context.Context, name, value string) error {
+	return r.connection.sendRequest(ctx, func(ctx context.Context) error {
+		return r.connection.gateway.AddRestoreReceipt(ctx, r.reader.ID, name, value)
+	})
+}
+
+func (r *restoreRun) getProgress(ctx context.Context) (*api.RestoreProgress, error) {
+	return callGateway(ctx, r.connection, func(ctx context.Context) (*api.RestoreProgress, error) {
+		return r.connection.gateway.GetRestoreProgress(ctx, r.reader.ID)
+	})
+}
+
+// beginRestore leaves the request to partition 0, since concurrent ones could give the
+// shards different timestamps.
+func (r *restoreRun) beginRestore(ctx context.Context) (*api.RestoreProgress, error) {
+	if manifest := r.reader.Manifest; manifest.Partition.Index == 0 {
+		err := r.connection.sendRequest(ctx, func(ctx context.Context) error {
+			return r.connection.gateway.BeginRestore(ctx, manifest.ID, manifest.Snapshot, manifest.SchemaVersion)
+		})
+		if err == nil {
+			err = r.addReceipt(ctx, beginReceipt, "")
+		}
+		if err != nil {
+			return nil, err
+		}
+		return r.getProgress(ctx)
+	}
+	defer r.connection.stderr.showProgress(func() string { return "waiting for partition 0 to begin the restore" })()
+	for {
+		if progress, err := r.getProgress(ctx); err != nil || len(progress.Receipts) > 0 {
+			return progress, err
+		}
+		if err := rpc.Sleep(ctx, beginPollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// finishRestore records this partition as complete. It returns those that are not, and
+// if there are none, it makes the cluster serve.
+func (r *restoreRun) finishRestore(ctx context.Context, summary backup.Summary) (pending []client.Partition, err error) {
+	encoded, err := json.Marshal(summary)
+	if err == nil {
+		err = r.addReceipt(ctx, r.reader.Partition.String(), string(encoded))
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Without receipts, another partition has finished the restore meanwhile.
+	progress, err := r.getProgress(ctx)
+	if err != nil || len(progress.Receipts) == 0 {
+		return nil, err
+	}
+	summaries := make([]backup.Summary, r.reader.Partition.GetCount())
+	for index := range summaries {
+		partition := client.Partition{Index: index, Count: len(summaries)}
+		if receipt, isComplete := progress.Receipts[partition.String()]; !isComplete {
+			pending = append(pending, partition)
+		} else if err := json.Unmarshal([]byte(receipt), &summaries[index]); err != nil {
+			return nil, fmt.Errorf("receipt of partition %s: %w", partition, err)
+		}
+	}
+	if len(pending) > 0 {
+		return pending, nil
+	}
+	observers, err := backup.JoinSummaries(summaries)
+	if err := r.explainInconsistency(err); err != nil {
+		return nil, err
+	}
+	return nil, r.connection.sendRequest(ctx, func(ctx context.Context) error {
+		return r.connection.gateway.FinishRestore(ctx, r.reader.ID, observers)
+	})
+}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// BackupShare selects one partition of a backup.
+type BackupShare struct {
+	Partition client.Partition
+	// Minimum is a lower bound of the snapshot, and the same in all partitions of a backup.
+	Minimum client.Timestamp
+}
+
+// BackupPlan is the second pass of one partition of a backup.
+type BackupPlan struct {
+	Since         client.Timestamp `json:"since"`
+	Snapshot      client.Timestamp `json:"snapshot"`
+	IndexID       client.Timestamp `json:"index_id"`
+	SchemaVersion string           `json:"schema_version"`
+	// The Range of a segment is a cursor.
+	Segments []Segment `json:"segments"`
+}
+
+// PlanBackup takes the snapshots of the two passes from partition 0. For another partition
+// it ignores them, and fails with CodeOverloaded until that one has called.
+func (c *Client) PlanBackup(ctx context.Context, share BackupShare, since, snapshot client.Timestamp) (*BackupPlan, error) {
+	query := ReadOptions{Minimum: share.Minimum, Exact: snapshot}.encodeQuery(url.Values{"partition": {share.Partition.String()}})
+	setTimestamp(query, "since", since)
+	return call[BackupPlan](ctx, c, http.MethodPost, "/v1/backup/plan", query, nil)
+}
+
+// RestoreProgress is what a cluster knows of the restore of one backup.
+type RestoreProgress struct {
+	// Receipts is empty before and after the restore.
+	Receipts   map[string]string `json:"receipts"`
+	StoreCount int               `json:"store_count"`
+}
+
+// AddRestoreReceipt records a completed step of a restore that has begun.
+func (c *Client) AddRestoreReceipt(ctx context.Context, backupID, name, value string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/restore/receipt", url.Values{"backup": {backupID}, "name": {name}}, strings.NewReader(value))
+	return err
+}
+
+// GetRestoreProgress returns the receipts of a backup.
+func (c *Client) GetRestoreProgress(ctx context.Context, backupID string) (*RestoreProgress, error) {
+	return call[RestoreProgress](ctx, c, http.MethodGet, "/v1/restore/progress", url.Values{"backup": {backupID}}, nil)
+}
