@@ -76,6 +76,20 @@ func (g *Generator) CountLinkChanges(index int64) int {
 	return count
 }
 
+// GetLivePageDelta returns what change number index adds to the number of live pages:
+// 1, 0 or -1. It generates no page. It panics unless 0 <= index < MaxChangeCount.
+func (g *Generator) GetLivePageDelta(index int64) int {
+	checkIndex(index)
+	visits := g.stream.getSchedule()
+	switch current := visits.getVisit(index); {
+	case current.isDeletion:
+		return -1
+	case current.version == 0 || visits.getVisit(visits.getIndex(current.page, current.version-1)).isDeletion:
+		return 1
+	}
+	return 0
+}
+
 // GetPreloadLength returns the length of a prefix that leaves livePageCount live
 // pages, or up to 600 more. For a workload with a base it returns the base.
 func (g *Generator) GetPreloadLength(livePageCount int64) int64 {

@@ -42,7 +42,10 @@ var workloads = []Workload{
 		return result
 	}},
 	{"viral-target", "the crawl with a link from every page to " + ViralURL, false, func(seed uint64, _ int64) stream {
-		return viralStream{newModel(seed, getCrawlSchedule())}
+		return viralStream{model: newModel(seed, getCrawlSchedule())}
+	}},
+	{"viral-toggle", "re-crawls of the base pages in turn that remove or add only that link", true, func(seed uint64, baseCount int64) stream {
+		return viralStream{model: newTextRecrawl(seed, baseCount), isToggling: true}
 	}},
 	{"hot-domain", "the crawl with all pages in one domain", false, func(seed uint64, _ int64) stream {
 		result := newModel(seed, getCrawlSchedule())
@@ -50,9 +53,7 @@ var workloads = []Workload{
 		return result
 	}},
 	{"text-recrawl", "re-crawls of the base pages in turn that change no link", true, func(seed uint64, baseCount int64) stream {
-		result := newModel(seed, sweepSchedule{baseCount: baseCount, sweptCount: baseCount})
-		result.hasFixedLinks = true
-		return result
+		return newTextRecrawl(seed, baseCount)
 	}},
 	{"mass-deletion", "deletes all base pages, crawls them again, and repeats", true, func(seed uint64, baseCount int64) stream {
 		return newModel(seed, sweepSchedule{baseCount: baseCount, sweptCount: baseCount, isDeleting: true})
@@ -63,6 +64,12 @@ var workloads = []Workload{
 	{"giant-cluster", "all pages in one cluster; adds a page and deletes the canonical one in turn", true, func(seed uint64, baseCount int64) stream {
 		return clusterStream{newModel(seed, queueSchedule{baseCount: baseCount})}
 	}},
+}
+
+func newTextRecrawl(seed uint64, baseCount int64) *model {
+	result := newModel(seed, sweepSchedule{baseCount: baseCount, sweptCount: baseCount})
+	result.hasFixedLinks = true
+	return result
 }
 
 // ListWorkloads returns all workloads, DefaultWorkload first.
@@ -153,11 +160,13 @@ func (s queueSchedule) getPreloadLength(int64) int64 {
 // viralStream adds a link to ViralURL to every live page.
 type viralStream struct {
 	*model
+	// isToggling omits the link from every odd version.
+	isToggling bool
 }
 
 func (s viralStream) getChange(index int64) crawl.Change {
 	change := s.model.getChange(index)
-	if change.Kind == crawl.KindLive {
+	if change.Kind == crawl.KindLive && (!s.isToggling || s.schedule.getVisit(index).version%2 == 0) {
 		link := crawl.Link{URL: ViralURL, Anchor: "Viral"}
 		position, _ := slices.BinarySearchFunc(change.Links, link, compareTargets)
 		change.Links = slices.Insert(change.Links, position, link)

@@ -26,6 +26,9 @@ func TestWorkloads(t *testing.T) {
 		"viral-target": func(t *testing.T, _ *replay, s summary) {
 			require.Equal(t, s.livePageCount, s.inlinkCounts[0])
 		},
+		"viral-toggle": func(t *testing.T, r *replay, s summary) {
+			require.Equal(t, []int{baseCount, changeCount - baseCount, 0}, []int{s.inlinkCounts[0], r.recrawlCount, r.textOnlyCount})
+		},
 		"hot-domain": func(t *testing.T, _ *replay, s summary) {
 			require.Equal(t, []int{s.livePageCount}, s.domainSizes)
 		},
@@ -55,10 +58,12 @@ func TestWorkloads(t *testing.T) {
 			require.NoError(t, err)
 			r := replayChanges(t, generator, changeCount)
 			requireSupersededMatchesReplay(t, generator, r)
-			linkChangeCount := 0
+			linkChangeCount, livePageCount := 0, 0
 			for index := range int64(changeCount) {
 				linkChangeCount += generator.CountLinkChanges(index)
+				livePageCount += generator.GetLivePageDelta(index)
 			}
+			require.Equal(t, r.computeSummary(t).livePageCount, livePageCount)
 			require.Equal(t, r.linkChangeCount, linkChangeCount)
 			require.Contains(t, checks, workload.Name)
 			checks[workload.Name](t, r, r.computeSummary(t))

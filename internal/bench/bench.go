@@ -43,6 +43,7 @@ var scenarios = []Scenario{
 	{"crawl", "ingest a synthetic crawl while queries run", defaultCrawlRate, 0, "", runCrawl},
 	{"burst", "crawl above the sustainable rate, and time the drain", 20_000, 0, "", runBurst},
 	{"hot-url", "crawl with a link from every page to one URL, and read its count", defaultCrawlRate, 0, "viral-target", runHotURL},
+	{"hot-count", "add or remove a link to one URL in every change, and read its count", defaultCrawlRate, 0, "viral-toggle", runHotURL},
 	{"hot-domain", "crawl one domain, and read its summary", defaultCrawlRate, 0, "hot-domain", runHotDomain},
 	{"hot-cluster", "crawl one duplicate cluster, and read its size", defaultCrawlRate, 0, "giant-cluster", runHotCluster},
 	{"watch", "crawl while one consumer reads the change feed", defaultCrawlRate, 0, "", runWatch},
@@ -101,10 +102,14 @@ type Options struct {
 	// SkipsChecks omits verify and the page checksum, so that the run does not count.
 	// The checks of a later run on the same index cover this one's changes too.
 	SkipsChecks bool `json:"skip_checks,omitempty"`
+	// AllowedExitCount is the number of processes behind Endpoint that may exit during
+	// the run, because they are killed from outside.
+	AllowedExitCount int `json:"allowed_exits,omitempty"`
 	// Partition is this process's share of the load, if there are several processes.
 	Partition Partition `json:"partition,omitzero"`
 	// Cluster configures the cluster that Run starts. Run selects free ports, and
-	// a temporary directory if DataDirectory is empty.
+	// a temporary directory if DataDirectory is empty. With Endpoint only Retention is
+	// used, and must be that of the cluster.
 	Cluster launcher.Config `json:"-"`
 	// Logf receives lines of progress, from several goroutines. It may be nil.
 	Logf func(format string, arguments ...any) `json:"-"`
@@ -142,6 +147,8 @@ type session struct {
 	counters counterTracker
 	// exchangeClient carries the messages between partitions, and is nil if there is one.
 	exchangeClient *client.Client
+	// gatewayCount is the number of gateways that the partitions used at the start.
+	gatewayCount int64
 	// killedNames lists the nodes that the scenario has killed, once for each kill.
 	killedNames []string
 }
@@ -239,5 +246,5 @@ func (s *session) runOnEndpoint(ctx context.Context, scenario Scenario, endpoint
 	if s.Partition.Count > 1 {
 		return s.runPartition(ctx, scenario)
 	}
-	return scenario.run(ctx, s)
+	return s.runScenario(ctx, scenario)
 }

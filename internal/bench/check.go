@@ -19,7 +19,6 @@ import (
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/launcher"
 )
 
 const metricVerifySeconds = "verify_s"
@@ -106,17 +105,17 @@ func (s *session) checkIndex(ctx context.Context, stream changeStream, changeCou
 	s.Logf("Verifying the views and the stored pages")
 	// Each check reads the whole index, so they run at once.
 	var pageCheck Check
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.checkViews(ctx) })
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.checkViews(groupContext) })
 	group.Go(func() (err error) {
-		pageCheck, err = s.checkStoredPages(ctx, stream, changeCount)
+		pageCheck, err = s.checkStoredPages(groupContext, stream, changeCount)
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	s.report.addCheck(pageCheck.Name, pageCheck.Passed, pageCheck.Detail)
-	s.checkNoRestart()
+	s.checkNoRestart(ctx)
 	return nil
 }
 
@@ -180,48 +179,4 @@ func (s *session) digestStoredPages(ctx context.Context, digest *pageDigest) err
 			return err
 		}
 	}
-}
-
-// checkNoRestart adds to the report whether every node has run since the start,
-// except for one restart for each kill. A process that exits takes its last resource usage with it.
-func (s *session) checkNoRestart() {
-	if s.cluster == nil {
-		return
-	}
-	var exitedNames []string
-	killCounts := map[string]int{}
-	for _, name := range s.killedNames {
-		killCounts[name]++
-	}
-	processes := s.cluster.ListProcesses()
-	for _, process := range processes {
-		if process.RestartCount != killCounts[process.Name] || !process.Running {
-			exitedNames = append(exitedNames, process.Name)
-		}
-	}
-	detail := fmt.Sprintf("%d processes", len(processes))
-	if len(s.killedNames) > 0 {
-		detail += fmt.Sprintf(", apart from the kill of %v", s.killedNames)
-	}
-	if len(exitedNames) > 0 {
-		detail = fmt.Sprintf("exited: %v", exitedNames)
-	}
-	s.report.addCheck("no node exited", len(exitedNames) == 0, detail)
-}
-
-const (
-	crashCheckInterval = time.Second
-	// maxStoreRestartCount is the most that a scenario causes.
-	maxStoreRestartCount = 2
-)
-
-// checkNoCrashLoop fails if a store keeps exiting, as on a full disk. The requests of the
-// run would otherwise be retried until stallTimeout.
-func (s *session) checkNoCrashLoop() error {
-	for _, process := range s.cluster.ListProcesses() {
-		if process.Role == launcher.RoleStore && process.RestartCount > maxStoreRestartCount {
-			return fmt.Errorf("%s has exited %d times; check that the disk is not full, and the end of %s", process.Name, process.RestartCount, process.LogFile)
-		}
-	}
-	return nil
 }

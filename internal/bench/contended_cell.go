@@ -61,7 +61,7 @@ func runContendedCell(ctx context.Context, s *session) error {
 		return err
 	}
 	compareIncrements(cell.commits, finalValue).addToReport(s.report, "no lost update")
-	s.checkNoRestart()
+	s.checkNoRestart(ctx)
 	s.report.setHeadline(fmt.Sprintf("%s commits/s with %d clients: %.0f%% of the peak of %s",
 		formatNumber(lastRate), s.ClientCount, s.report.Metrics["goodput_percent_of_peak"], formatNumber(peakRate)))
 	return nil

@@ -235,10 +235,7 @@ func (r *crawlRun) addLoadMetrics(ctx context.Context) error {
 	r.prober.freshness.addMetrics(report, "freshness", "Freshness")
 	r.queries.countLatencies.addMetrics(report, "count_query", "Count query")
 	r.queries.inlinkLatencies.addMetrics(report, "inlinks_query", "Inlinks query")
-	report.addMetric(metricFailedQueries, "Failed queries", float64(r.queries.failureCount.Load()), "")
-	if failure := r.queries.firstFailure.Load(); failure != nil {
-		r.Logf("The first failed query: %v", *failure)
-	}
+	r.addFaultMetrics()
 	r.addTimelineMetrics()
 	return nil
 }

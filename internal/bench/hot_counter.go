@@ -87,7 +87,7 @@ func runHotCounter(ctx context.Context, s *session) error {
 	s.report.addMetric("conflict_aborts", "Conflict aborts", float64(counter.abortCount.Load()), "")
 	s.report.addCheck("no conflict abort", counter.abortCount.Load() == 0, fmt.Sprintf("%d in %d transactions", counter.abortCount.Load(), adds.totalCount))
 	sums.addToReport(s.report, "exact sums")
-	s.checkNoRestart()
+	s.checkNoRestart(ctx)
 	s.report.setHeadline(fmt.Sprintf("%s transactions/s on one counter with no conflict abort, reads at p99 %s ms",
 		formatNumber(adds.perSecond), formatNumber(s.report.Metrics["read_p99_ms"])))
 	return nil

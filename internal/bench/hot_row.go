@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -14,11 +15,15 @@ import (
 const hotRowReadRate = 200
 
 // hotRowQuery returns the total in the hot row to which the live page pageURL
-// contributes. In each workload that is the number of live pages.
+// contributes.
 type hotRowQuery func(ctx context.Context, gateway *api.Client, pageURL string) (int64, error)
 
+func hasViralLink(page *crawl.Change) bool {
+	return slices.ContainsFunc(page.Links, func(link crawl.Link) bool { return link.URL == synthetic.ViralURL })
+}
+
 func runHotURL(ctx context.Context, s *session) error {
-	return runHotRow(ctx, s, func(ctx context.Context, gateway *api.Client, _ string) (int64, error) {
+	return runHotRow(ctx, s, hasViralLink, func(ctx context.Context, gateway *api.Client, _ string) (int64, error) {
 		response, err := gateway.CountInlinks(ctx, synthetic.ViralURL, api.ReadOptions{})
 		if err != nil {
 			return 0, err
@@ -28,7 +33,7 @@ func runHotURL(ctx context.Context, s *session) error {
 }
 
 func runHotDomain(ctx context.Context, s *session) error {
-	return runHotRow(ctx, s, func(ctx context.Context, gateway *api.Client, pageURL string) (int64, error) {
+	return runHotRow(ctx, s, nil, func(ctx context.Context, gateway *api.Client, pageURL string) (int64, error) {
 		response, err := gateway.GetDomain(ctx, pageURL, api.ReadOptions{})
 		if err != nil {
 			return 0, err
@@ -38,7 +43,7 @@ func runHotDomain(ctx context.Context, s *session) error {
 }
 
 func runHotCluster(ctx context.Context, s *session) error {
-	return runHotRow(ctx, s, func(ctx context.Context, gateway *api.Client, pageURL string) (int64, error) {
+	return runHotRow(ctx, s, nil, func(ctx context.Context, gateway *api.Client, pageURL string) (int64, error) {
 		response, err := gateway.ListDuplicates(ctx, pageURL, api.ListOptions{Limit: 1})
 		if err != nil {
 			return 0, err
@@ -48,7 +53,8 @@ func runHotCluster(ctx context.Context, s *session) error {
 }
 
 // runHotRow runs the crawl scenario while it reads the row that every change updates.
-func runHotRow(ctx context.Context, s *session, query hotRowQuery) error {
+// Its total must be the number of live pages, or, unless isCounted is nil, of those that it accepts.
+func runHotRow(ctx context.Context, s *session, isCounted func(*crawl.Change) bool, query hotRowQuery) error {
 	if s.PreloadPages == 0 {
 		return fmt.Errorf("%w: scenario %s needs preloaded pages", ErrInvalidOptions, s.Scenario)
 	}
@@ -60,7 +66,7 @@ func runHotRow(ctx context.Context, s *session, query hotRowQuery) error {
 			// A page from half a preload ago is indexed, and not yet deleted from the cluster.
 			pageURL := s.findLivePage(run.load.getAcknowledgedEnd() - int64(s.PreloadPages/2))
 			total, _, err := retryRequest(ctx, func(ctx context.Context) (int64, error) { return query(ctx, s.gateway, pageURL) })
-			if total == 0 {
+			if total == 0 && isCounted == nil {
 				missCount.Add(1)
 			}
 			return err
@@ -76,7 +82,12 @@ func runHotRow(ctx context.Context, s *session, query hotRowQuery) error {
 
 	var expected atomic.Int64
 	changeCount := run.endIndex
-	if err := s.forEachLivePage(ctx, changeCount, func(*crawl.Change) { expected.Add(1) }); err != nil {
+	err := s.forEachLivePage(ctx, changeCount, func(page *crawl.Change) {
+		if isCounted == nil || isCounted(page) {
+			expected.Add(1)
+		}
+	})
+	if err != nil {
 		return err
 	}
 	actual, err := query(ctx, s.gateway, s.findLivePage(changeCount))

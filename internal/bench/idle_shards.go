@@ -89,7 +89,7 @@ func runIdleShards(ctx context.Context, s *session) error {
 		return err
 	}
 	s.report.addCheck("no election while idle", after.termSum == before.termSum, fmt.Sprintf("%d elections", after.termSum-before.termSum))
-	s.checkNoRestart()
+	s.checkNoRestart(ctx)
 	s.report.setHeadline(fmt.Sprintf("%d idle shards on %d stores cost %s%% of a core per store and %s%% on the coordinators' leader", before.shardCount, storeCount,
 		formatNumber(s.report.Metrics["idle_store_cpu_percent"]), formatNumber(s.report.Metrics["idle_coordinator_cpu_percent"])))
 	if s.cluster == nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -176,11 +175,7 @@ type recoveryTimes struct {
 }
 
 func computeRecovery(probes []probe, killTime time.Time) (times recoveryTimes) {
-	probesBySecond := map[int64][]probe{}
-	lastSecond := int64(math.MinInt64)
 	for _, current := range probes {
-		second := int64(math.Floor(current.scheduledTime.Sub(killTime).Seconds()))
-		probesBySecond[second], lastSecond = append(probesBySecond[second], current), max(lastSecond, second)
 		if current.scheduledTime.Before(killTime) {
 			continue
 		}
@@ -191,16 +186,8 @@ func computeRecovery(probes []probe, killTime time.Time) (times recoveryTimes) {
 		times.commitTime, times.indexTime, times.hasLaterChange = commitTime, indexTime, true
 	}
 	times.isFreshAtEnd = true
-	for second, secondProbes := range probesBySecond {
-		var freshness latencies
-		var lastVisible time.Duration
-		for _, current := range secondProbes {
-			freshness.addSample(current.visibleTime.Sub(current.scheduledTime))
-			lastVisible = max(lastVisible, current.visibleTime.Sub(killTime))
-		}
-		if freshness.getQuantile(0.99, 0) > maxSustainedP99 {
-			times.freshnessTime, times.isFreshAtEnd = max(times.freshnessTime, lastVisible), times.isFreshAtEnd && second != lastSecond
-		}
+	for _, span := range listStaleSpans(probes, killTime) {
+		times.freshnessTime, times.isFreshAtEnd = max(times.freshnessTime, time.Duration(span.VisibleSeconds*float64(time.Second))), span.IsRecovered
 	}
 	return times
 }

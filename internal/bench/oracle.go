@@ -85,7 +85,7 @@ func runOracle(ctx context.Context, s *session) error {
 	if !s.Partition.isFirst() {
 		return errPartitionFinished
 	}
-	s.checkNoRestart()
+	s.checkNoRestart(ctx)
 	metrics := s.report.Metrics
 	headline := fmt.Sprintf("%s timestamps/s batched; %s/s from %d separate clients at p99 %s ms", formatNumber(metrics["batched_per_s"]),
 		formatNumber(metrics["separate_clients_per_s"]), int64(s.ClientCount)*s.Partition.getCount(), formatNumber(metrics["separate_clients_p99_ms"]))

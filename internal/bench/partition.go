@@ -23,7 +23,7 @@ const (
 )
 
 // partitionedScenarios lists the scenarios that several load processes can share.
-var partitionedScenarios = []string{"crawl", "burst", "hot-url", "hot-domain", "hot-cluster", "queries", "hot-counter", "small-transactions", "oracle"}
+var partitionedScenarios = []string{"crawl", "burst", "hot-url", "hot-count", "hot-domain", "hot-cluster", "queries", "hot-counter", "small-transactions", "oracle"}
 
 // errPartitionFinished ends the scenario in a partition that has passed its results
 // to the first.
@@ -68,7 +68,7 @@ func (s *session) runPartition(ctx context.Context, scenario Scenario) error {
 	defer closeClients()
 	s.exchangeClient = clients[0]
 	if err = s.compareOptions(ctx); err == nil {
-		err = scenario.run(ctx, s)
+		err = s.runScenario(ctx, scenario)
 	}
 	if errors.Is(err, errPartitionFinished) {
 		s.report.Headline = fmt.Sprintf("%s: partition %d has finished; partition 0 reports the result", s.Scenario, s.Partition.Index)

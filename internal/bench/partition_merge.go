@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,12 +11,12 @@ import (
 
 // crawlResult is what one partition has measured of a crawl.
 type crawlResult struct {
-	AcknowledgedCount, UnchangedCount, RetriedUnchangedCount, RetryCount, QueryFailureCount int64
-	FirstQueryFailure                                                                       string
-	Elapsed, DrainTime                                                                      time.Duration
-	Probes                                                                                  []probeResult
-	CountLatencies, InlinkLatencies                                                         []time.Duration
-	Timeline                                                                                []TimelineEntry
+	AcknowledgedCount, UnchangedCount, RetriedUnchangedCount, RetryCount int64
+	QueryFailures                                                        queryFailures
+	Elapsed, DrainTime                                                   time.Duration
+	Probes                                                               []probeResult
+	CountLatencies, InlinkLatencies                                      []time.Duration
+	Timeline                                                             []TimelineEntry
 	// Gateway is the last usage of the partition's gateway.
 	Gateway client.ProcessUsage
 }
@@ -32,11 +31,8 @@ func (r *crawlRun) mergePartitions(ctx context.Context) error {
 	own := crawlResult{
 		AcknowledgedCount: r.load.acknowledgedCount.Load(), UnchangedCount: r.load.unchangedCount.Load(), RetryCount: r.load.retryCount.Load(),
 		RetriedUnchangedCount: r.load.retriedUnchangedCount.Load(),
-		QueryFailureCount:     r.queries.failureCount.Load(), Elapsed: r.elapsed, DrainTime: r.drainTime, Timeline: r.report.Timeline,
+		QueryFailures:         r.queries.failures, Elapsed: r.elapsed, DrainTime: r.drainTime, Timeline: r.report.Timeline,
 		CountLatencies: r.queries.countLatencies.samples, InlinkLatencies: r.queries.inlinkLatencies.samples, Gateway: r.counters.getGatewayUsage(),
-	}
-	if failure := r.queries.firstFailure.Load(); failure != nil {
-		own.FirstQueryFailure = (*failure).Error()
 	}
 	startTime := r.load.startTime
 	for _, current := range r.prober.results {
@@ -87,9 +83,7 @@ func (r *crawlRun) mergeResult(result crawlResult) {
 	r.load.unchangedCount.Add(result.UnchangedCount)
 	r.load.retriedUnchangedCount.Add(result.RetriedUnchangedCount)
 	r.load.retryCount.Add(result.RetryCount)
-	if r.queries.failureCount.Add(result.QueryFailureCount); result.QueryFailureCount > 0 {
-		r.queries.firstFailure.CompareAndSwap(nil, new(errors.New(result.FirstQueryFailure)))
-	}
+	r.queries.failures.addFailures(result.QueryFailures)
 	r.elapsed, r.drainTime = max(r.elapsed, result.Elapsed), max(r.drainTime, result.DrainTime)
 	r.queries.countLatencies.samples = append(r.queries.countLatencies.samples, result.CountLatencies...)
 	r.queries.inlinkLatencies.samples = append(r.queries.inlinkLatencies.samples, result.InlinkLatencies...)

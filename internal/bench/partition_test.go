@@ -36,7 +36,7 @@ func TestPartitionsSendEachChangeOnce(t *testing.T) {
 	options.Scenario, options.Workload, options.Rate = "burst", "first-crawl", 400
 	report, err := runPartitions(t, options, "first", nil)
 	require.NoError(t, err)
-	require.Len(t, report.Checks, 2)
+	require.Len(t, report.Checks, 3)
 	require.True(t, report.Passed, report.Checks)
 	require.EqualValues(t, 400, report.Metrics["changes"])
 	require.Zero(t, report.Metrics["overtaken_changes"]+report.Metrics[metricUnsentChanges])
@@ -49,13 +49,13 @@ func TestPartitionsSendEachChangeOnce(t *testing.T) {
 	options.Scenario, options.Rate, options.Duration, options.StartIndex = "crawl", 0, time.Millisecond, int64(report.Metrics[metricEndIndex])
 	report, err = runPartitions(t, options, "second", nil)
 	require.NoError(t, err)
-	require.Len(t, report.Checks, 2)
+	require.Len(t, report.Checks, 3)
 	require.True(t, report.Passed, report.Checks)
 }
 
 func TestPartitionsShareTransactionScenarios(t *testing.T) {
 	t.Parallel()
-	for scenario, expectedCheckCount := range map[string]int{"hot-counter": 2, "small-transactions": 2, "oracle": 6} {
+	for scenario, expectedCheckCount := range map[string]int{"hot-counter": 3, "small-transactions": 3, "oracle": 7} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			options := startIndex(t, nil)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -30,9 +31,20 @@ type queryLoad struct {
 	getChangeCount func() int64
 
 	countLatencies, inlinkLatencies latencies
-	// failureCount counts the queries that got an error, which is not retried.
-	failureCount atomic.Int64
-	firstFailure atomic.Pointer[error]
+
+	mutex    sync.Mutex
+	failures queryFailures
+}
+
+// queryFailures describes the queries that got an error, which is not retried.
+type queryFailures struct {
+	// Times holds the arrival of each error, since the start of the load.
+	Times      []time.Duration
+	FirstError string
+}
+
+func (f *queryFailures) addFailures(other queryFailures) {
+	f.Times, f.FirstError = append(f.Times, other.Times...), cmp.Or(f.FirstError, other.FirstError)
 }
 
 // sendQueries starts queries until stop is closed, and waits for their responses.
@@ -79,8 +91,9 @@ func (q *queryLoad) sendQuery(ctx context.Context, number int64, target string, 
 		_, err = q.gateway.ListInlinks(ctx, target, api.ListOptions{Limit: 100})
 	}
 	if err != nil {
-		q.failureCount.Add(1)
-		q.firstFailure.CompareAndSwap(nil, &err)
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.failures.addFailures(queryFailures{[]time.Duration{time.Since(q.startTime)}, err.Error()})
 		return
 	}
 	results.addSample(time.Since(scheduledTime))

@@ -24,6 +24,9 @@ type Report struct {
 	Passed bool `json:"passed"`
 	// UnmetCriteria lists why the rate does not count as sustained.
 	UnmetCriteria []string `json:"unmet_criteria"`
+	// LoadStartTime is the origin of the times in StaleSpans and Timeline.
+	LoadStartTime time.Time   `json:"load_start_time,omitzero"`
+	StaleSpans    []StaleSpan `json:"stale_spans,omitempty"`
 	// Timeline has one entry per second of the measurement.
 	Timeline []TimelineEntry `json:"timeline"`
 	// Headline states the main figure in one line.
@@ -113,6 +116,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(columns, "%s\n\n", strings.Join(r.rows, "\n"))
+	for _, span := range r.StaleSpans {
+		fmt.Fprintln(columns, span)
+	}
 	for _, check := range r.Checks {
 		outcome := "passed"
 		if !check.Passed {

@@ -86,7 +86,7 @@ func runSmallTransactions(ctx context.Context, s *session) error {
 		return err
 	}
 	check.addToReport(s.report, "balances")
-	s.checkNoRestart()
+	s.checkNoRestart(ctx)
 	headline := formatNumber(result.perSecond) + " transactions/s"
 	if efficiency, isMeasured := s.report.Metrics["transactions_per_cpu_s"]; isMeasured {
 		headline += fmt.Sprintf(": %.0f per CPU-second of the cluster, %.0f with the client's CPU", efficiency, s.report.Metrics["transactions_per_cpu_s_with_client"])

@@ -17,6 +17,8 @@ type TimelineEntry struct {
 	FreshnessP99Milliseconds float64 `json:"freshness_p99_ms"`
 	// Backlog counts the pages that wait to be indexed, or is -1 if status failed.
 	Backlog int `json:"backlog"`
+	// FailedQueryCount counts the background queries that ended in an error in that second.
+	FailedQueryCount int `json:"failed_queries,omitempty"`
 	// Cluster is nil if no status was read in that second.
 	Cluster *ClusterSample `json:"cluster,omitempty"`
 }

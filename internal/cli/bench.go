@@ -15,7 +15,7 @@ import (
 
 // benchClusterFlags configure the cluster that bench starts, so --endpoint excludes them.
 var benchClusterFlags = []string{
-	"data-dir", "stores", "workers", "replicas", "gc-retention", "dead-store-timeout",
+	"data-dir", "stores", "workers", "replicas", "dead-store-timeout",
 	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "debug", "tls",
 }
 
@@ -76,6 +76,7 @@ is the headline figure. A run that fails a check exits with 1.
 	credentials.addFlags(command)
 	addTLSDirectoryFlag(command, &options.TLSDirectory, "with a node's certificate, for the connections to the nodes behind --endpoint")
 	flags.Int64Var(&options.StartIndex, "start", 0, "continue an index that has this many changes of the stream, from end_index of the last run")
+	addIntegerFlag(command, &options.AllowedExitCount, 0, "allowed-exits", "processes behind --endpoint that you will kill during the run")
 	flags.BoolVar(&options.SkipsChecks, "skip-checks", false, "omit verify and the page checksum; the run does not count")
 	addIntegerFlag(command, &options.Partition.Count, 1, "partitions", "number of load processes that share the rates; needs --endpoint and --run-name")
 	addIntegerFlag(command, &options.Partition.Index, 0, "partition", "index of this load process, from 0, which reports for all")
@@ -87,7 +88,7 @@ is the headline figure. A run that fails a check exits with 1.
 	addIntegerFlag(command, &config.WorkerCount, 1, "workers", "number of workers")
 	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3, or 1 with fewer than 3 stores)")
 	addCoordinatorTuningFlags(command, &config.Retention, &config.DeadStoreTimeout)
-	flags.Lookup("gc-retention").Usage = "how long old snapshots stay readable"
+	flags.Lookup("gc-retention").Usage = "how long old snapshots stay readable; with --endpoint, the setting of that cluster"
 	addMemoryFlag(command, &config.StoreMemory, "store", storeMemoryUsage)
 	addStoreTuningFlags(command, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
