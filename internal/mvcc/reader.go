@@ -49,12 +49,17 @@ type Reader struct {
 	columnPrefix []byte
 	seekKey      []byte
 	sum          Vector
+	results      resultArena
 }
 
 // NewReader returns a reader of the rows [start, end).
 func NewReader(view *lsm.View, start, end []byte) *Reader {
 	r := &Reader{view: view}
 	r.span.Lower, r.span.Upper = KeyspaceData.GetSpan(start, end)
+	// A key is seldom longer than the bounds together.
+	keyBytes := len(r.span.Lower) + len(r.span.Upper) + 2*versionLength
+	keys := make([]byte, 2*keyBytes)
+	r.columnPrefix, r.seekKey = keys[:0:keyBytes], keys[keyBytes:keyBytes]
 	r.iterator, r.isOneGroup = view.NewIterator(r.span), isSameGroup(r.span.Lower, r.span.Upper)
 	return r
 }
@@ -190,8 +195,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resume Position) {
 				gaps.recordDeletion(timestamp)
 			} else {
 				gaps.endEmptyRows(rowPrefix)
-				cell.Row = DecodeRow(rowPrefix)
-				cell.Column, _ = cutEscaped(suffix[1:])
+				cell.Row, cell.Column = r.results.decodeText(rowPrefix[1:]), r.results.decodeText(suffix[1:])
 				cells = append(cells, cell)
 				cellBytes := len(cell.Row) + len(cell.Column) + len(cell.Value)
 				byteCount, rowByteCount = byteCount+cellBytes, rowByteCount+cellBytes
@@ -229,15 +233,18 @@ func (r *Reader) advanceTo(target []byte) bool {
 	return r.isInColumn()
 }
 
-// advanceToVersion moves to the newest version of the current column at or below
-// timestamp, and reports whether there is one.
+// advanceToVersion moves from the first key of the current column to its newest version at
+// or below timestamp, and reports whether there is one.
 func (r *Reader) advanceToVersion(timestamp uint64) bool {
-	return r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup))
+	return r.getKey().getTimestamp() <= timestamp || r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup))
 }
 
-// skipColumn moves past the last version of the current column.
+// skipColumn moves past the last version of the current column. Most columns have one, and
+// need no key to seek.
 func (r *Reader) skipColumn() {
-	r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
+	if r.isInColumn() && r.advanceInColumn() {
+		r.advanceTo(appendVersion(append(r.seekKey[:0], r.columnPrefix...), 0, math.MaxUint8))
+	}
 }
 
 func (r *Reader) seek(target []byte) {
@@ -270,9 +277,11 @@ func (r *Reader) readColumn(family Family) *pb.Cell {
 			return nil
 		case kindReference:
 			originalTimestamp := Reference(r.getValue()).getTimestamp()
-			return &pb.Cell{Value: r.followReference(), Timestamp: timestamp, OriginalTimestamp: originalTimestamp}
+			cell := r.results.newCell(r.followReference(), timestamp)
+			cell.OriginalTimestamp = originalTimestamp
+			return cell
 		default:
-			return &pb.Cell{Value: r.cloneValue(r.getValue()), Timestamp: timestamp}
+			return r.results.newCell(r.cloneValue(r.getValue()), timestamp)
 		}
 	}
 	deltaCount := r.sumDeltas()
@@ -284,7 +293,7 @@ func (r *Reader) readColumn(family Family) *pb.Cell {
 	if len(r.sum.Trim()) == 0 {
 		return nil
 	}
-	return &pb.Cell{Value: r.sum.AppendEncoded(nil), Timestamp: timestamp}
+	return r.results.newCell(r.sum.AppendEncoded(nil), timestamp)
 }
 
 // followReference returns a copy of the value that the current version refers to.
@@ -307,7 +316,7 @@ func (r *Reader) cloneValue(value []byte) []byte {
 	if r.MaxValueBytes > 0 {
 		value = value[:min(len(value), r.MaxValueBytes)]
 	}
-	return bytes.Clone(value)
+	return r.results.copyBytes(value)
 }
 
 // sumDeltas sets r.sum to the current and older entries down to the first
