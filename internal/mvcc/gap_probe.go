@@ -61,7 +61,7 @@ func (g *Gaps) Probe(timestamp uint64, scanPage PageScanner) error {
 		groupStart := row[:findEscapedByte(row)+1]
 		groupEnd := bytes.Clone(groupStart)
 		groupEnd[len(groupEnd)-1]++
-		for _, start := range [][]byte{g.findLastGapStart(groupStart, row), row} {
+		for _, start := range g.listProbeStarts(groupStart, row) {
 			for hasCell := bytes.Compare(start, scannedTo) < 0; !hasCell && start != nil; {
 				var err error
 				if start, hasCell, err = scanPage(start, groupEnd); err != nil {
@@ -88,14 +88,16 @@ func (g *Gaps) takeSampledRows(timestamp uint64) (rows [][]byte) {
 	return rows
 }
 
-// findLastGapStart returns the last row in [start, row] at which a gap begins, or else start.
-// A scan from there extends that gap instead of adding another.
-func (g *Gaps) findLastGapStart(start, row []byte) []byte {
-	lower, upper := KeyspaceData.GetSpan(start, row)
+// listProbeStarts returns, in order, the start of a group, a sampled row in it, and the start
+// of each of its gaps. Deletions arrive out of order, so the cells between two gaps may have
+// gone without a sample, and a scan from the first then joins them.
+func (g *Gaps) listProbeStarts(groupStart, row []byte) [][]byte {
+	starts := [][]byte{groupStart, row}
 	for _, candidate := range g.listAll() {
-		if candidate.selector == allCellsSelector && bytes.Compare(candidate.lower, lower) > 0 && bytes.Compare(candidate.lower, upper) <= 0 {
-			lower = candidate.lower
+		if start := DecodeRow(candidate.lower); candidate.selector == allCellsSelector && bytes.HasPrefix(start, groupStart) {
+			starts = append(starts, start)
 		}
 	}
-	return DecodeRow(lower)
+	slices.SortFunc(starts, bytes.Compare)
+	return starts
 }

@@ -50,7 +50,11 @@ func TestFirstScanOfEachLeaderSkipsMassDeletion(t *testing.T) {
 	lastRow, returnedRow := formatGroupRow(deletedRowCount), formatGroupRow(batchRowCount)
 	f.commitGroupRows(0, deletedRowCount+1, mvcc.OperationSet)
 	for first := 0; first < deletedRowCount; first += batchRowCount {
-		f.commitGroupRows(first, first+batchRowCount, mvcc.OperationDelete)
+		// The first row of each batch is deleted only with the last batch.
+		f.commitGroupRows(first+1, first+batchRowCount, mvcc.OperationDelete)
+		for lateIndex := 0; first+batchRowCount == deletedRowCount && lateIndex <= first; lateIndex += batchRowCount {
+			f.commitGroupRows(lateIndex, lateIndex+1, mvcc.OperationDelete)
+		}
 		l := f.startStableLeader(lastRow)
 		f.applyCommand(lastRow, &pb.Command{Effect: &pb.Command_Maintenance{Maintenance: &pb.MaintenanceCommand{Gaps: l.findUnsavedGaps()}}})
 	}
@@ -60,5 +64,8 @@ func TestFirstScanOfEachLeaderSkipsMassDeletion(t *testing.T) {
 	f.splitShard(formatGroupRow(10), 2)
 	f.commitGroupRows(batchRowCount, batchRowCount+1, mvcc.OperationSet)
 	f.cyclePower()
+	require.Equal(t, []string{returnedRow, lastRow}, f.scanFirstPage(lastRow))
+
+	f.mergeShards(formatGroupRow(0), lastRow)
 	require.Equal(t, []string{returnedRow, lastRow}, f.scanFirstPage(lastRow))
 }

@@ -182,6 +182,7 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	a.writer.Absorb(&stored)
 	absorbed, state := stored.State, a.state
 	state.ObservedColumns, state.Spills = notification.MergeColumns(state, absorbed), notification.MergeSpills(state.Spills, absorbed.Spills)
+	state.Gaps = slices.Concat(state.Gaps, absorbed.Gaps)
 	shard := a.advanceEpoch()
 	shard.End, shard.Epoch = absorbed.Shard.End, max(shard.Epoch, absorbed.Shard.Epoch+1)
 	state.Merge = nil
