@@ -55,7 +55,17 @@ func (g *Group) submitProposal(term uint64, p *proposal) error {
 	result := make(chan error, 1)
 	p.done = func(err error) { result <- err }
 	g.host.events.Push(func() { g.enqueueProposal(term, p) })
-	return <-result
+	return g.host.awaitResult(result)
+}
+
+// awaitResult also returns if the event loop has ended, and so will send no result.
+func (h *Host) awaitResult(result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-h.closing:
+		return ErrNotLeader
+	}
 }
 
 // Proposal has the arguments of Group.ProposeLazily.
@@ -105,7 +115,7 @@ func (g *Group) ConfirmLeadership(term uint64) error {
 		g.leadership.queuedReads = append(g.leadership.queuedReads, func(err error) { result <- err })
 		g.markChanged()
 	})
-	return <-result
+	return g.host.awaitResult(result)
 }
 
 // updateLeadership follows Raft's role, and submits what the leader has queued.
