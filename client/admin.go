@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -22,6 +23,8 @@ const (
 	// checksumAttemptCount allows for a replica that restarts, or catches up by
 	// snapshot, while the checksums are being computed.
 	checksumAttemptCount = 3
+	// storesPerChecksum makes about every other store hash a replica at any time.
+	storesPerChecksum = 6
 )
 
 // Split makes row the first row of a shard, and keeps that boundary for good. It
@@ -111,8 +114,30 @@ type ReplicaMismatch struct {
 // the shards whose replicas differ. It fails with ErrUnavailable if a replica cannot
 // be reached.
 func (c *Client) CompareReplicas(ctx context.Context) ([]ReplicaMismatch, error) {
+	boundaries, err := c.listBoundaries(ctx, nil, mvcc.MaxRow)
+	if err != nil {
+		return nil, err
+	}
+	starts, ends := slices.Concat([][]byte{{}}, boundaries), append(boundaries, mvcc.MaxRow)
+	mismatches := make([][]ReplicaMismatch, len(starts))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(c.CountStores()/storesPerChecksum + 1)
+	for index := range starts {
+		group.Go(func() (err error) {
+			mismatches[index], err = c.compareReplicasInSpan(ctx, starts[index], ends[index])
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	// A shard that has merged meanwhile is in two spans.
+	return slices.CompactFunc(slices.Concat(mismatches...), func(first, second ReplicaMismatch) bool { return first.ShardID == second.ShardID }), nil
+}
+
+func (c *Client) compareReplicasInSpan(ctx context.Context, start, end []byte) ([]ReplicaMismatch, error) {
 	var mismatches []ReplicaMismatch
-	for start := []byte{}; bytes.Compare(start, mvcc.MaxRow) < 0; {
+	for bytes.Compare(start, end) < 0 {
 		var shard *pb.ShardDescriptor
 		var checksums map[string]string
 		var err error

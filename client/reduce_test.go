@@ -73,12 +73,14 @@ func TestBulkScansReadTheSnapshotOnceAcrossShardsAndPages(t *testing.T) {
 	require.Equal(t, "a/s=old[] a/i=old[] b/s=new[] b/i=old[] d/s=old[] ", scanTable(client.Cells))
 	require.Equal(t, "d/n=[2 2] ", scanTable(client.Counters))
 
-	var results []string
-	reduction := snapshot.NewReduction(firstPageReducer, []byte("> "))
-	for rows := (client.Range{Table: "t"}); len(results) == 0 || rows.Start != ""; {
-		result, reduced, err := reduction.ReduceFirstRows(ctx, rows)
-		require.NoError(t, err)
-		results, rows.Start = append(results, string(result)), reduced.End
+	for _, reducer := range []*client.Reducer{firstPageReducer, client.RenameReducer(firstPageReducer)} {
+		var results []string
+		reduction := snapshot.NewReduction(reducer, []byte("> "))
+		for rows := (client.Range{Table: "t"}); len(results) == 0 || rows.Start != ""; {
+			result, reduced, err := reduction.ReduceFirstRows(ctx, rows)
+			require.NoError(t, err)
+			results, rows.Start = append(results, string(result)), reduced.End
+		}
+		require.Equal(t, []string{"> a/s=old[] a/i=old[] ", "> b/s=new[] b/i=old[] ", "> d/s=old[] d/n=[2 2] ", "> "}, results)
 	}
-	require.Equal(t, []string{"> a/s=old[] a/i=old[] ", "> b/s=new[] b/i=old[] ", "> d/s=old[] d/n=[2 2] ", "> "}, results)
 }

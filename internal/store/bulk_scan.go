@@ -22,8 +22,9 @@ const (
 	// reductionDuration is how long one request feeds a reducer. It makes the size of the
 	// result negligible, and lets several waiting requests start within waitTimeout.
 	reductionDuration = waitTimeout / 4
-	// reducerPageBytes keeps a page in the CPU's cache between the scan and the reducer.
-	reducerPageBytes = 512 << 10
+	// scanPageBytes keeps a page in the CPU's cache between the scan and its consumer, and
+	// the 16 pages of an export stream within the gateway's reservation.
+	scanPageBytes = 1 << 20
 	// busyScanWeight is the number of permits that a scan takes while rows are being written.
 	busyScanWeight = 3
 	// writeRecency exceeds the time between two commits under any steady load.
@@ -40,8 +41,8 @@ type bulkScans struct {
 	reducers    reduce.Cache
 }
 
-func newBulkScans() *bulkScans {
-	permitCount := int64(max(runtime.GOMAXPROCS(0)*3/4, 1))
+func newBulkScans(coreCount int) *bulkScans {
+	permitCount := int64(max(coreCount*3/4, 1))
 	return &bulkScans{permitCount: permitCount, permits: semaphore.NewWeighted(permitCount)}
 }
 
@@ -84,7 +85,7 @@ func (l *leader) serveBulkScan(c call, request *pb.BulkScanRequest) (*pb.BulkSca
 	buffer := scanBufferPool.Get().(*mvcc.Batch)
 	defer scanBufferPool.Put(buffer)
 	if !response.IsReduced {
-		err := l.readNextRows(c, response, buffer, maxResponseBytes)
+		err := l.readNextRows(c, response, buffer, scanPageBytes)
 		response.Content = bytes.Clone(*buffer)
 		return response, err
 	}
@@ -98,7 +99,7 @@ func (l *leader) serveBulkScan(c call, request *pb.BulkScanRequest) (*pb.BulkSca
 	deadline := time.Now().Add(reductionDuration)
 	response.Content, err = reducePages(func(yield func([]byte) bool) {
 		for {
-			readError = l.readNextRows(c, response, buffer, reducerPageBytes)
+			readError = l.readNextRows(c, response, buffer, scanPageBytes)
 			if readError != nil || !yield(*buffer) || bytes.Equal(response.End, c.End) || time.Now().After(deadline) {
 				return
 			}
@@ -117,7 +118,7 @@ func (l *leader) readNextRows(c call, response *pb.BulkScanResponse, buffer *mvc
 	var scanError error
 	err := l.readEngine(response.End, c.End, request.Timestamp, func(reader *mvcc.Reader) {
 		result, scanError = reader.AppendRows((*buffer)[:0], mvcc.RowScanOptions{
-			Timestamp: request.Timestamp, OmitsCells: request.OmitsCells, OmitsCounters: request.OmitsCounters, MaxBytes: maxBytes, MaxRowBytes: rpc.MaxItemBytes - 2*maxResponseBytes,
+			Timestamp: request.Timestamp, OmitsCells: request.OmitsCells, OmitsCounters: request.OmitsCounters, MaxBytes: maxBytes, MaxRowBytes: rpc.MaxItemBytes - 2*scanPageBytes,
 		})
 	})
 	*buffer, response.End, response.ByteCount = result.Rows, result.ResumeRow, response.ByteCount+result.ByteCount

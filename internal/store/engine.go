@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
@@ -39,7 +40,7 @@ func (s *store) openEngine() (err error) {
 			err = fmt.Errorf("open the data engine in %s: %w", path, err)
 		}
 	}()
-	s.directoryID, s.bulkScans = rand.Uint64(), newBulkScans()
+	s.directoryID, s.bulkScans = rand.Uint64(), newBulkScans(runtime.GOMAXPROCS(0))
 	options := lsm.Options{
 		FS: s.FS, Path: s.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: s.Disk,
 		CacheBytes: s.config.MemoryBytes / 4, PartitionBytes: s.config.SplitBytes,

@@ -1,0 +1,66 @@
+package mvcc
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestRowPagesMatchModel(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		m := newModelledEngine(t)
+		m.commitRandomHistory(t)
+		options := RowScanOptions{Timestamp: rapid.Uint64Range(0, m.lastTimestamp+1).Draw(t, "timestamp"), MaxBytes: rapid.IntRange(1, 100).Draw(t, "maxBytes"), MaxRowBytes: math.MaxInt}
+		var expected, actual []string
+		for target := range m.versions {
+			if cell := m.getExpected(target, options.Timestamp); cell != "" && target.column[0] != ReservedColumnPrefix {
+				expected = append(expected, cell)
+			}
+		}
+		for start := []byte{}; start != nil; {
+			m.read(start, func(reader *Reader) {
+				result, err := reader.AppendRows(nil, options)
+				require.NoError(t, err)
+				start = result.ResumeRow
+				for row, mutations := range result.Rows.All() {
+					for mutation := range mutations.All() {
+						target := address{string(row), string(mutation.Column), FamilyCell}
+						if mutation.Operation == OperationAdd {
+							target.family = FamilyCounter
+						}
+						actual = append(actual, formatCell(target, mutation.Value, reader.Get(target.family, row, mutation.Column, options.Timestamp).Timestamp))
+					}
+				}
+			})
+		}
+		require.ElementsMatch(t, expected, actual)
+	})
+}
+
+// The rows have bytes that are escaped, so a section's separator can end inside a pair.
+func TestRangeIsCutIntoAscendingPiecesOfSimilarSize(t *testing.T) {
+	t.Parallel()
+	const rowCount, firstRow, pieceCount = 2048, 1024, 8
+	m := newModelledEngine(t)
+	encodeRow := func(index int) []byte {
+		return []byte{'t', byte(index >> 8), byte(index >> 4 & 15), byte(index >> 2 & 3), byte(index & 3)}
+	}
+	for index := range rowCount {
+		m.commitMutation(string(encodeRow(index)), Mutation{Operation: OperationSet, Column: []byte("c"), Value: make([]byte, 50)})
+	}
+	m.flush()
+	m.read(encodeRow(firstRow), func(reader *Reader) {
+		require.Len(t, reader.CutRange(math.MaxInt64, pieceCount), 1)
+		pieces := reader.CutRange(1, pieceCount)
+		require.Len(t, pieces, pieceCount)
+		require.Equal(t, encodeRow(firstRow), pieces[0].Start)
+		const rowsPerPiece = (rowCount - firstRow) / pieceCount
+		for index, piece := range pieces {
+			require.Greater(t, piece.Start, encodeRow(firstRow+index*rowsPerPiece-rowsPerPiece/2))
+			require.Less(t, piece.Start, encodeRow(firstRow+index*rowsPerPiece+rowsPerPiece/2))
+		}
+	})
+}

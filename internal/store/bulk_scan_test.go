@@ -1,0 +1,27 @@
+package store
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBulkScansLeaveMostCoresToABusyStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		countAdmittedScans := func(coreCount int, isStoreBusy bool) (scanCount int) {
+			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+			defer cancel()
+			for scans := newBulkScans(coreCount); ; scanCount++ {
+				if _, err := scans.acquirePermits(ctx, isStoreBusy); err != nil {
+					require.ErrorIs(t, err, errPending)
+					return scanCount
+				}
+			}
+		}
+		require.Equal(t, 6, countAdmittedScans(8, false))
+		require.Equal(t, 2, countAdmittedScans(8, true))
+		require.Equal(t, 1, countAdmittedScans(1, true))
+	})
+}
