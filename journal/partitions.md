@@ -38,3 +38,14 @@ Flushes are now compressed, since plain ones would spend the disk bound on live 
 The peak is 6.25 KB a page, with the retention period's writes.
 
 **A wrong guess:** eight samples were thought to cost a few hundredths of collecting 2 MiB. In a profile they took 8.1% of all CPU, and the collections 5.0%, because a sample reads about two blocks in each run, and did so twice. The number of seeks is now bounded instead, and a sample is read once.
+
+After that, on a quiet 32-core AMD EPYC, alternating: `bench --preload 150000 --rate 10000 --duration 25s --gc-retention 3s --seed 74`. The index grew to 262,500 pages. The runs shown passed their checks. A third run with 2 GiB was ended by a 65 s limit on the run, which the others came within 7 s of.
+
+| `--split-bytes` | 2GiB | 2MiB |
+|---|---|---|
+| Changes per CPU-second | 1,528, 1,502 | 1,269, 1,203, 1,248 |
+| Stores, µs a change | 477, 486 | 606, 646, 620 |
+| Freshness p99, s | 0.41, 0.44 | 0.47, 0.43, 0.45 |
+| Disk writes a change, KB | 36.7, 37.6 | 41.4, 42.3, 41.7 |
+
+Small partitions cost 21% more CPU, which misses the target of 20%. Two costs remain to cut: the estimates, and the exact measurement of each run when a partition splits (1.5% of all CPU in the profile above).
