@@ -1,5 +1,5 @@
-// Package linkindex maintains four views of a crawl: inbound-link counts, reverse
-// links, duplicate clusters and domain summaries. It is an application of the
+// Package linkindex maintains the views of a crawl: inbound-link counts, reverse links,
+// reverse redirects, duplicate clusters and domain summaries. It is an application of the
 // public client and observer packages. docs/views.md defines the views.
 //
 // SubmitPages stores the winning version of each page. The observer then diffs
@@ -24,7 +24,7 @@ import (
 )
 
 // SchemaVersion covers the tables, the key encodings and the view rules.
-const SchemaVersion = "1"
+const SchemaVersion = "2"
 
 // ErrIncompatibleSchema reports that the cluster holds an index that this
 // version of the package cannot use.
@@ -135,8 +135,8 @@ func initializeMetadata(ctx context.Context, cluster *client.Client) (suffixList
 			suffixList = domain.GetDefaultSuffixList()
 			transaction.Set(schemaVersionKey, []byte(SchemaVersion))
 			transaction.Set(suffixListKey, suffixList)
-		case version != SchemaVersion:
-			return fmt.Errorf("%w: stored version is %q, expected %q", ErrIncompatibleSchema, version, SchemaVersion)
+		case !IsSupportedSchema(version):
+			return newSchemaVersionError(version)
 		case !cells[1].Exists:
 			return fmt.Errorf("%w: no suffix list is stored", ErrIncompatibleSchema)
 		default:
@@ -147,8 +147,13 @@ func initializeMetadata(ctx context.Context, cluster *client.Client) (suffixList
 	return suffixList, cmp.Or(storedTimestamp, commitTimestamp), err
 }
 
-// splitTables gives every table its own shards, so that a new cluster uses
-// several leaders from the start. Later splits follow size and load.
+func newSchemaVersionError(version string) error {
+	return fmt.Errorf("%w: stored version is %q, expected %q", ErrIncompatibleSchema, version, SchemaVersion)
+}
+
+// splitTables gives each busy table its own shards, so that a new cluster uses
+// several leaders from the start. Later splits follow size and load. The redirect
+// table has few writes, and starts in the last shard of the page table.
 func splitTables(ctx context.Context, cluster *client.Client) error {
 	// "com" is by far the largest top-level domain, so one boundary is inside it.
 	urlKeyBoundaries := []string{"", "com.m", "d"}

@@ -18,6 +18,7 @@ const (
 	clusterMemberTable = "cm"
 	clusterSizeTable   = "cs"
 	domainTable        = "dm"
+	redirectTable      = "rd"
 
 	sourceColumn  = "s"
 	indexedColumn = "i"

@@ -124,6 +124,7 @@ func (d *pageDiffer) indexPage(row string, source, indexed client.Cell) error {
 		d.sourceDelta[pagesField]++
 	}
 	moveClusterMember(d.transaction, url, getClusterHash(&d.indexed), getClusterHash(&d.source))
+	moveRedirect(d.transaction, url, aliasString(d.indexed.redirectTo), aliasString(d.source.redirectTo))
 	d.transaction.Copy(source, indexedColumn)
 	return nil
 }

@@ -18,7 +18,7 @@ func (r *repairRound) correctDefects(ctx context.Context, transaction client.Rea
 		switch found.View {
 		case ViewPages:
 			pageRows = append(pageRows, found.Key.Row)
-		case ViewInlinks, ViewClusterMembers:
+		case ViewInlinks, ViewClusterMembers, ViewRedirects:
 			cellKeys = append(cellKeys, found.Key)
 		default:
 			counterKeys = append(counterKeys, found.Key)
@@ -105,7 +105,7 @@ func (r *repairRound) correctRows(ctx context.Context, transaction client.ReadWr
 	return r.correctCells(ctx, transaction, cellRows)
 }
 
-// correctCells corrects links and cluster members, sorted by their subkey, which is the
+// correctCells corrects links, redirects and cluster members, sorted by subkey, which is the
 // page that owns them. A concurrent change of that page either leaves a cell's expected
 // value as it is, or writes the cell and so conflicts.
 func (r *repairRound) correctCells(ctx context.Context, transaction client.ReadWriter, rows []differingRow) error {
@@ -133,9 +133,12 @@ func (r *repairRound) correctCells(ctx context.Context, transaction client.ReadW
 func (r *repairRound) correctPageCells(ctx context.Context, transaction client.ReadWriter, indexed client.Cell, rows []differingRow) error {
 	keys := make([]client.Key, len(rows))
 	for index, row := range rows {
-		if row.id.view == ViewInlinks {
+		switch row.id.view {
+		case ViewInlinks:
 			keys[index] = buildLinkKey(row.id.subkey, row.id.key)
-		} else {
+		case ViewRedirects:
+			keys[index] = buildRedirectKey(row.id.subkey, row.id.key)
+		default:
 			keys[index] = buildMemberKey(row.id.key, row.id.subkey)
 		}
 	}
@@ -163,7 +166,7 @@ func (r *repairRound) correctPageCells(ctx context.Context, transaction client.R
 			if isStored {
 				transaction.Delete(key)
 			}
-		case row.id.view == ViewClusterMembers:
+		case row.id.view != ViewInlinks:
 			transaction.Set(key, nil)
 		case isStored:
 			transaction.Set(key, appendLinkValue(nil, []byte(expected.anchor), rel|updateFlag))
@@ -174,14 +177,21 @@ func (r *repairRound) correctPageCells(ctx context.Context, transaction client.R
 	return nil
 }
 
-// computeExpectedCell returns the value that page gives to one of its links or members.
+// computeExpectedCell returns the value that page gives to a cell that it owns.
 func computeExpectedCell(page *crawl.Change, id rowID) rowValue {
-	if id.view == ViewInlinks {
+	switch id.view {
+	case ViewInlinks:
 		if index, found := slices.BinarySearchFunc(page.Links, id.key, func(link crawl.Link, url string) int { return strings.Compare(link.URL, url) }); found {
 			return newLinkValue(page.Links[index].Anchor, page.Links[index].Rel)
 		}
-	} else if page.Kind == crawl.KindLive && page.ContentHash != "" && page.ContentHash == id.key {
-		return newRowValue(1)
+	case ViewRedirects:
+		if page.RedirectTo == id.key {
+			return newRowValue(1)
+		}
+	default:
+		if page.Kind == crawl.KindLive && page.ContentHash != "" && page.ContentHash == id.key {
+			return newRowValue(1)
+		}
 	}
 	return rowValue{}
 }

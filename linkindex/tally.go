@@ -41,6 +41,10 @@ const (
 	totalHashedPages
 	totalMemberRows
 	totalClusterSizes
+	totalRedirectPages
+	totalRedirectRows
+	// totalCurrentSchemas is 1 if the stored schema version is SchemaVersion.
+	totalCurrentSchemas
 	totalCount
 )
 
@@ -105,6 +109,11 @@ func (r *RangeTally) AddCell(table, row, column, value []byte, isCopy bool) {
 	switch string(table) {
 	case MetadataTable:
 		r.totals[totalMetadataCells]++
+		if string(row) == schemaVersionKey.Row && string(value) == SchemaVersion {
+			r.totals[totalCurrentSchemas]++
+		}
+	case redirectTable:
+		r.countRow(totalRedirectRows, column)
 	case inlinkTable:
 		r.countRow(totalInlinkRows, column)
 	case clusterMemberTable:
@@ -142,6 +151,8 @@ func (r *RangeTally) addPageCell(row, column, value []byte, isCopy bool) {
 func (r *RangeTally) addIndexedVersion(value []byte) {
 	if r.decoder.readHeader("", value) != nil {
 		r.totals[totalMalformedPages]++
+	} else if r.decoder.kind == crawl.KindRedirect {
+		r.totals[totalRedirectPages]++
 	} else if r.decoder.kind == crawl.KindLive {
 		r.totals[totalLivePages]++
 		r.totals[totalPageLinks] += int64(r.decoder.linkCount)
@@ -199,6 +210,8 @@ func (t *Tally) CheckTotals(hasNotifications bool) error {
 		expected, actual := t.totals[equality.expected], t.totals[equality.actual]
 		addProblem(expected != actual, equality.format, expected, actual)
 	}
+	addProblem(t.totals[totalCurrentSchemas] > 0 && t.totals[totalRedirectPages] != t.totals[totalRedirectRows],
+		"%d pages are redirects, but the reverse redirects number %d", t.totals[totalRedirectPages], t.totals[totalRedirectRows])
 	addProblem(t.totals[totalMetadataCells] == 0, "table %s is missing", MetadataTable)
 	addProblem(t.totals[totalMalformedPages] > 0, "%d indexed pages are malformed", t.totals[totalMalformedPages])
 	addProblem(!t.notifiedPages.isSubsetOf(&t.storedPages), "a page that has a notification is missing")

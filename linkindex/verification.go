@@ -30,6 +30,7 @@ type Verification struct {
 	snapshot         *client.Snapshot
 	releasePin       func()
 	suffixList       []byte
+	hasRedirects     bool
 	maxCollectedRows int64
 	state            verificationState
 }
@@ -116,6 +117,9 @@ func (x *Index) openVerification(ctx context.Context, state verificationState) (
 		suffixList, err = v.snapshot.Get(ctx, suffixListKey)
 	}
 	if v.suffixList = suffixList.Value; err == nil {
+		v.hasRedirects, err = hasCurrentSchema(ctx, v.snapshot)
+	}
+	if err == nil {
 		v.releasePin, err = v.snapshot.Pin(ctx)
 	}
 	if err != nil {

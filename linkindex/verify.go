@@ -15,6 +15,7 @@ const (
 	ViewClusterMembers = "cluster_members"
 	ViewClusterSizes   = "cluster_sizes"
 	ViewDomains        = "domains"
+	ViewRedirects      = "redirects"
 )
 
 // MaxDifferences bounds Report.Differences.

@@ -217,7 +217,7 @@ func (r differingRow) describe() Difference {
 
 func formatRowID(id rowID) string {
 	switch id.view {
-	case ViewInlinks:
+	case ViewInlinks, ViewRedirects:
 		return id.key + " from " + id.subkey
 	case ViewClusterMembers:
 		return fmt.Sprintf("%q member %s", id.key, id.subkey)
@@ -237,7 +237,7 @@ func formatRowValue(view string, value rowValue) string {
 		return fmt.Sprintf("anchor=%q rel=%#x", value.anchor, numbers[1])
 	case view == ViewInlinks:
 		return fmt.Sprintf("anchor=%q rel=%v", value.anchor, crawl.Rel(numbers[1]).ListNames())
-	case view == ViewClusterMembers:
+	case view == ViewClusterMembers || view == ViewRedirects:
 		return "present"
 	case view == ViewDomains:
 		return fmt.Sprintf("pages=%d outlinks=%d inlinks=%d external_inlinks=%d",

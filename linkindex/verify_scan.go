@@ -17,7 +17,7 @@ import (
 // maxResultBytes is the size of the rows and defects at which the scan of a range stops early.
 const maxResultBytes = 1 << 20
 
-var verifyReducer = client.RegisterReducer("linkindex.verify.1", newVerifyFunction)
+var verifyReducer = client.RegisterReducer("linkindex.verify.2", newVerifyFunction)
 
 // scanPass is one scan of all tables.
 type scanPass struct {
@@ -44,6 +44,8 @@ func (p *scanPass) validate() error {
 type verifyArgument struct {
 	Pass       scanPass
 	SuffixList []byte
+	// HasRedirects is false until the upgrade has completed that view.
+	HasRedirects bool
 }
 
 // rangeResult is the result of verifyReducer.
@@ -91,7 +93,7 @@ func newVerifyFunction(encoded []byte) (client.ReduceFunction, error) {
 	domains, err := domain.NewResolver(argument.SuffixList)
 	return func(pages iter.Seq[client.RowPage]) ([]byte, error) {
 		collector := newRowCollector(&pass.Filter)
-		scan := &rangeScan{sink: collector, domains: domains, reportsDefects: pass.isFirst()}
+		scan := &rangeScan{sink: collector, domains: domains, reportsDefects: pass.isFirst(), hasRedirects: argument.HasRedirects}
 		if !pass.collectsRows() {
 			scan.result.Buckets = make([]bucketSum, pass.countBuckets())
 			scan.sink = &digest{&pass.Filter, pass.BucketBits, scan.result.Buckets}
@@ -116,6 +118,7 @@ type rangeScan struct {
 	sink           rowSink
 	domains        *domain.Resolver
 	reportsDefects bool
+	hasRedirects   bool
 
 	result      rangeResult
 	defectBytes int
@@ -150,6 +153,9 @@ func (s *rangeScan) addEntry(entry *client.Entry) {
 	case table == clusterMemberTable && !isCounter:
 		member, err := decodeMemberCell(client.Cell{Key: key, Value: entry.Value})
 		s.addStoredRow(entry, err == nil, rowID{ViewClusterMembers, member.contentHash, member.url}, newRowValue(1))
+	case table == redirectTable && !isCounter && s.hasRedirects:
+		stored, err := decodeRedirectCell(client.Cell{Key: key, Value: entry.Value})
+		s.addStoredRow(entry, err == nil, rowID{ViewRedirects, stored.target, stored.source}, newRowValue(1))
 	case table == clusterSizeTable && isCounter:
 		cluster, err := decodeSizeCounter(client.Counter{Key: key, Values: entry.Sum})
 		counts.Clusters += s.addStoredRow(entry, err == nil, rowID{view: ViewClusterSizes, key: cluster.ContentHash}, newRowValue(cluster.Size))
@@ -213,8 +219,14 @@ func (s *rangeScan) recomputePage(url string, encoded []byte) error {
 	for isValid := page.readHeader(url, encoded) == nil; isValid; {
 		isValid = page.readLink()
 	}
-	if page.err != nil || page.readHeader(url, encoded) != nil || page.kind != crawl.KindLive {
+	if page.err != nil || page.readHeader(url, encoded) != nil {
 		return page.err
+	}
+	if page.kind == crawl.KindRedirect && s.hasRedirects {
+		s.sink.addRow(expectedSide, rowID{ViewRedirects, aliasString(page.redirectTo), url}, newRowValue(1))
+	}
+	if page.kind != crawl.KindLive {
+		return nil
 	}
 	if contentHash := aliasString(page.contentHash); contentHash != "" {
 		s.sink.addRow(expectedSide, rowID{ViewClusterMembers, contentHash, url}, newRowValue(1))

@@ -19,6 +19,8 @@ type listPage[Item any] struct {
 	summary    string
 	items      []Item
 	nextCursor string
+	// warning, unless it is empty, says why the whole list is incomplete.
+	warning string
 }
 
 // listQuery describes a query whose result is paged at one snapshot.
@@ -75,6 +77,9 @@ func (q listQuery[Item]) printList(ctx context.Context, connection *connection, 
 		}
 		itemCount += len(page.items)
 		if isLastPage {
+			if page.warning != "" {
+				connection.stderr.printLine("%s", page.warning)
+			}
 			if page.nextCursor != "" && !connection.isJSON {
 				connection.stderr.printLine("%s; %d shown", escapeText(page.summary), itemCount)
 			} else if isTerminal(connection.stdout) && !connection.isJSON {
@@ -118,27 +123,42 @@ func (q listQuery[Item]) writeJSONPage(output *bufio.Writer, page listPage[Item]
 }
 
 func newInlinksCommand() *cobra.Command {
-	return newListCommand(&cobra.Command{
+	var followsRedirects bool
+	command := newListCommand(&cobra.Command{
 		Use:     "inlinks URL",
 		Short:   "List the links to a URL",
-		Long:    "List the links to URL at one snapshot, one per line: source, anchor and rel,\nseparated by tabs.",
+		Long:    "List the links to URL at one snapshot, one per line: source, anchor and rel,\nseparated by tabs. --follow-redirects adds a column with the URL that the link\nnames, which is empty for a direct link.",
 		Example: "  cutwater inlinks https://example.com/ --limit 20",
 	}, listQuery[api.Inlink]{
 		itemsField: "inlinks",
-		fetchPage:  fetchInlinks,
-		formatItem: func(link api.Inlink) string { return formatRow(link.Source, link.Anchor, strings.Join(link.Rel, ",")) },
+		fetchPage: func(ctx context.Context, gateway *api.Client, target string, options api.ListOptions) (listPage[api.Inlink], error) {
+			return fetchInlinks(ctx, gateway, target, options, followsRedirects)
+		},
+		formatItem: func(link api.Inlink) string {
+			if followsRedirects {
+				return formatRow(link.Source, link.Anchor, strings.Join(link.Rel, ","), link.Via)
+			}
+			return formatRow(link.Source, link.Anchor, strings.Join(link.Rel, ","))
+		},
 	})
+	addFollowRedirectsFlag(command, &followsRedirects)
+	return command
 }
 
-func fetchInlinks(ctx context.Context, gateway *api.Client, target string, options api.ListOptions) (listPage[api.Inlink], error) {
-	response, err := gateway.ListInlinks(ctx, target, options)
+func fetchInlinks(ctx context.Context, gateway *api.Client, target string, options api.ListOptions, followsRedirects bool) (listPage[api.Inlink], error) {
+	listInlinks := gateway.ListInlinks
+	if followsRedirects {
+		listInlinks = gateway.ListRedirectedInlinks
+	}
+	response, err := listInlinks(ctx, target, options)
 	if err != nil {
 		return listPage[api.Inlink]{}, err
 	}
 	return listPage[api.Inlink]{
-		header:     api.CountResponse{Target: response.Target, Count: response.Count, Snapshot: response.Snapshot},
+		header:     api.CountResponse{Target: response.Target, Count: response.Count, Redirects: response.Redirects, Snapshot: response.Snapshot},
 		summary:    formatCount(response.Count, "link") + " to " + response.Target,
 		items:      response.Inlinks,
+		warning:    describeRedirectTruncation(response.Redirects),
 		nextCursor: response.NextCursor,
 	}, nil
 }

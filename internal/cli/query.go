@@ -38,19 +38,30 @@ func newQueryCommand(command *cobra.Command, query func(ctx context.Context, con
 }
 
 func newCountCommand() *cobra.Command {
-	return newQueryCommand(&cobra.Command{
+	var followsRedirects bool
+	command := newQueryCommand(&cobra.Command{
 		Use:     "count URL",
 		Short:   "Print the number of links to a URL",
 		Example: "  cutwater count https://example.com/",
-	}, printCount)
+	}, func(ctx context.Context, connection *connection, target string, options api.ReadOptions) error {
+		return printCount(ctx, connection, target, options, followsRedirects)
+	})
+	addFollowRedirectsFlag(command, &followsRedirects)
+	return command
 }
 
-func printCount(ctx context.Context, connection *connection, target string, options api.ReadOptions) error {
+func printCount(ctx context.Context, connection *connection, target string, options api.ReadOptions, followsRedirects bool) error {
 	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.CountResponse, error) {
+		if followsRedirects {
+			return connection.gateway.CountRedirectedInlinks(ctx, target, options)
+		}
 		return connection.gateway.CountInlinks(ctx, target, options)
 	})
 	if err != nil {
 		return err
+	}
+	if warning := describeRedirectTruncation(response.Redirects); warning != "" {
+		connection.stderr.printLine("%s", warning)
 	}
 	return connection.printResult(response, func(rows table) { rows.addRow(response.Count) })
 }

@@ -94,8 +94,8 @@ func (s *service) handleBeginRestore(ctx context.Context, incoming *request) (an
 	if err := cmp.Or(backupErr, snapshotErr, schemaErr); err != nil {
 		return nil, err
 	}
-	if schemaVersion != linkindex.SchemaVersion {
-		return nil, newError(api.CodeRestoreRefused, "the backup has link index schema version %.20q; this release reads version %q", schemaVersion, linkindex.SchemaVersion)
+	if !linkindex.IsSupportedSchema(schemaVersion) {
+		return nil, newError(api.CodeRestoreRefused, "the backup has link index schema version %.20q; this release reads versions up to %q", schemaVersion, linkindex.SchemaVersion)
 	}
 	return struct{}{}, s.cluster.BeginRestore(ctx, client.RestoreOptions{BackupID: backupID, Snapshot: snapshot, MetadataTable: linkindex.MetadataTable})
 }

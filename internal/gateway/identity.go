@@ -44,7 +44,7 @@ func (c *currentService) serveCluster(ctx, running context.Context, cluster *cli
 	s := newService(ctx, running, cluster, index, floor, limits, logger)
 	c.Store(s)
 	logger.Info("gateway is ready", "index_id", index.GetCreationTimestamp())
-	<-ctx.Done()
+	s.runSchemaUpgrades(ctx)
 	s.liveBatcher.WaitForBatches()
 	s.bulkBatcher.WaitForBatches()
 	if errors.Is(context.Cause(ctx), client.ErrClusterReplaced) {

@@ -87,6 +87,7 @@ paths:
       summary: Count the links to a URL
       parameters:
         - $ref: "#/components/parameters/url"
+        - $ref: "#/components/parameters/follow_redirects"
         - $ref: "#/components/parameters/fresh"
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
@@ -107,6 +108,7 @@ paths:
       summary: List the links to a URL
       parameters:
         - $ref: "#/components/parameters/url"
+        - $ref: "#/components/parameters/follow_redirects"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/fresh"
@@ -118,6 +120,26 @@ paths:
         "200":
           description: One page of the links.
           content: {application/json: {schema: {$ref: "#/components/schemas/InlinksResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/redirects:
+    get:
+      operationId: getRedirects
+      tags: [queries]
+      summary: List the redirects from and to a URL
+      parameters:
+        - $ref: "#/components/parameters/url"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Both lists are empty for an unknown URL.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RedirectsResponse"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -829,6 +851,11 @@ components:
       description: An absolute http or https URL. It is normalized first, and may then have 4,096 bytes.
       schema: {type: string, minLength: 1}
       example: https://example.com/
+    follow_redirects:
+      name: follow_redirects
+      in: query
+      description: Include the links to the `sources` that `/v1/redirects` lists for the URL.
+      schema: {type: boolean}
     limit:
       name: limit
       in: query
@@ -1008,11 +1035,43 @@ components:
     CountResponse:
       allOf:
         - $ref: "#/components/schemas/InlinkCountRow"
+        - {type: object, properties: {redirects: {$ref: "#/components/schemas/FollowedRedirects"}}}
         - $ref: "#/components/schemas/Snapshot"
+    FollowedRedirects:
+      type: object
+      description: Present with `follow_redirects`.
+      required: [source_count, truncated]
+      properties:
+        source_count: {$ref: "#/components/schemas/Count", description: The included URLs from which redirects lead to the target.}
+        truncated: {type: boolean, description: "There are more, so `count` is a lower bound."}
+    RedirectsResponse:
+      allOf:
+        - $ref: "#/components/schemas/Snapshot"
+        - type: object
+          required: [url, chain, loop, chain_truncated, sources, truncated]
+          properties:
+            url: {type: string}
+            chain: {type: array, maxItems: 10, items: {type: string}, description: The target of each hop from `url`.}
+            loop: {type: boolean, description: The last item of `chain` is `url` or an earlier item.}
+            chain_truncated: {type: boolean}
+            sources:
+              type: array
+              description: The URLs from which redirects lead to `url`, by `hops`.
+              maxItems: 1000
+              items:
+                type: object
+                required: [url, redirect_to, hops, count]
+                properties:
+                  url: {type: string}
+                  redirect_to: {type: string}
+                  hops: {type: integer, minimum: 1, maximum: 10}
+                  count: {$ref: "#/components/schemas/Count", description: The links to this URL itself.}
+            truncated: {type: boolean, description: There are more sources.}
     Inlink:
       type: object
       required: [source, anchor, rel]
       properties:
+        via: {type: string, description: "With `follow_redirects`, the URL that the link names, unless that is the target."}
         source: {type: string}
         anchor: {type: string}
         rel: {$ref: "#/components/schemas/Rel"}
@@ -1029,6 +1088,7 @@ components:
         next_cursor: {type: string, description: Absent on the last page.}
     InlinksResponse:
       allOf:
+        - {type: object, properties: {redirects: {$ref: "#/components/schemas/FollowedRedirects"}}}
         - {type: object, required: [target], properties: {target: {type: string}}}
         - $ref: "#/components/schemas/InlinkList"
         - $ref: "#/components/schemas/Snapshot"

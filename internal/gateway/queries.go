@@ -19,6 +19,11 @@ func (s *service) handleCount(ctx context.Context, incoming *request) (any, erro
 	if err != nil {
 		return nil, err
 	}
+	if followsRedirects, err := incoming.getBool(followRedirectsParameter); err != nil {
+		return nil, err
+	} else if followsRedirects {
+		return s.countRedirectedInlinks(ctx, incoming, target, options)
+	}
 	var counts []int64
 	snapshot, err := s.readViews(ctx, options, func(reader client.Reader) (err error) {
 		counts, err = linkindex.CountInlinks(ctx, reader, []string{target})
@@ -40,6 +45,11 @@ func (s *service) admitListQuery(incoming *request, view string) (listQuery, err
 }
 
 func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, error) {
+	if followsRedirects, err := incoming.getBool(followRedirectsParameter); err != nil {
+		return nil, err
+	} else if followsRedirects {
+		return s.listRedirectedInlinks(ctx, incoming)
+	}
 	query, err := s.admitListQuery(incoming, api.ViewInlinks)
 	if err != nil {
 		return nil, err

@@ -96,6 +96,10 @@ func (s *system) requireContent() {
 	require.NoError(t, err)
 	require.Empty(t, comparison.FormatDifferences())
 
+	// The gateway's upgrade adds the redirect view to an index of schema version 1.
+	s.runCommand("", "redirects", "https://www.site0.com/0")
+	s.runCommand("", "verify")
+
 	s.runObserver()
 	snapshot, err := s.client.NewSnapshot(ctx)
 	require.NoError(t, err)

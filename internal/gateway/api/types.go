@@ -121,6 +121,8 @@ type WaitResponse struct {
 type CountResponse struct {
 	Target string `json:"target"`
 	Count  int64  `json:"count"`
+	// Redirects is nil unless the query follows redirects.
+	Redirects *FollowedRedirects `json:"redirects,omitempty"`
 	Snapshot
 }
 
@@ -129,6 +131,8 @@ type Inlink struct {
 	Source string   `json:"source"`
 	Anchor string   `json:"anchor"`
 	Rel    []string `json:"rel"`
+	// Via is the URL that the link names, if that redirects to the target.
+	Via string `json:"via,omitempty"`
 }
 
 // InlinkList is one page of the links to a target.
@@ -144,6 +148,8 @@ type InlinkList struct {
 type InlinksResponse struct {
 	Target string `json:"target"`
 	InlinkList
+	// Redirects is nil unless the query follows redirects.
+	Redirects *FollowedRedirects `json:"redirects,omitempty"`
 	Snapshot
 }
 

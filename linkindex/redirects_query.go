@@ -1,0 +1,177 @@
+package linkindex
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+const (
+	// MaxRedirectHops bounds a chain of redirects. It is the limit of Go's HTTP client.
+	MaxRedirectHops = 10
+	// MaxRedirectSources bounds RedirectTree.Sources, each of which costs one scan.
+	MaxRedirectSources = 1000
+	// redirectParallelism bounds the concurrent scans of one query.
+	redirectParallelism = 16
+)
+
+// RedirectSource is a URL from which redirects lead to the target of a RedirectTree.
+type RedirectSource struct {
+	URL, RedirectTo string
+	// HopCount is the number of redirects from URL to the target.
+	HopCount int
+	// InlinkCount is the number of links to URL itself.
+	InlinkCount int64
+}
+
+// RedirectTree is a URL with the URLs from which redirects lead to it.
+type RedirectTree struct {
+	Target string
+	// InlinkCount is the number of links to Target itself.
+	InlinkCount int64
+	// Sources is in breadth-first order, and never has Target.
+	Sources []RedirectSource
+	// IsTruncated reports that a source past MaxRedirectHops or MaxRedirectSources is omitted.
+	IsTruncated bool
+}
+
+// GetRedirectTree returns the redirects that lead to target, a normalized URL. reader must
+// be safe for concurrent use, as a snapshot is. It fails with ErrUpgradeIncomplete at a
+// snapshot that precedes the end of Index.UpgradeSchema.
+func GetRedirectTree(ctx context.Context, reader client.Reader, target string) (*RedirectTree, error) {
+	if err := validateURL(target); err != nil {
+		return nil, err
+	}
+	if isCurrent, err := hasCurrentSchema(ctx, reader); err != nil {
+		return nil, err
+	} else if !isCurrent {
+		return nil, ErrUpgradeIncomplete
+	}
+	// A page has one target, so the only URL that a loop can reach again is the root.
+	tree, nodes := &RedirectTree{Target: target}, []RedirectSource{{URL: target}}
+	for visitedCount := 0; visitedCount < len(nodes) && !tree.IsTruncated; {
+		parents := nodes[visitedCount:min(len(nodes), visitedCount+redirectParallelism)]
+		visitedCount += len(parents)
+		// One row past the capacity proves a truncation, and another may be the root.
+		remainingCount := MaxRedirectSources - (len(nodes) - 1)
+		children, err := listRedirectSources(ctx, reader, parents, remainingCount+2)
+		if err != nil {
+			return nil, err
+		}
+		for _, child := range children {
+			switch {
+			case child.URL == target:
+			case child.HopCount > MaxRedirectHops || len(nodes) > MaxRedirectSources:
+				tree.IsTruncated = true
+			default:
+				nodes = append(nodes, child)
+			}
+		}
+	}
+	urls := make([]string, len(nodes))
+	for index, node := range nodes {
+		urls[index] = node.URL
+	}
+	counts, err := CountInlinks(ctx, reader, urls)
+	if err != nil {
+		return nil, err
+	}
+	for index, count := range counts {
+		nodes[index].InlinkCount = count
+	}
+	tree.InlinkCount, tree.Sources = counts[0], nodes[1:]
+	return tree, nil
+}
+
+// listRedirectSources returns up to limit direct sources of each of parents, without counts.
+func listRedirectSources(ctx context.Context, reader client.Reader, parents []RedirectSource, limit int) ([]RedirectSource, error) {
+	children := make([][]RedirectSource, len(parents))
+	var group errgroup.Group
+	for index, parent := range parents {
+		group.Go(func() error {
+			redirects, err := listDirectRedirects(ctx, reader, parent.URL, limit)
+			for _, found := range redirects {
+				children[index] = append(children[index], RedirectSource{URL: found.source, RedirectTo: parent.URL, HopCount: parent.HopCount + 1})
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(children...), err
+}
+
+// CountInlinks returns the number of links to the target and to all sources.
+func (t *RedirectTree) CountInlinks() int64 {
+	count := t.InlinkCount
+	for _, source := range t.Sources {
+		count += source.InlinkCount
+	}
+	return count
+}
+
+// ListInlinks returns up to limit links to the target and then to each source. reader
+// must have the snapshot of t. Unless after is the zero value, the list starts after the
+// link with its Target and Source. A limit of zero means all.
+func (t *RedirectTree) ListInlinks(ctx context.Context, reader client.Reader, after Inlink, limit int) ([]Inlink, error) {
+	nodes := append([]RedirectSource{{URL: t.Target}}, t.Sources...)
+	startIndex := slices.IndexFunc(nodes, func(node RedirectSource) bool { return after.Target == "" || node.URL == after.Target })
+	if startIndex < 0 {
+		return nil, fmt.Errorf("after.Target %.120q does not redirect to %.120q", after.Target, t.Target)
+	}
+	firstLinks, err := ListInlinks(ctx, reader, nodes[startIndex].URL, after.Source, limit)
+	if err != nil {
+		return nil, err
+	}
+	remainingCount := t.CountInlinks()
+	if limit > 0 {
+		remainingCount = int64(limit - len(firstLinks))
+	}
+	// The counts give the length of every later list, so those are read concurrently.
+	lists := make([][]Inlink, len(nodes))
+	lists[startIndex] = firstLinks
+	var group errgroup.Group
+	group.SetLimit(redirectParallelism)
+	for index := startIndex + 1; index < len(nodes); index++ {
+		if linkCount := min(nodes[index].InlinkCount, remainingCount); linkCount > 0 {
+			remainingCount -= linkCount
+			group.Go(func() (err error) {
+				lists[index], err = ListInlinks(ctx, reader, nodes[index].URL, "", int(linkCount))
+				return err
+			})
+		}
+	}
+	err = group.Wait()
+	return slices.Concat(lists...), err
+}
+
+// RedirectChain is the sequence of redirects that starts at a URL.
+type RedirectChain struct {
+	// Targets has the target of each hop. It is empty if the URL is not a redirect.
+	Targets []string
+	// IsLoop reports that the last target is the URL or an earlier target.
+	IsLoop bool
+	// IsTruncated reports that the chain continues past MaxRedirectHops.
+	IsTruncated bool
+}
+
+// GetRedirectChain follows the indexed redirects from url, a normalized URL.
+func GetRedirectChain(ctx context.Context, reader client.Reader, url string) (RedirectChain, error) {
+	var chain RedirectChain
+	for current := url; !chain.IsLoop; {
+		pages, err := GetPageSummaries(ctx, reader, []string{current})
+		if err != nil || pages[0].Indexed == nil || pages[0].Indexed.RedirectTo == "" {
+			return chain, err
+		}
+		if chain.IsTruncated = len(chain.Targets) == MaxRedirectHops; chain.IsTruncated {
+			break
+		}
+		current = pages[0].Indexed.RedirectTo
+		chain.IsLoop = current == url || slices.Contains(chain.Targets, current)
+		chain.Targets = append(chain.Targets, current)
+	}
+	return chain, nil
+}
