@@ -52,12 +52,21 @@ type Change struct {
 	// Truncated reports that Links may be incomplete: links past the per-page limit
 	// were dropped, or the crawler cut the page at its size limit.
 	Truncated bool
+
+	// The remaining fields are zero unless Kind is KindLive.
+
+	// Noindex reports that the page asks search engines not to show it. Its links still count.
+	Noindex bool
+	// DeclaredCanonicalURL is the normalized target of the page's canonical link, or empty.
+	DeclaredCanonicalURL string
+	// Metadata is opaque UTF-8 text from the crawler.
+	Metadata string
 }
 
 // Clone returns a copy of c that shares no memory with it. The strings of the
 // copy share one allocation, and its Links is nil if there is no link.
 func (c *Change) Clone() Change {
-	byteCount := len(c.URL) + len(c.RedirectTo) + len(c.ContentHash)
+	byteCount := len(c.URL) + len(c.RedirectTo) + len(c.ContentHash) + len(c.DeclaredCanonicalURL) + len(c.Metadata)
 	for index := range c.Links {
 		byteCount += len(c.Links[index].URL) + len(c.Links[index].Anchor)
 	}
@@ -69,6 +78,7 @@ func (c *Change) Clone() Change {
 	}
 	clone := *c
 	clone.URL, clone.RedirectTo, clone.ContentHash = cloneString(c.URL), cloneString(c.RedirectTo), cloneString(c.ContentHash)
+	clone.DeclaredCanonicalURL, clone.Metadata = cloneString(c.DeclaredCanonicalURL), cloneString(c.Metadata)
 	clone.Links = append([]Link(nil), c.Links...)
 	for index := range clone.Links {
 		link := &clone.Links[index]

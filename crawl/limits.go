@@ -15,6 +15,8 @@ const (
 	MaxAnchorBytes = 256
 	// MaxContentHashBytes bounds Change.ContentHash.
 	MaxContentHashBytes = 256
+	// MaxMetadataBytes bounds Change.Metadata.
+	MaxMetadataBytes = 4 << 10
 	// MaxLinksPerPage bounds len(Change.Links).
 	MaxLinksPerPage = 20_000
 	// MaxLinkBytesPerPage bounds the sum, over a page's links, of the lengths

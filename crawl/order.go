@@ -11,9 +11,9 @@ import (
 // two are identical. The order is part of the stored format.
 //
 // The first difference decides, and the greater value wins: FetchedAt at
-// nanosecond precision, Kind, RedirectTo, ContentHash, Links, Truncated (true
-// is greater), URL. Strings compare bytewise. Links compare element by element
-// on URL, Anchor and Rel, and a list is greater than its own prefix.
+// nanosecond precision, Kind, RedirectTo, ContentHash, Links, Truncated, Noindex,
+// DeclaredCanonicalURL, Metadata, URL. True is greater, and strings compare bytewise.
+// Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
 func CompareVersions(a, b *Change) int {
 	if order := cmp.Or(
 		cmp.Compare(a.FetchedAt.Unix(), b.FetchedAt.Unix()),
@@ -27,13 +27,24 @@ func CompareVersions(a, b *Change) int {
 	if order := slices.CompareFunc(a.Links, b.Links, compareLinks); order != 0 {
 		return order
 	}
-	if a.Truncated != b.Truncated {
-		if a.Truncated {
-			return 1
-		}
+	return cmp.Or(
+		compareFlags(a.Truncated, b.Truncated),
+		compareFlags(a.Noindex, b.Noindex),
+		strings.Compare(a.DeclaredCanonicalURL, b.DeclaredCanonicalURL),
+		strings.Compare(a.Metadata, b.Metadata),
+		strings.Compare(a.URL, b.URL),
+	)
+}
+
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	default:
 		return -1
 	}
-	return strings.Compare(a.URL, b.URL)
 }
 
 func compareLinks(a, b Link) int {

@@ -21,6 +21,7 @@ const (
 	ReasonFutureTime         = "future_time"
 	ReasonTimeOutOfRange     = "time_out_of_range"
 	ReasonContentHashTooLong = "content_hash_too_long"
+	ReasonMetadataTooLong    = "metadata_too_long"
 	ReasonRecordTooLarge     = "record_too_large"
 	ReasonInvalidWARC        = "invalid_warc"
 	ReasonInvalidHTTP        = "invalid_http"

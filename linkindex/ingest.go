@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
@@ -80,9 +81,19 @@ func validateChange(change *crawl.Change) error {
 		return errors.New("only a live page may have links")
 	case len(change.ContentHash) > crawl.MaxContentHashBytes:
 		return fmt.Errorf("content hash has %d bytes, limit is %d", len(change.ContentHash), crawl.MaxContentHashBytes)
+	case change.Kind != crawl.KindLive && (change.Noindex || change.DeclaredCanonicalURL != "" || change.Metadata != ""):
+		return errors.New("only a live page may have noindex, a declared canonical URL or metadata")
+	case change.DeclaredCanonicalURL != "" && !isValidURL(change.DeclaredCanonicalURL):
+		return fmt.Errorf("declared canonical URL %.120q is not normalized", change.DeclaredCanonicalURL)
+	case len(change.Metadata) > crawl.MaxMetadataBytes || !utf8.ValidString(change.Metadata):
+		return fmt.Errorf("metadata of %d bytes is not UTF-8 of at most %d", len(change.Metadata), crawl.MaxMetadataBytes)
 	case len(change.Links) > crawl.MaxLinksPerPage:
 		return fmt.Errorf("page has %d links, limit is %d", len(change.Links), crawl.MaxLinksPerPage)
 	}
+	return validateLinks(change)
+}
+
+func validateLinks(change *crawl.Change) error {
 	previous := ""
 	for _, link := range change.Links {
 		switch {

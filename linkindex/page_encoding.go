@@ -2,6 +2,7 @@ package linkindex
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,10 +17,12 @@ import (
 // bytes. The URL is not stored, since the row key holds it.
 //
 //	byte     pageFormat
-//	byte     crawl.Kind, plus truncatedFlag
+//	byte     crawl.Kind, plus the flags below
 //	int64    fetch time in Unix nanoseconds, big-endian
 //	string   redirect target
 //	string   content hash
+//	string   with canonicalFlag: declared canonical URL, or empty for the page URL
+//	string   with metadataFlag: metadata
 //	uvarint  number of links; then for each link, in order of target:
 //	uvarint    length of the prefix shared with the previous target (or the page URL)
 //	string     rest of the target
@@ -28,6 +31,10 @@ import (
 const (
 	pageFormat       = 1
 	truncatedFlag    = 0x80
+	noindexFlag      = 0x40
+	canonicalFlag    = 0x20
+	metadataFlag     = 0x10
+	kindMask         = 0x0f
 	fetchTimeOffset  = 2
 	fixedHeaderBytes = fetchTimeOffset + 8
 	relBitCount      = 3
@@ -52,10 +59,29 @@ func appendPage(value []byte, change *crawl.Change) []byte {
 	if change.Truncated {
 		flags |= truncatedFlag
 	}
+	if change.Noindex {
+		flags |= noindexFlag
+	}
+	if change.DeclaredCanonicalURL != "" {
+		flags |= canonicalFlag
+	}
+	if change.Metadata != "" {
+		flags |= metadataFlag
+	}
 	value = append(value, pageFormat, flags)
 	value = binary.BigEndian.AppendUint64(value, uint64(change.FetchedAt.UnixNano()))
 	value = appendString(value, change.RedirectTo)
 	value = appendString(value, change.ContentHash)
+	switch change.DeclaredCanonicalURL {
+	case "":
+	case change.URL:
+		value = appendString(value, "")
+	default:
+		value = appendString(value, change.DeclaredCanonicalURL)
+	}
+	if change.Metadata != "" {
+		value = appendString(value, change.Metadata)
+	}
 	value = binary.AppendUvarint(value, uint64(len(change.Links)))
 	previous := change.URL
 	for _, link := range change.Links {
@@ -77,10 +103,12 @@ func appendString(value []byte, text string) []byte {
 // alias the encoded value, except target, which the next readLink overwrites.
 type pageDecoder struct {
 	kind        crawl.Kind
-	isTruncated bool
+	flags       byte
 	fetchedAt   int64
 	redirectTo  []byte
 	contentHash []byte
+	canonical   []byte
+	metadata    []byte
 	linkCount   int
 
 	// The link that readLink decoded last.
@@ -111,13 +139,19 @@ func (d *pageDecoder) readSummary(url string, value []byte) error {
 	if d.fetchedAt, d.err = decodeFetchTime(value); d.err != nil {
 		return d.err
 	}
-	d.kind, d.isTruncated = crawl.Kind(value[1]&^truncatedFlag), value[1]&truncatedFlag != 0
+	d.kind, d.flags = crawl.Kind(value[1]&kindMask), value[1]
 	if d.kind < crawl.KindDeleted || d.kind > crawl.KindLive {
 		d.setError("unknown kind %d", d.kind)
 	}
 	d.unread = value[fixedHeaderBytes:]
 	d.redirectTo = d.readBytes(d.readUvarint())
 	d.contentHash = d.readBytes(d.readUvarint())
+	if d.flags&canonicalFlag != 0 {
+		d.canonical = d.readBytes(d.readUvarint())
+	}
+	if d.flags&metadataFlag != 0 {
+		d.metadata = d.readBytes(d.readUvarint())
+	}
 	if linkCount := d.readUvarint(); linkCount > crawl.MaxLinksPerPage {
 		d.setError("%d links exceed the limit of %d", linkCount, crawl.MaxLinksPerPage)
 	} else {
@@ -187,14 +221,20 @@ func (d *pageDecoder) setError(format string, arguments ...any) {
 
 // getChange returns the fields that readHeader decoded, without links.
 func (d *pageDecoder) getChange(url string) *crawl.Change {
-	return &crawl.Change{
+	change := &crawl.Change{
 		URL:         url,
 		FetchedAt:   time.Unix(0, d.fetchedAt).UTC(),
 		Kind:        d.kind,
 		RedirectTo:  string(d.redirectTo),
 		ContentHash: string(d.contentHash),
-		Truncated:   d.isTruncated,
+		Truncated:   d.flags&truncatedFlag != 0,
+		Noindex:     d.flags&noindexFlag != 0,
+		Metadata:    string(d.metadata),
 	}
+	if d.flags&canonicalFlag != 0 {
+		change.DeclaredCanonicalURL = cmp.Or(string(d.canonical), url)
+	}
+	return change
 }
 
 // decodePage inverts encodePage. The result does not alias value.

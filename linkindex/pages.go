@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
@@ -19,8 +20,12 @@ type Page struct {
 	IsPending bool
 }
 
-// summaryBytes holds all that precedes the links, except a long redirect target.
-const summaryBytes = 32 + crawl.MaxContentHashBytes
+const (
+	// summaryBytes holds all that precedes the links of most pages.
+	summaryBytes = 32 + crawl.MaxContentHashBytes
+	// maxSummaryBytes holds that of any page. None has both a redirect target and a canonical URL.
+	maxSummaryBytes = summaryBytes + crawl.MaxURLBytes + crawl.MaxMetadataBytes
+)
 
 // GetPage returns the page url, a normalized URL.
 func GetPage(ctx context.Context, reader client.Reader, url string) (Page, error) {
@@ -47,6 +52,9 @@ func GetPageSummaries(ctx context.Context, reader client.Reader, urls []string) 
 		return nil, err
 	}
 	cells, err := reader.BatchGetPrefixes(ctx, keys, summaryBytes)
+	if err == nil && slices.ContainsFunc(cells, hasIncompleteSummary) {
+		cells, err = reader.BatchGetPrefixes(ctx, keys, maxSummaryBytes)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -58,14 +66,14 @@ func GetPageSummaries(ctx context.Context, reader client.Reader, urls []string) 
 	return pages, err
 }
 
-// needsWholeValues reports whether the first summaryBytes of a page's two versions
-// lack a redirect target, or cannot tell whether the versions are the same.
+func hasIncompleteSummary(cell client.Cell) bool {
+	return len(cell.Value) == summaryBytes && new(pageDecoder).readSummary("", cell.Value) != nil
+}
+
+// needsWholeValues reports whether prefixes of a page's two versions cannot tell whether
+// the versions are the same.
 func needsWholeValues(source, indexed client.Cell) bool {
-	if len(indexed.Value) < summaryBytes {
-		return false
-	}
-	isRedirect := crawl.Kind(indexed.Value[1]&^truncatedFlag) == crawl.KindRedirect
-	return isRedirect || (indexed.OriginalTimestamp != source.Timestamp && bytes.Equal(source.Value, indexed.Value))
+	return len(indexed.Value) >= summaryBytes && indexed.OriginalTimestamp != source.Timestamp && bytes.Equal(source.Value, indexed.Value)
 }
 
 // decodeSummary returns the page url without its links.

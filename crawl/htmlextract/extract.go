@@ -25,8 +25,10 @@ type Options struct {
 	// QueryCharset is the charset in which the page was served, as returned by
 	// DecodeDocument. nil means UTF-8.
 	QueryCharset encoding.Encoding
-	// Nofollow marks every link nofollow, as an X-Robots-Tag header can.
-	Nofollow bool
+	// Robots has the directives of the X-Robots-Tag headers.
+	Robots Robots
+	// Canonical has the Link headers, which precede any link element.
+	Canonical Canonical
 	// XHTML makes a self-closing tag such as <script/> an empty element.
 	XHTML bool
 	// Refresh is the value of the Refresh header, which precedes any meta refresh.
@@ -36,7 +38,7 @@ type Options struct {
 	AllowSelfRedirect bool
 }
 
-// ExtractPage sets change.Links, change.Truncated and change.ContentHash from
+// ExtractPage sets the links, the content hash and the declarations of change from
 // document, the UTF-8 text of the page at change.URL. Any text is a valid
 // document. The results do not alias document.
 //
@@ -56,7 +58,8 @@ func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.L
 		return crawl.LinkStats{}
 	}
 	stats := page.builder.Build(change)
-	if page.options.Nofollow {
+	change.Noindex, change.DeclaredCanonicalURL = page.options.Robots.Noindex, page.options.Canonical.URL
+	if page.options.Robots.Nofollow {
 		for index := range change.Links {
 			change.Links[index].Rel |= crawl.RelNofollow
 		}
@@ -92,6 +95,7 @@ type extractor struct {
 	hiddenElement atom.Atom
 	templateDepth int
 	isInNoscript  bool
+	isInBody      bool
 
 	link openLink
 }
@@ -182,6 +186,10 @@ func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
 		}
 	case atom.Base:
 		e.handleBase()
+	case atom.Body:
+		e.isInBody = true
+	case atom.Link:
+		e.handleLinkElement()
 	case atom.Meta:
 		e.handleMeta()
 	case atom.Script, atom.Style, atom.Title, atom.Iframe, atom.Noembed, atom.Noframes:
@@ -253,13 +261,21 @@ func (e *extractor) handleMeta() {
 		return
 	}
 	values, _ := readAttributes(e.tokenizer, "name", "content", "http-equiv")
-	if ForbidsFollowing(string(values[0]), string(values[1])) {
-		e.options.Nofollow = true
-	}
+	e.options.Robots.AddMeta(string(values[0]), string(values[1]))
 	// In noscript, a refresh is the fallback of a page that browsers do show.
 	if !e.isInNoscript && bytes.EqualFold(values[2], []byte("refresh")) {
 		e.refresh.AddDirective(string(values[1]), e.base)
 	}
+}
+
+// handleLinkElement ignores the body, where the page's visitors may have written the markup.
+func (e *extractor) handleLinkElement() {
+	if e.isInBody || e.templateDepth > 0 || e.options.Canonical.URL != "" {
+		return
+	}
+	values, _ := readAttributes(e.tokenizer, "rel", "href")
+	e.options.Canonical.AddLink(string(values[0]), string(values[1]), e.base)
+	e.hasLink = e.hasLink || e.options.Canonical.URL != ""
 }
 
 func (e *extractor) handleImage() {

@@ -173,7 +173,7 @@ func TestLargeTagDoesNotChangeHowTheRestIsRead(t *testing.T) {
 	}
 }
 
-func TestHasNofollowDirective(t *testing.T) {
+func TestNofollowDirectives(t *testing.T) {
 	for directives, expected := range map[string]bool{
 		"NOFOLLOW":                 true,
 		"noindex,nofollow":         true,
@@ -184,7 +184,9 @@ func TestHasNofollowDirective(t *testing.T) {
 		"googlebot: noindex, none": false,
 		"unavailable_after: Friday, 25 Jun 2027 15:00:00 GMT, nofollow": true,
 	} {
-		require.Equal(t, expected, HasNofollowDirective(directives), directives)
+		var robots Robots
+		robots.AddDirectives(directives)
+		require.Equal(t, expected, robots.Nofollow, directives)
 	}
 }
 

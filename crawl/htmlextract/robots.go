@@ -2,17 +2,20 @@ package htmlextract
 
 import "strings"
 
-// ForbidsFollowing reports whether a meta element with the given name and
-// content makes every link of its page nofollow.
-func ForbidsFollowing(name, content string) bool {
-	return strings.EqualFold(strings.TrimSpace(name), "robots") && HasNofollowDirective(content)
+// Robots holds the directives of a page that address all crawlers.
+type Robots struct{ Nofollow, Noindex bool }
+
+// AddMeta adds a meta element with the given name and content.
+func (r *Robots) AddMeta(name, content string) {
+	if strings.EqualFold(strings.TrimSpace(name), "robots") {
+		r.AddDirectives(content)
+	}
 }
 
-// HasNofollowDirective reports whether directives, the value of one
-// X-Robots-Tag header or robots meta element, has "nofollow" or "none" for all
-// crawlers. Directives after a crawler's name, as in "googlebot: nofollow",
-// address that crawler alone.
-func HasNofollowDirective(directives string) bool {
+// AddDirectives adds the value of one X-Robots-Tag header or robots meta element.
+// Directives after a crawler's name, as in "googlebot: nofollow", address that
+// crawler alone.
+func (r *Robots) AddDirectives(directives string) {
 	for directive := range strings.FieldsFuncSeq(strings.ToLower(directives), isDirectiveSeparator) {
 		if name, value, hasColon := strings.Cut(directive, ":"); hasColon {
 			switch name = strings.TrimSpace(name); {
@@ -21,16 +24,14 @@ func HasNofollowDirective(directives string) bool {
 			case strings.HasPrefix(name, "max-") || name == "unavailable_after" || strings.Contains(name, " "):
 				continue // A directive with a value, or the rest of a date.
 			default:
-				return false
+				return
 			}
 		}
 		for word := range strings.FieldsSeq(directive) {
-			if word == "nofollow" || word == "none" {
-				return true
-			}
+			r.Nofollow = r.Nofollow || word == "nofollow" || word == "none"
+			r.Noindex = r.Noindex || word == "noindex" || word == "none"
 		}
 	}
-	return false
 }
 
 func isDirectiveSeparator(character rune) bool { return character == ',' || character == ';' }

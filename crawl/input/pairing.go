@@ -99,7 +99,7 @@ func (r *Record) countBytes() int {
 	case r.Revisit != nil:
 		return r.Revisit.CountBytes()
 	case r.Change != nil:
-		return len(r.Change.URL) + len(r.Change.RedirectTo) + countLinkBytes(r.Change) + len(r.Change.Links)*int(unsafe.Sizeof(crawl.Link{}))
+		return len(r.Change.URL) + len(r.Change.RedirectTo) + len(r.Change.DeclaredCanonicalURL) + countLinkBytes(r.Change) + len(r.Change.Links)*int(unsafe.Sizeof(crawl.Link{}))
 	}
 	return 0
 }

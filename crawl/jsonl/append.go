@@ -25,6 +25,15 @@ func AppendLine(buffer []byte, change *crawl.Change) []byte {
 		if change.ContentHash != "" {
 			writeStringAfter(writer, `,"content_hash":`, change.ContentHash)
 		}
+		if change.DeclaredCanonicalURL != "" {
+			writeStringAfter(writer, `,"declared_canonical_url":`, change.DeclaredCanonicalURL)
+		}
+		if change.Noindex {
+			writer.RawStr(`,"noindex":true`)
+		}
+		if change.Metadata != "" {
+			writeStringAfter(writer, `,"metadata":`, change.Metadata)
+		}
 		writeLinks(writer, change.Links)
 		if change.Truncated {
 			writer.RawStr(`,"truncated":true`)

@@ -21,7 +21,7 @@ import (
 )
 
 // fieldSet is a set of the known fields of a line.
-type fieldSet uint8
+type fieldSet uint16
 
 const (
 	fieldURL fieldSet = 1 << iota
@@ -32,6 +32,9 @@ const (
 	fieldHTML
 	fieldRedirectTo
 	fieldDeleted
+	fieldNoindex
+	fieldDeclaredCanonicalURL
+	fieldMetadata
 
 	// kindFields are the fields of which a line has exactly one.
 	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted
@@ -40,6 +43,7 @@ const (
 var fieldsByName = map[string]fieldSet{
 	"url": fieldURL, "fetched_at": fieldFetchedAt, "content_hash": fieldContentHash, "truncated": fieldTruncated,
 	"links": fieldLinks, "html": fieldHTML, "redirect_to": fieldRedirectTo, "deleted": fieldDeleted,
+	"noindex": fieldNoindex, "declared_canonical_url": fieldDeclaredCanonicalURL, "metadata": fieldMetadata,
 }
 
 // Parser parses lines without copying their strings. The zero value is valid. A
@@ -58,6 +62,8 @@ type lineFields struct {
 	contentHash string
 	redirectTo  string
 	html        []byte
+	canonical   string
+	metadata    string
 	// isUnixTime says that fetchedAt is a JSON number.
 	isUnixTime bool
 	// hasLinkItem says that "links" is not empty, even if all its items are dropped.
@@ -171,6 +177,12 @@ func (p *Parser) decodeField() error {
 		}
 	case fieldDeleted:
 		isPresent, err = p.decodeBool("deleted")
+	case fieldNoindex:
+		isPresent, err = p.decodeBool("noindex")
+	case fieldDeclaredCanonicalURL:
+		p.canonical, err = p.decodeString("declared_canonical_url")
+	case fieldMetadata:
+		p.metadata, err = p.decodeOpaqueValue("metadata")
 	case fieldTruncated:
 		isPresent, err = p.decodeBool("truncated")
 	}
@@ -234,13 +246,24 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 	if change.Kind == crawl.KindLive {
 		change.ContentHash = cmp.Or(p.contentHash, change.ContentHash)
 		change.Truncated = change.Truncated || p.fields&fieldTruncated != 0
+		change.Noindex, change.Metadata = change.Noindex || p.fields&fieldNoindex != 0, p.metadata
+		change.DeclaredCanonicalURL = cmp.Or(p.resolveCanonicalURL(), change.DeclaredCanonicalURL)
 	}
 	return change, stats, nil
 }
 
+// resolveCanonicalURL returns "" for an invalid URL, as for a link: the site is at fault, not the line.
+func (p *Parser) resolveCanonicalURL() string {
+	var canonical htmlextract.Canonical
+	if p.canonical != "" {
+		canonical.AddLink("canonical", p.canonical, urlnorm.NewBase(p.url, nil))
+	}
+	return canonical.URL
+}
+
 func (p *Parser) validateFields() error {
 	const kindNames = `"links", "html", "redirect_to" and "deleted":true`
-	kindCount := bits.OnesCount8(uint8(p.fields & kindFields))
+	kindCount := bits.OnesCount16(uint16(p.fields & kindFields))
 	switch {
 	case p.fields&fieldURL == 0:
 		return crawl.NewRejection(crawl.ReasonMissingField, `required field "url" is missing`)
@@ -255,6 +278,8 @@ func (p *Parser) validateFields() error {
 	case len(p.contentHash) > crawl.MaxContentHashBytes:
 		return crawl.NewRejection(crawl.ReasonContentHashTooLong,
 			"content_hash has %d bytes, the limit is %d", len(p.contentHash), crawl.MaxContentHashBytes)
+	case len(p.metadata) > crawl.MaxMetadataBytes:
+		return crawl.NewRejection(crawl.ReasonMetadataTooLong, "metadata has %d bytes, the limit is %d", len(p.metadata), crawl.MaxMetadataBytes)
 	}
 	return nil
 }

@@ -22,6 +22,15 @@ func (p *Parser) decodeString(fieldName string) (string, error) {
 	return unsafe.String(unsafe.SliceData(value), len(value)), err
 }
 
+// decodeOpaqueValue returns the content of a string, or the JSON text of any other value.
+func (p *Parser) decodeOpaqueValue(fieldName string) (string, error) {
+	if p.scanner.peekByte() == '"' {
+		return p.decodeString(fieldName)
+	}
+	value, err := p.scanner.readRaw()
+	return string(value), err
+}
+
 // decodeBool also accepts the numbers that pandas writes for a boolean column with
 // missing values.
 func (p *Parser) decodeBool(fieldName string) (bool, error) {

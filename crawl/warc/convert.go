@@ -176,7 +176,8 @@ func (c *Converter) convertPage(change *crawl.Change, capture *capture) (Result,
 		document, queryCharset := htmlextract.DecodeDocument(body, contentType)
 		result.LinkStats = htmlextract.ExtractPage(change, document, htmlextract.Options{
 			QueryCharset:      queryCharset,
-			Nofollow:          response.forbidsFollowing(),
+			Robots:            response.parseRobots(),
+			Canonical:         response.parseCanonical(change.URL),
 			XHTML:             getMediaType(contentType) == xhtmlMediaType,
 			Refresh:           response.header.getValue("Refresh"),
 			AllowSelfRedirect: true,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/htmlextract"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
 // response is a stored HTTP response.
@@ -66,8 +67,18 @@ func parseStatusLine(line []byte) (status int, ok bool) {
 	return status, err == nil
 }
 
-func (r *response) forbidsFollowing() bool {
-	return slices.ContainsFunc(r.header.listValues("X-Robots-Tag"), htmlextract.HasNofollowDirective)
+func (r *response) parseRobots() (robots htmlextract.Robots) {
+	for _, directives := range r.header.listValues("X-Robots-Tag") {
+		robots.AddDirectives(directives)
+	}
+	return robots
+}
+
+func (r *response) parseCanonical(pageURL string) (canonical htmlextract.Canonical) {
+	for _, value := range r.header.listValues("Link") {
+		canonical.AddHeader(value, urlnorm.NewBase(pageURL, nil))
+	}
+	return canonical
 }
 
 // hasContent reports whether a response with status carries the whole content of its URL.

@@ -165,7 +165,7 @@ func ResolveRevisit(revisit, original *Record) (resolved *Record, ok bool) {
 		response.status = later.response.status
 		response.header = slices.Concat(
 			response.header.selectFields("Content-Type", "Content-Length", "Content-Encoding", "Transfer-Encoding"),
-			later.response.header.selectFields("Content-Type", "Refresh", "X-Robots-Tag"))
+			later.response.header.selectFields("Content-Type", "Refresh", "X-Robots-Tag", "Link"))
 	}
 	merged.header = slices.Concat(header{{"WARC-Type", typeResponse}},
 		later.header.selectFields("WARC-Target-URI", "WARC-Date"), merged.header.selectFields("WARC-Truncated"))

@@ -55,6 +55,7 @@ type watPage struct {
 		Title json.RawMessage `json:"Title,omitempty"`
 		Base  string          `json:"Base"`
 		Metas json.RawMessage `json:"Metas,omitempty"`
+		Links json.RawMessage `json:"Link,omitempty"`
 	} `json:"Head"`
 	Links json.RawMessage `json:"Links,omitempty"`
 }
@@ -190,21 +191,24 @@ func convertWATPage(change *crawl.Change, capture *capture) (Result, error) {
 	if response.bodyLength != 0 && len(capture.payloadDigest) <= crawl.MaxContentHashBytes && utf8.ValidString(capture.payloadDigest) {
 		change.ContentHash = capture.payloadDigest
 	}
+	change.Noindex, change.DeclaredCanonicalURL = head.robots.Noindex, head.canonical.URL
 	capture.markTruncation(change)
 	return Result{Change: change, LinkStats: stats}, nil
 }
 
 // watHead holds what the HTTP header and the head element say about a whole page.
 type watHead struct {
-	base    *urlnorm.Base
-	rel     crawl.Rel
-	refresh htmlextract.Refresh
+	base      *urlnorm.Base
+	robots    htmlextract.Robots
+	canonical htmlextract.Canonical
+	refresh   htmlextract.Refresh
 }
 
 func (p *watPage) readHead(pageURL string, response *response) (head watHead, err error) {
-	contentTypes, isNofollow := []string{response.getContentType()}, response.forbidsFollowing()
+	contentTypes := []string{response.getContentType()}
+	head.robots, head.canonical = response.parseRobots(), response.parseCanonical(pageURL)
 	err = visitObjects(p.Head.Metas, func(meta header) {
-		isNofollow = isNofollow || htmlextract.ForbidsFollowing(meta.getValue("name"), meta.getValue("content"))
+		head.robots.AddMeta(meta.getValue("name"), meta.getValue("content"))
 		if charset := meta.getValue("charset"); charset != "" {
 			contentTypes = append(contentTypes, "charset="+charset)
 		} else if strings.EqualFold(meta.getValue("http-equiv"), "Content-Type") {
@@ -213,9 +217,6 @@ func (p *watPage) readHead(pageURL string, response *response) (head watHead, er
 	})
 	if err != nil {
 		return head, err
-	}
-	if isNofollow {
-		head.rel = crawl.RelNofollow
 	}
 	pageBase := urlnorm.NewBase(pageURL, htmlextract.FindQueryCharset(contentTypes))
 	head.refresh.AddDirective(response.header.getValue("Refresh"), pageBase)
@@ -226,12 +227,18 @@ func (p *watPage) readHead(pageURL string, response *response) (head watHead, er
 			head.refresh.AddDirective(unescapeAttribute(meta.getValue("content")), head.base)
 		}
 	})
-	return head, err
+	return head, cmp.Or(err, visitObjects(p.Head.Links, func(link header) {
+		head.canonical.AddLink(link.getValue("rel"), unescapeAttribute(link.getValue("url")), head.base)
+	}))
 }
 
 func (p *watPage) extractLinks(change *crawl.Change, head watHead) (crawl.LinkStats, error) {
 	var builder crawl.LinkBuilder
 	builder.Reset(change.URL)
+	var pageRel crawl.Rel
+	if head.robots.Nofollow {
+		pageRel = crawl.RelNofollow
+	}
 	err := visitObjects(p.Links, func(link header) {
 		if path := link.getValue("path"); path != "A@/href" && path != "AREA@/href" {
 			return
@@ -240,7 +247,7 @@ func (p *watPage) extractLinks(change *crawl.Change, head watHead) (crawl.LinkSt
 			return htmlextract.CollapseAnchor([]byte(html.UnescapeString(link.getValue(name))))
 		}
 		builder.AddElement(head.base, unescapeAttribute(link.getValue("url")), getText("text"), getText("alt"),
-			head.rel|crawl.ParseRel(link.getValue("rel")))
+			pageRel|crawl.ParseRel(link.getValue("rel")))
 	})
 	return builder.Build(change), err
 }

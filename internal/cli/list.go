@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -167,7 +168,7 @@ func newDuplicatesCommand() *cobra.Command {
 	return newListCommand(&cobra.Command{
 		Use:     "duplicates URL",
 		Short:   "List the pages with the same content as a URL",
-		Long:    "List the cluster of URL at one snapshot, one page per line. The first is the\ncanonical URL.",
+		Long:    "List the cluster of URL at one snapshot, one page per line. The first is the\ncanonical URL. The summary and --json also name the preferred URL, which takes\nnoindex and the declared canonical URLs into account.",
 		Example: "  cutwater duplicates https://example.com/index.html",
 	}, listQuery[string]{
 		itemsField: "members",
@@ -181,7 +182,7 @@ func fetchDuplicates(ctx context.Context, gateway *api.Client, pageURL string, o
 	if err != nil {
 		return listPage[string]{}, err
 	}
-	summary := formatCount(response.Size, "page") + " with content hash " + response.ContentHash
+	summary := formatCount(response.Size, "page") + " with content hash " + response.ContentHash + "; preferred URL: " + cmp.Or(response.PreferredURL, "none")
 	if response.Size == 0 {
 		summary = response.URL + " is in no cluster: it is not a live page with a content hash"
 	}
@@ -191,8 +192,9 @@ func fetchDuplicates(ctx context.Context, gateway *api.Client, pageURL string, o
 			ContentHash  string `json:"content_hash"`
 			Size         int64  `json:"size"`
 			CanonicalURL string `json:"canonical_url"`
+			PreferredURL string `json:"preferred_url"`
 			api.Snapshot
-		}{response.URL, response.ContentHash, response.Size, response.CanonicalURL, response.Snapshot},
+		}{response.URL, response.ContentHash, response.Size, response.CanonicalURL, response.PreferredURL, response.Snapshot},
 		summary:    summary,
 		items:      response.Members,
 		nextCursor: response.NextCursor,

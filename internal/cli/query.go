@@ -121,6 +121,15 @@ func addPageRows(rows table, page *api.PageResponse) {
 	if page.ContentHash != "" {
 		rows.addRow("content_hash", page.ContentHash)
 	}
+	if page.DeclaredCanonicalURL != "" {
+		rows.addRow("declared_canonical_url", page.DeclaredCanonicalURL)
+	}
+	if page.Noindex {
+		rows.addRow("noindex", "true")
+	}
+	if page.Metadata != "" {
+		rows.addRow("metadata", page.Metadata)
+	}
 	if page.Pending {
 		rows.addRow("pending", "a newer version is committed and not yet indexed")
 	}

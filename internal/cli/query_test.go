@@ -39,7 +39,7 @@ func TestQueriesPrintTextAndJSON(t *testing.T) {
 	}
 
 	require.Regexp(t, `^\{"target":"https://target.example/","count":2,"snapshot":"\d+"`, gateway.requireSuccess(t, "count", testTarget, "--json").stdout)
-	require.Equal(t, api.Cluster{ContentHash: "h1", Size: 2, CanonicalURL: "https://a.example/", Members: []string{"https://a.example/", "https://a.example/long"}},
+	require.Equal(t, api.Cluster{ContentHash: "h1", Size: 2, CanonicalURL: "https://a.example/", PreferredURL: "https://a.example/", Members: []string{"https://a.example/", "https://a.example/long"}},
 		decodeResult[api.DuplicatesResponse](t, gateway.requireSuccess(t, "duplicates", "https://a.example/", "--json")).Cluster)
 	require.Equal(t, []api.Inlink{}, decodeResult[api.InlinksResponse](t, gateway.requireSuccess(t, "inlinks", "https://unknown.example/", "--json")).Inlinks)
 	require.EqualValues(t, 2, decodeResult[api.DomainResponse](t, gateway.requireSuccess(t, "domain", "target.example", "--json")).ExternalInlinks)

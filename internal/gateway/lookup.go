@@ -146,7 +146,7 @@ func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *l
 		}
 		if l.views[api.ViewDuplicates] {
 			result.Duplicates = &clusters[urlIndex]
-			group.Go(func() error { return readMembers(ctx, reader, query, result.Duplicates) })
+			group.Go(func() error { return readMembers(ctx, reader, query, pages[urlIndex], result.Duplicates) })
 		}
 	}
 	return group.Wait()

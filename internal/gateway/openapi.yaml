@@ -978,6 +978,9 @@ components:
                   anchor: {type: string}
                   rel: {type: array, items: {type: string}}
         html: {type: string}
+        declared_canonical_url: {type: string, description: "Resolved against the page's URL. The default is the canonical link of `html`."}
+        noindex: {type: boolean, description: Also set by a robots directive in `html`.}
+        metadata: {description: "Opaque, up to 4,096 bytes. A value that is not a string is kept as its JSON text."}
         redirect_to: {type: string}
         deleted: {type: boolean}
         truncated: {type: boolean, description: Links past the limit per page were dropped.}
@@ -1103,8 +1106,9 @@ components:
       allOf:
         - $ref: "#/components/schemas/ClusterRow"
         - type: object
-          required: [members]
+          required: [preferred_url, members]
           properties:
+            preferred_url: {type: string, description: "The member without `noindex` that most of the first 32 members declare canonical, or else the shortest of those without `noindex`. Empty if there is none."}
             members: {type: array, items: {type: string}, description: "By length, then bytewise."}
             next_cursor: {type: string, description: Absent on the last page.}
     DuplicatesResponse:
@@ -1130,6 +1134,9 @@ components:
       required: [state, link_count, pending]
       properties:
         state: {type: string, enum: [live, redirect, deleted, absent]}
+        declared_canonical_url: {type: string}
+        noindex: {type: boolean}
+        metadata: {type: string}
         fetched_at: {type: string, format: date-time}
         redirect_to: {type: string}
         content_hash: {type: string}

@@ -111,7 +111,7 @@ func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any,
 			return err
 		}
 		cluster = &clusters[0]
-		return readMembers(ctx, reader, query, cluster)
+		return readMembers(ctx, reader, query, pages[0], cluster)
 	})
 	if err != nil {
 		return nil, err
@@ -141,14 +141,17 @@ func readClusterSizes(ctx context.Context, reader client.Reader, pages []linkind
 	return clusters, err
 }
 
-// readMembers completes the cluster of query.url, with one member more than
+// readMembers completes the cluster of page, which is query.url, with one member more than
 // query.limit, for paginateMembers.
-func readMembers(ctx context.Context, reader client.Reader, query listQuery, cluster *api.Cluster) error {
+func readMembers(ctx context.Context, reader client.Reader, query listQuery, page linkindex.Page, cluster *api.Cluster) error {
 	if cluster.Size == 0 {
 		return nil
 	}
 	if cluster.Size == 1 && query.after == "" {
 		cluster.Members, cluster.CanonicalURL = []string{query.url}, query.url
+		if !page.Indexed.Noindex {
+			cluster.PreferredURL = query.url
+		}
 		return nil
 	}
 	members, err := linkindex.ListClusterMembers(ctx, reader, cluster.ContentHash, query.after, query.limit+1)
@@ -158,6 +161,7 @@ func readMembers(ctx context.Context, reader client.Reader, query listQuery, clu
 	}
 	if len(members) > 0 {
 		cluster.CanonicalURL = members[0]
+		cluster.PreferredURL, err = linkindex.GetPreferredURL(ctx, reader, cluster.ContentHash)
 	}
 	return err
 }
@@ -245,5 +249,9 @@ func summarizePage(page linkindex.Page) api.PageSummary {
 		LinkCount:   page.LinkCount,
 		Truncated:   page.Indexed.Truncated,
 		Pending:     page.IsPending,
+
+		DeclaredCanonicalURL: page.Indexed.DeclaredCanonicalURL,
+		Noindex:              page.Indexed.Noindex,
+		Metadata:             page.Indexed.Metadata,
 	}
 }

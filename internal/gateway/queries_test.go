@@ -40,9 +40,9 @@ func TestQueryResponseFormats(t *testing.T) {
 		"inlinks?url=http://target.com": `{"target":"http://target.com/","count":2,"inlinks":[
 			{"source":"http://www.a.com/","anchor":"say \"T\"","rel":["nofollow","ugc"]},{"source":"http://b.org/","anchor":"","rel":[]}]}`,
 		"inlinks?url=http://unknown.com/": `{"target":"http://unknown.com/","count":0,"inlinks":[]}`,
-		"duplicates?url=http://www.a.com/": `{"url":"http://www.a.com/","content_hash":"h","size":2,"canonical_url":"http://b.org/",
+		"duplicates?url=http://www.a.com/": `{"url":"http://www.a.com/","content_hash":"h","size":2,"canonical_url":"http://b.org/","preferred_url":"http://b.org/",
 			"members":["http://b.org/","http://www.a.com/"]}`,
-		"duplicates?url=http://b.org/gone": `{"url":"http://b.org/gone","content_hash":"","size":0,"canonical_url":"","members":[]}`,
+		"duplicates?url=http://b.org/gone": `{"url":"http://b.org/gone","content_hash":"","size":0,"canonical_url":"","preferred_url":"","members":[]}`,
 		"domain?name=WWW.A.com":            `{"domain":"a.com","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0}`,
 		"domain?name=http://target.com/x":  `{"domain":"target.com","pages":0,"outlinks":0,"inlinks":2,"external_inlinks":2}`,
 		"page?url=http://b.org/": `{"url":"http://b.org/","state":"live","fetched_at":"1970-01-01T00:00:01Z","content_hash":"h",
@@ -199,7 +199,7 @@ func TestLookupAgreesWithSingleQueries(t *testing.T) {
 	statusCode, body := gateway.sendRaw(http.MethodPost, "/v1/lookup", "\ufeff{\"urls\":[\"http://a.com/caf\xe9\",\"http://a.com/\"],\"views\":[\"inlinks\",\"duplicates\"]}")
 	require.Equal(t, http.StatusOK, statusCode, body)
 	require.Contains(t, body, `{"url":"http://a.com/caf%E9","inlinks":{"count":1,"inlinks":[{"source":"http://a.com/",`)
-	require.Contains(t, body, `"inlinks":{"count":0,"inlinks":[]},"duplicates":{"content_hash":"h","size":1,"canonical_url":"http://a.com/","members":["http://a.com/"]}`)
+	require.Contains(t, body, `"inlinks":{"count":0,"inlinks":[]},"duplicates":{"content_hash":"h","size":1,"canonical_url":"http://a.com/","preferred_url":"http://a.com/","members":["http://a.com/"]}`)
 	require.EqualValues(t, 1, gateway.getCount("http://a.com/caf\xe9", api.ReadOptions{}).Count)
 }
 

@@ -24,11 +24,15 @@ COLUMN_TYPES_BY_TABLE = {
         "content_hash": "VARCHAR",
         "links": LINKS_TYPE,
         "truncated": "BOOLEAN",
+        "declared_canonical_url": "VARCHAR",
+        "noindex": "BOOLEAN",
+        "metadata": "VARCHAR",
     },
 }
 # JSON Lines omits these fields where Parquet has a default.
 PAGE_DEFAULTS = (
-    "REPLACE (coalesce(deleted, false) AS deleted, coalesce(links, []) AS links, coalesce(truncated, false) AS truncated)"
+    "REPLACE (coalesce(deleted, false) AS deleted, coalesce(links, []) AS links, coalesce(truncated, false) AS truncated,"
+    " coalesce(noindex, false) AS noindex)"
 )
 EDGE_CASE_CHANGES = [
     {"url": "https://a.example/empty", "fetched_at": "1969-12-31T23:59:59.999999Z", "links": []},
@@ -39,6 +43,9 @@ EDGE_CASE_CHANGES = [
         "url": "https://a.example/text",
         "fetched_at": "2020-01-01T00:00:00Z",
         "content_hash": "hash 中",
+        "declared_canonical_url": "/empty",
+        "noindex": True,
+        "metadata": {"language": "中"},
         "links": [
             {"url": "/1", "anchor": '\n{"error":{"code":"internal"}}\n', "rel": ["nofollow", "ugc", "sponsored"]},
             {"url": "/2", "anchor": "😀" * 100},

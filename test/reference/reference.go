@@ -36,6 +36,14 @@ type pageLine struct {
 	RedirectTo string  `json:"redirect_to"`
 	Deleted    bool    `json:"deleted"`
 	HTML       *string `json:"html"`
+	declarations
+}
+
+// declarations is what a live page says about itself.
+type declarations struct {
+	DeclaredCanonicalURL string `json:"declared_canonical_url"`
+	Noindex              bool   `json:"noindex"`
+	Metadata             string `json:"metadata"`
 }
 
 type link struct {
@@ -127,10 +135,10 @@ func (p *pageLine) validate() error {
 }
 
 // mergeLinks drops self-links and merges the copies of each link. A page that is
-// not live loses its content hash.
+// not live loses its content hash and its declarations.
 func (p *pageLine) mergeLinks() {
 	if p.Links == nil {
-		p.ContentHash = ""
+		p.ContentHash, p.declarations = "", declarations{}
 		return
 	}
 	copiesByTarget := map[string][]link{}

@@ -69,8 +69,8 @@ func (p *pageLine) formatValue() string {
 		links[index] = current.URL + " " + formatAttributes(current.Anchor, current.Rel)
 	}
 	slices.Sort(links)
-	return fmt.Sprintf("fetched_at=%s deleted=%t redirect_to=%q content_hash=%q has_links=%t links=%v",
-		p.FetchedAt.UTC().Format(time.RFC3339Nano), p.Deleted, p.RedirectTo, p.ContentHash, p.Links != nil, links)
+	return fmt.Sprintf("fetched_at=%s deleted=%t redirect_to=%q content_hash=%q has_links=%t links=%v declarations=%+v",
+		p.FetchedAt.UTC().Format(time.RFC3339Nano), p.Deleted, p.RedirectTo, p.ContentHash, p.Links != nil, links, p.declarations)
 }
 
 func (x *Index) listPages(yield func(row)) {

@@ -159,6 +159,8 @@ type Cluster struct {
 	ContentHash  string `json:"content_hash"`
 	Size         int64  `json:"size"`
 	CanonicalURL string `json:"canonical_url"`
+	// PreferredURL is the result of linkindex.GetPreferredURL.
+	PreferredURL string `json:"preferred_url"`
 	// Members is ordered by length, then bytewise.
 	Members []string `json:"members"`
 	// NextCursor is empty on the last page.
@@ -204,6 +206,10 @@ type PageSummary struct {
 	ContentHash string    `json:"content_hash,omitempty"`
 	LinkCount   int       `json:"link_count"`
 	Truncated   bool      `json:"truncated,omitempty"`
+
+	DeclaredCanonicalURL string `json:"declared_canonical_url,omitempty"`
+	Noindex              bool   `json:"noindex,omitempty"`
+	Metadata             string `json:"metadata,omitempty"`
 	// Pending reports that a newer version is committed and not yet indexed.
 	Pending bool `json:"pending"`
 }

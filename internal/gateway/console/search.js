@@ -38,7 +38,7 @@ function renderList(route, result) {
   if (result.tab === "duplicates") {
     const columns = [
       { title: "Page with the same content hash", renderCell: renderSearchLink },
-      { title: "Role", renderCell: (url) => [url === list.canonical_url && renderBadge("canonical"), url === selected.url && renderBadge("this page")] },
+      { title: "Role", renderCell: (url) => [url === list.canonical_url && renderBadge("canonical"), url === list.preferred_url && url !== list.canonical_url && renderBadge("preferred"), url === selected.url && renderBadge("this page")] },
     ];
     return list.size > 1
       ? renderCursorPage(route, result, columns, list.members, list.size)
@@ -63,12 +63,15 @@ function renderPage({ selected: { url, count, page, duplicates }, variants, isDo
   const facts = [
     isDomainQuery && ["URL", renderSearchLink(url)],
     ["State", [renderBadge(page.state, page.state === "absent" ? "not crawled" : page.state),
-      page.pending && renderBadge("pending", "newer version not yet indexed"), page.truncated && renderBadge("truncated", "links truncated")]],
+      page.pending && renderBadge("pending", "newer version not yet indexed"), page.truncated && renderBadge("truncated", "links truncated"), page.noindex && renderBadge("noindex")]],
     ["Inlinks", formatInteger(count)],
     page.fetched_at && ["Fetched", page.fetched_at],
     page.redirect_to && ["Redirects to", renderSearchLink(page.redirect_to)],
     page.content_hash && ["Content hash", createElement("code.crawled", page.content_hash)],
     duplicates.size > 1 && ["Canonical URL", renderSearchLink(duplicates.canonical_url)],
+    duplicates.size > 1 && duplicates.preferred_url && ["Preferred URL", renderSearchLink(duplicates.preferred_url)],
+    page.declared_canonical_url && ["Declares canonical", renderSearchLink(page.declared_canonical_url)],
+    page.metadata && ["Metadata", createElement("code.crawled", page.metadata)],
     variants.length > 0 && ["Also indexed", variants.map((variant) => createElement("div", renderSearchLink(variant.url), ` (${formatCount(variant.count, "inlink")})`))],
   ];
   return renderCard(isDomainQuery ? "Home page" : "Page", createElement("a", { href: url, target: "_blank", rel: "noopener noreferrer" }, "Open the site ↗"),

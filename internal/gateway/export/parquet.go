@@ -141,6 +141,10 @@ type pageRecord struct {
 	ContentHash string       `parquet:"content_hash,optional"`
 	Links       []linkRecord `parquet:"links,list"`
 	Truncated   bool         `parquet:"truncated"`
+
+	DeclaredCanonicalURL string `parquet:"declared_canonical_url,optional"`
+	Noindex              bool   `parquet:"noindex"`
+	Metadata             string `parquet:"metadata,optional"`
 }
 
 type linkRecord struct {
@@ -153,8 +157,9 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 	record := pageRecord{
 		URL: page.URL, FetchedAt: page.FetchedAt.UnixMicro(), Deleted: page.Kind == crawl.KindDeleted, RedirectTo: page.RedirectTo,
 		ContentHash: page.ContentHash, Links: make([]linkRecord, len(page.Links)), Truncated: page.Truncated,
+		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata,
 	}
-	stringBytes := len(page.URL) + len(page.RedirectTo) + len(page.ContentHash)
+	stringBytes := len(page.URL) + len(page.RedirectTo) + len(page.ContentHash) + len(page.DeclaredCanonicalURL) + len(page.Metadata)
 	for index, link := range page.Links {
 		record.Links[index] = linkRecord{link.URL, link.Anchor, link.Rel.ListNames()}
 		stringBytes += len(link.URL) + len(link.Anchor) + recordOverheadBytes

@@ -1,0 +1,34 @@
+package jsonl
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+func TestDeclarations(t *testing.T) {
+	const prefix = `{"url":"http://a.com/","fetched_at":"2020-01-01T00:00:00Z",`
+	const html = `"html":"<link rel=canonical href=/h><meta name=robots content=noindex>"`
+	longestMetadata := strings.Repeat("m", crawl.MaxMetadataBytes)
+	for _, test := range []struct{ fields, expected string }{
+		{html, `"declared_canonical_url":"http://a.com/h","noindex":true,"links":[]`},
+		{html + `,"declared_canonical_url":"/f"`, `"declared_canonical_url":"http://a.com/f","noindex":true,"links":[]`},
+		{`"links":[],"declared_canonical_url":"ftp://a.com/","noindex":false,"metadata":null`, `"links":[]`},
+		{`"links":[],"metadata": {"a": [1]}`, `"metadata":"{\"a\": [1]}","links":[]`},
+		{`"deleted":true,"noindex":true,"metadata":"m"`, `"deleted":true`},
+		{`"links":[],"metadata":"` + longestMetadata + `"`, `"metadata":"` + longestMetadata + `","links":[]`},
+		{`"links":[],"metadata":"m` + longestMetadata + `"`, crawl.ReasonMetadataTooLong},
+		{`"links":[],"noindex":"yes"`, crawl.ReasonInvalidField},
+	} {
+		change, _, err := ParseLine([]byte(prefix+test.fields+"}"), time.Now())
+		actual := crawl.GetReason(err)
+		if err == nil {
+			actual = strings.TrimSuffix(strings.TrimPrefix(string(AppendLine(nil, &change)), prefix), "}\n")
+		}
+		require.Equal(t, test.expected, actual, test.fields)
+	}
+}
