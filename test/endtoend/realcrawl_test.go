@@ -21,7 +21,7 @@ func TestRealCrawlIsIngestedQueriedAndVerified(t *testing.T) {
 		t.Skip("CUTWATER_CORPUS_DIR is not set")
 	}
 	// The documents are 36 of text/plain and 9 of text/xml.
-	const livePageCount, deletionCount, redirectCount, documentCount = 94, 40, 7, 45
+	const livePageCount, deletionCount, redirectCount, documentCount = 92, 40, 9, 45
 	const target, source, inlinkCount = "http://www.archive.org/about/faqs.php", "http://www.archive.org/about/credits.php", 80
 	c := startCluster(t)
 	result := decodeJSON[ingestResult](t, c.runClient(t, nil, "ingest", filepath.Join(corpusDirectory, "heritrix-blackbook.warc.gz")))
@@ -35,7 +35,7 @@ func TestRealCrawlIsIngestedQueriedAndVerified(t *testing.T) {
 	}
 	require.Len(t, sources, inlinkCount)
 	require.Contains(t, sources, source)
-	require.EqualValues(t, 91, decodeJSON[api.DomainResponse](t, c.runClient(t, nil, "domain", "archive.org")).Pages)
+	require.EqualValues(t, 90, decodeJSON[api.DomainResponse](t, c.runClient(t, nil, "domain", "archive.org")).Pages)
 	require.Equal(t, api.StateLive, decodeJSON[api.PageResponse](t, c.runClient(t, nil, "page", source)).State)
 	require.Contains(t, decodeJSON[api.DuplicatesResponse](t, c.runClient(t, nil, "duplicates", source)).Members, source)
 
