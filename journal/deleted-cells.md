@@ -26,9 +26,19 @@ They were found by reading the code, and fixed together, so the share of each is
 | After them | 2.1 | 10.6 | 2,417 |
 | After collection | 1.6 | 7.0 | 14 |
 
-The first query still steps over all the cells.
+The first query still stepped over all the cells, and so did the first on each new leader.
+
+## The first query
+
+Each replica now samples one deletion in 8,192. The leader scans the sample's group from its start, from each of its gaps and from the sample, each time up to the first existing cell. Among existing cells that is two seeks, and a deleted span is stepped over once. After 32,768 steps it proposes its gaps, which become part of the shard's state.
+
+The first version scanned only from the sample and from the gap before it. With 3 million links the slowest query still took 329 ms, at a load average near 100. A log of the scans showed why: deletions arrive out of order, so a gap ended at a link whose later deletion was not sampled. Nothing joined the gaps, and there was a new one for about every 35,000 links.
+
+Probes read 300 ms below the stable timestamp. A gap serves no scan below its newest deletion, and a list that spans shards may have an older timestamp than this shard.
+
+If a span loses its cells in random order, it has no long gap until the last ones go. A query in the next 0.2 s a million cells is then still slow. That was not measured.
 
 ## Not built
 
 - A mark on each section of a file that holds only deletions. The values that they hide are in other runs, so nothing can be skipped until both are merged.
-- A background scan after many deletions. It would take the first query's cost away, but spend it on every deleted span, and most are never read.
+- A compaction that puts hidden versions in a run of their own, which current reads skip. It would serve any order of deletions, but rewrites a partition twice within one retention period.

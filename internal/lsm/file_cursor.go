@@ -98,7 +98,8 @@ func (c *fileCursor) seek(target *seekTarget) bool {
 // truncatePayload returns the entries of a data block that are below upper.
 func truncatePayload(payload, upper []byte) []byte {
 	var e entry
-	for offset, matchedLength, isBelow := 0, 0, true; offset < len(payload); {
+	var isBelow bool
+	for offset, matchedLength := 0, 0; offset < len(payload); {
 		length := e.decode(payload[offset:])
 		if matchedLength, isBelow = e.compareWithTarget(upper, matchedLength); !isBelow {
 			return payload[:offset]

@@ -39,7 +39,8 @@ func (c *memoryCursor) seek(target *seekTarget) bool {
 	}
 	c.index = start
 	c.decodeEntry()
-	for matchedLength, isBelow := 0, true; ; {
+	for matchedLength := 0; ; {
+		var isBelow bool
 		if matchedLength, isBelow = c.compareWithTarget(target.key, matchedLength); !isBelow || !c.advance() {
 			return !isBelow
 		}
