@@ -48,4 +48,4 @@ After that, on a quiet 32-core AMD EPYC, alternating: `bench --preload 150000 --
 | Freshness p99, s | 0.41, 0.44 | 0.47, 0.43, 0.45 |
 | Disk writes a change, KB | 36.7, 37.6 | 41.4, 42.3, 41.7 |
 
-Small partitions cost 21% more CPU, which misses the target of 20%. Two costs remain to cut: the estimates, and the exact measurement of each run when a partition splits (1.5% of all CPU in the profile above).
+Small partitions cost 21% more CPU, which misses the target of 20%. Most of that is unexplained: these runs were not profiled. On the busy machine at 4,000 changes a second, with the seeks bounded, compactions took 7.6% of all CPU against 5.1% with 2 GiB. Of that, estimates were 2.4% against 2.0%, and installations, which measure the runs of split partitions, 1.6% against nothing.
