@@ -12,6 +12,10 @@ type DiskStatus struct {
 	Level          string `json:"level"`
 	AvailableBytes int64  `json:"available_bytes"`
 	ReserveBytes   int64  `json:"reserve_bytes"`
+	// DataBytes, LogBytes and RunFileCount describe the store's files, and are a few seconds old.
+	DataBytes    int64 `json:"data_bytes"`
+	LogBytes     int64 `json:"log_bytes"`
+	RunFileCount int64 `json:"run_files"`
 }
 
 // PinStatus describes a pinned snapshot that is past the retention period.
@@ -25,7 +29,7 @@ func convertDisk(disk *pb.DiskStatus) *DiskStatus {
 	if disk == nil {
 		return nil
 	}
-	return &DiskStatus{strings.ToLower(disk.Level.String()), disk.AvailableBytes, disk.ReserveBytes}
+	return &DiskStatus{strings.ToLower(disk.Level.String()), disk.AvailableBytes, disk.ReserveBytes, disk.DataBytes, disk.LogBytes, disk.RunFileCount}
 }
 
 func convertPins(pins []*pb.PinRequest) (converted []PinStatus) {

@@ -12,6 +12,10 @@ type ProcessUsage struct {
 	ProcessID        string `json:"process_id"`
 	CPUMicroseconds  int64  `json:"cpu_us"`
 	DiskBytesWritten int64  `json:"disk_bytes_written"`
+	// FileReadCount counts positioned reads. DiskBytesRead is what the kernel has read
+	// from storage for the process, and is exact only on Linux.
+	FileReadCount int64 `json:"file_reads"`
+	DiskBytesRead int64 `json:"disk_bytes_read"`
 	// SentMessageCount and SentBytes cover the messages to other nodes.
 	SentMessageCount  int64 `json:"sent_messages"`
 	SentBytes         int64 `json:"sent_bytes"`
@@ -24,6 +28,7 @@ func ReadProcessUsage() ProcessUsage { return newProcessUsage(rpc.ReadUsage()) }
 func newProcessUsage(usage *pb.ProcessUsage) ProcessUsage {
 	return ProcessUsage{
 		ProcessID: formatNodeID(usage.GetProcessId()), CPUMicroseconds: usage.GetCpuMicroseconds(), DiskBytesWritten: usage.GetDiskBytesWritten(),
+		FileReadCount: usage.GetFileReadCount(), DiskBytesRead: usage.GetDiskBytesRead(),
 		SentMessageCount: usage.GetSentMessageCount(), SentBytes: usage.GetSentBytes(), PeakResidentBytes: usage.GetPeakResidentBytes(),
 	}
 }

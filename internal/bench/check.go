@@ -1,7 +1,7 @@
 package bench
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,35 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 const metricVerifySeconds = "verify_s"
-
-// pageDigest identifies a set of page versions, in any order.
-type pageDigest struct {
-	count, checksum atomic.Uint64
-}
-
-func (d *pageDigest) addPage(change *crawl.Change) {
-	d.addLine(jsonl.AppendLine(make([]byte, 0, 8<<10), change))
-}
-
-func (d *pageDigest) addLine(line []byte) {
-	d.count.Add(1)
-	d.checksum.Add(xxh3.Hash(line))
-}
-
-func (d *pageDigest) String() string {
-	return fmt.Sprintf("%d pages with checksum %016x", d.count.Load(), d.checksum.Load())
-}
 
 // forEachIndex calls visit concurrently for the indexes from start to end.
 func forEachIndex(ctx context.Context, start, end int64, visit func(index int64)) error {
@@ -97,21 +76,24 @@ func (s *session) waitForSnapshot(ctx context.Context) (client.Timestamp, error)
 }
 
 // checkIndex runs the checks of an index that has ingested the first changeCount
-// changes of stream.
+// changes of stream. Every partition calls it, and in all but the first it returns
+// errPartitionFinished.
 func (s *session) checkIndex(ctx context.Context, stream changeStream, changeCount int64) error {
 	if s.SkipsChecks {
-		return nil
+		return s.Partition.getFinishError()
 	}
 	s.Logf("Verifying the views and the stored pages")
 	// Each check reads the whole index, so they run at once.
 	var pageCheck Check
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.checkViews(groupContext) })
+	if s.Partition.isFirst() {
+		group.Go(func() error { return s.checkViews(groupContext) })
+	}
 	group.Go(func() (err error) {
 		pageCheck, err = s.checkStoredPages(groupContext, stream, changeCount)
 		return err
 	})
-	if err := group.Wait(); err != nil {
+	if err := cmp.Or(group.Wait(), s.Partition.getFinishError()); err != nil {
 		return err
 	}
 	s.report.addCheck(pageCheck.Name, pageCheck.Passed, pageCheck.Detail)
@@ -134,49 +116,4 @@ func (s *session) checkViews(ctx context.Context) error {
 	}
 	s.report.addCheck("verify", response.OK, detail)
 	return nil
-}
-
-// checkStoredPages reports whether the exported pages are the result of the first
-// changeCount changes, which must all be acknowledged and indexed.
-func (s *session) checkStoredPages(ctx context.Context, changes changeStream, changeCount int64) (Check, error) {
-	var expected, actual pageDigest
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return forEachIndex(ctx, 0, changeCount, func(index int64) {
-			if !changes.IsSuperseded(index, changeCount) {
-				change := changes.GetChange(index)
-				expected.addPage(&change)
-			}
-		})
-	})
-	group.Go(func() error { return s.digestStoredPages(ctx, &actual) })
-	if err := group.Wait(); err != nil {
-		return Check{}, fmt.Errorf("export pages: %w", err)
-	}
-	detail := actual.String()
-	if detail != expected.String() {
-		detail += ", expected " + expected.String()
-	}
-	return Check{"stored pages", actual.String() == expected.String(), detail}, nil
-}
-
-// digestStoredPages hashes the exported lines, which have the canonical encoding that
-// addPage hashes.
-func (s *session) digestStoredPages(ctx context.Context, digest *pageDigest) error {
-	stream, err := s.gateway.OpenExport(ctx, api.FilePages, api.ReadOptions{})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for lines := bufio.NewReaderSize(stream, 1<<20); ; {
-		line, err := lines.ReadBytes('\n')
-		if len(line) > 0 {
-			digest.addLine(line)
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
 }

@@ -19,6 +19,7 @@ const (
 	eventClaimedRows   = "claimed_rows"
 	eventProcessedRows = "processed_rows"
 	eventRepeatedRows  = "repeated_rows"
+	eventFlushedBytes  = "flushed_bytes"
 	eventRollbacks     = "resolver_rollbacks"
 	eventRollForwards  = "resolver_roll_forwards"
 
@@ -112,7 +113,8 @@ func (t *counterTracker) getUsage() usageSnapshot {
 	for index, process := range t.processes {
 		usage := process.usage
 		snapshot.processes[index] = processUsage{
-			role: process.role, cpuTime: time.Duration(usage.CPUMicroseconds) * time.Microsecond, diskBytesWritten: usage.DiskBytesWritten,
+			role: process.role, cpuTime: time.Duration(usage.CPUMicroseconds) * time.Microsecond,
+			disk:          DiskTraffic{usage.DiskBytesWritten, usage.DiskBytesRead, usage.FileReadCount},
 			residentBytes: usage.PeakResidentBytes, sentMessageCount: usage.SentMessageCount, sentBytes: usage.SentBytes,
 		}
 	}

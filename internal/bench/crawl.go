@@ -41,10 +41,10 @@ type crawlRun struct {
 	endIndex int64
 	// unsentCount counts the scheduled changes that no sender took in time.
 	unsentCount int64
-	// firstCounts and firstDiskBytes are the nodes' event counts and disk writes at the
+	// firstCounts and firstUsage are the nodes' own counters at the
 	// start of the load.
-	firstCounts    map[string]int64
-	firstDiskBytes int64
+	firstCounts map[string]int64
+	firstUsage  usageSnapshot
 }
 
 func runCrawl(ctx context.Context, s *session) error {
@@ -73,7 +73,21 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	if err := r.mergePartitions(ctx); err != nil {
 		return err
 	}
-	drained := meter.takeSnapshot()
+	if r.Partition.isFirst() {
+		if err := r.settleAndReport(ctx, meter, endWindow); err != nil {
+			return err
+		}
+	}
+	// The checks must not start within the measurement.
+	if err := r.waitForPartitions(ctx, "measured"); err != nil {
+		return err
+	}
+	return r.checkIndex(ctx, r.generator, r.endIndex)
+}
+
+// settleAndReport ends the measurement once the cluster has settled, and adds its metrics.
+func (r *crawlRun) settleAndReport(ctx context.Context, meter *usageMeter, endWindow func() (first, last usageSnapshot)) error {
+	firstIndex, drained := r.load.firstIndex, meter.takeSnapshot()
 	settled, err := r.waitUntilSettled(ctx)
 	if err != nil {
 		return err
@@ -92,8 +106,9 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	changeCount := float64(r.endIndex - firstIndex - r.load.unchangedCount.Load())
 	meter.addMetrics(r.report, first, last, changeCount, r.elapsed)
 	r.report.addMetric("acknowledged_per_cpu_s", "Changes per CPU-second, overtaken ones included", float64(r.endIndex-firstIndex)/(last.sumCPUTime()-first.sumCPUTime()).Seconds(), "")
-	r.report.addMetric("disk_bytes_per_change", "Disk writes per change", float64(r.counters.getUsage().sumDiskBytes()-r.firstDiskBytes)/changeCount, "bytes")
-	return r.checkIndex(ctx, r.generator, r.endIndex)
+	addDiskTrafficMetrics(r.report, r.firstUsage, r.counters.getUsage(), changeCount)
+	addDiskSpaceMetrics(r.report, r.Cluster.Retention)
+	return nil
 }
 
 // prepareIndex preloads an empty index unless Options.StartIndex is set, lets the
@@ -161,7 +176,7 @@ func (s *session) preloadIndex(ctx context.Context, changeCount int64) error {
 // measureLoad sends changes, probes and queries until the backlog has drained.
 func (r *crawlRun) measureLoad(ctx context.Context, firstIndex int64) error {
 	r.readStatus(ctx)
-	r.firstCounts, r.firstDiskBytes = r.counters.sumEvents(), r.counters.getUsage().sumDiskBytes()
+	r.firstCounts, r.firstUsage = r.counters.sumEvents(), r.counters.getUsage()
 	startTimes, err := exchange(ctx, r.session, "start", time.Now())
 	if err != nil {
 		return err
@@ -237,7 +252,7 @@ func (r *crawlRun) addLoadMetrics(ctx context.Context) error {
 	r.queries.inlinkLatencies.addMetrics(report, "inlinks_query", "Inlinks query")
 	r.addFaultMetrics()
 	r.addTimelineMetrics()
-	return nil
+	return r.addLivePageCounts(ctx)
 }
 
 func formatCrawlHeadline(metrics map[string]float64) string {

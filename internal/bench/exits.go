@@ -38,6 +38,10 @@ func (s *session) checkReportedExits(ctx context.Context) {
 	}
 }
 
+func isStoreRunning(store client.StoreStatus) bool {
+	return !slices.Contains([]string{"suspect", "dead", "lost"}, store.State)
+}
+
 // countExits counts the tracked processes that status does not show running. A status
 // lists no gateways, so each one beyond the first gatewayCount counts as a restart.
 func (t *counterTracker) countExits(status *client.Status, gatewayCount int64) (countByRole map[launcher.Role]int, total int) {
@@ -46,7 +50,7 @@ func (t *counterTracker) countExits(status *client.Status, gatewayCount int64) (
 		isRunning[processKey{launcher.RoleCoordinator, coordinator.Usage.ProcessID}] = coordinator.State != "down"
 	}
 	for _, store := range status.Stores {
-		isRunning[processKey{launcher.RoleStore, store.Usage.ProcessID}] = !slices.Contains([]string{"suspect", "dead", "lost"}, store.State)
+		isRunning[processKey{launcher.RoleStore, store.Usage.ProcessID}] = isStoreRunning(store)
 	}
 	for _, worker := range status.Workers {
 		isRunning[processKey{launcher.RoleWorker, worker.Usage.ProcessID}] = true

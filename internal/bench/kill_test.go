@@ -51,6 +51,8 @@ func TestWorkerFaultScenariosPass(t *testing.T) {
 			require.Len(t, report.Checks, 3)
 			require.Positive(t, report.Metrics[metric])
 			require.Contains(t, report.Metrics, "redundant_runs_percent")
+			require.Positive(t, report.Metrics["peak_data_bytes_per_page"])
+			require.Positive(t, report.Metrics["peak_log_bytes_per_page"])
 		})
 	}
 }

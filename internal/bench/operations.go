@@ -135,6 +135,10 @@ func (r *operationResult) addMetrics(report *Report, prefix, label string) {
 	report.addMetric(prefix+"_per_cpu_s", label+" per CPU-second, cluster only", float64(r.totalCount)/clusterTime.Seconds(), "")
 	report.addMetric(prefix+"_per_cpu_s_with_client", label+" per CPU-second, with the client", float64(r.totalCount)/(clusterTime+clientTime).Seconds(), "")
 	report.addMetric(prefix+"_cpu_cores", label+", cluster CPU", clusterTime.Seconds()/r.elapsed.Seconds(), "cores")
+	if before, after := r.firstUsage.sumDiskTraffic(), r.lastUsage.sumDiskTraffic(); after != (DiskTraffic{}) {
+		report.addMetric(prefix+"_disk_read_bytes", label+", disk reads for each", float64(after.ReadBytes-before.ReadBytes)/float64(r.totalCount), "bytes")
+		report.addMetric(prefix+"_file_reads", label+", file reads for each", float64(after.FileReadCount-before.FileReadCount)/float64(r.totalCount), "")
+	}
 }
 
 // getBusiestCoreCount returns the mean cores of the busiest process of role, or 0.

@@ -40,6 +40,20 @@ type Partition struct {
 
 func (p Partition) isFirst() bool { return p.Index == 0 }
 
+// getFinishError returns nil for the first partition, which continues alone.
+func (p Partition) getFinishError() error {
+	if p.isFirst() {
+		return nil
+	}
+	return errPartitionFinished
+}
+
+// forEachOwnIndex is forEachIndex for this partition's share of the indexes below end.
+func (p Partition) forEachOwnIndex(ctx context.Context, end int64, visit func(index int64)) error {
+	offset, stride := int64(p.Index), p.getCount()
+	return forEachIndex(ctx, 0, (end-offset+stride-1)/stride, func(index int64) { visit(index*stride + offset) })
+}
+
 func (p Partition) getCount() int64 { return int64(max(p.Count, 1)) }
 
 // getShare returns this partition's part of a rate.
@@ -83,8 +97,8 @@ func (s *session) runPartition(ctx context.Context, scenario Scenario) error {
 
 // compareOptions refuses partitions that would send different streams or schedules.
 func (s *session) compareOptions(ctx context.Context) error {
-	own := fmt.Sprintf("scenario %s, workload %s, seed %d, preload %d, start %d, duration %s, rate %d, partitions %d",
-		s.Scenario, s.Workload, s.Seed, s.PreloadPages, s.StartIndex, s.Duration, s.Rate, s.Partition.Count)
+	own := fmt.Sprintf("scenario %s, workload %s, seed %d, preload %d, start %d, duration %s, rate %d, partitions %d, skip checks %t",
+		s.Scenario, s.Workload, s.Seed, s.PreloadPages, s.StartIndex, s.Duration, s.Rate, s.Partition.Count, s.SkipsChecks)
 	descriptions, err := exchange(ctx, s, "options", own)
 	if index := slices.IndexFunc(descriptions, func(other string) bool { return other != own }); index >= 0 {
 		return fmt.Errorf("%w: partition %d has %s; this one has %s", ErrInvalidOptions, index, descriptions[index], own)

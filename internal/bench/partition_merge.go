@@ -25,7 +25,6 @@ type crawlResult struct {
 type probeResult struct{ Scheduled, Acknowledged, Visible time.Duration }
 
 // mergePartitions adds the measurements of the other partitions to those of the first.
-// In the others it returns errPartitionFinished.
 func (r *crawlRun) mergePartitions(ctx context.Context) error {
 	r.readStatus(ctx)
 	own := crawlResult{
@@ -47,7 +46,7 @@ func (r *crawlRun) mergePartitions(ctx context.Context) error {
 	}
 	if !r.Partition.isFirst() {
 		r.report.addMetric(metricEndIndex, "Changes of the stream in the index", float64(r.endIndex), "")
-		return errPartitionFinished
+		return nil
 	}
 	for _, result := range results[1:] {
 		r.mergeResult(result)

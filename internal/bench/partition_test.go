@@ -2,6 +2,7 @@ package bench
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,4 +93,15 @@ func TestWrongAnswerInAnotherPartitionFailsRun(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, []string{"answers"}, listFailedChecks(report))
+}
+
+func TestPartitionsShareEveryIndexOnce(t *testing.T) {
+	t.Parallel()
+	for end := range int64(2 * testPartitionCount) {
+		visitCounts := make([]int, end)
+		for index := range testPartitionCount {
+			require.NoError(t, Partition{Index: index, Count: testPartitionCount}.forEachOwnIndex(t.Context(), end, func(index int64) { visitCounts[index]++ }))
+		}
+		require.Equal(t, slices.Repeat([]int{1}, int(end)), visitCounts)
+	}
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -41,7 +42,7 @@ func runQueries(ctx context.Context, s *session) error {
 	if err := s.measureQueries(ctx, load, meter, "", "", targets, &check); err != nil {
 		return err
 	}
-	if err := s.mergeAnswers(ctx, &check); err != nil {
+	if err := s.mergeAnswers(ctx, &check); err != nil && !errors.Is(err, errPartitionFinished) {
 		return err
 	}
 	check.addToReport(s.report, "answers")

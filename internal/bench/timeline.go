@@ -13,6 +13,7 @@ import (
 type TimelineEntry struct {
 	ElapsedSeconds    float64 `json:"elapsed_s"`
 	AcknowledgedCount int64   `json:"acknowledged"`
+	LivePageCount     int64   `json:"live_pages"`
 	// FreshnessP99Milliseconds covers the probed changes scheduled in that second.
 	FreshnessP99Milliseconds float64 `json:"freshness_p99_ms"`
 	// Backlog counts the pages that wait to be indexed, or is -1 if status failed.
@@ -33,6 +34,10 @@ type ClusterSample struct {
 	// RollbackCount and RollForwardCount count resolved locks since the start of the load.
 	RollbackCount    int64 `json:"rollbacks"`
 	RollForwardCount int64 `json:"roll_forwards"`
+	// CPUSeconds, like DiskTraffic, counts from the start of each node.
+	CPUSeconds float64 `json:"cpu_s"`
+	DiskTraffic
+	DiskSample
 }
 
 // recordTimeline adds an entry each second until stop is closed. One status at a time
@@ -76,10 +81,11 @@ func (r *crawlRun) recordTimeline(ctx context.Context, stop <-chan struct{}) {
 }
 
 func (r *crawlRun) summarizeStatus(status *api.StatusResponse) *ClusterSample {
-	counts := r.countEventsSinceStart()
+	counts, usage := r.countEventsSinceStart(), r.counters.getUsage()
 	sample := &ClusterSample{
 		ShardCount: len(status.Cluster.Shards), ActiveWorkerCount: len(listActiveWorkers(status.Cluster)),
 		RollbackCount: counts[eventRollbacks], RollForwardCount: counts[eventRollForwards],
+		CPUSeconds: usage.sumCPUTime().Seconds(), DiskTraffic: usage.sumDiskTraffic(), DiskSample: summarizeDisks(status.Cluster, counts[eventFlushedBytes]),
 	}
 	var stableTimes []int64
 	for _, shard := range status.Cluster.Shards {

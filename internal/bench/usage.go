@@ -26,7 +26,8 @@ type processUsage struct {
 	residentBytes int64
 	// These are known only if the node reported them. The kernel's count of disk writes is
 	// no substitute: it charges a whole folio for each small write.
-	diskBytesWritten, sentMessageCount, sentBytes int64
+	disk                        DiskTraffic
+	sentMessageCount, sentBytes int64
 }
 
 // socketUsage holds the totals of one end of a TCP connection since it opened.
@@ -125,13 +126,6 @@ func (s usageSnapshot) countProcesses(role launcher.Role) (count int64) {
 		}
 	}
 	return count
-}
-
-func (s usageSnapshot) sumDiskBytes() (total int64) {
-	for _, usage := range s.processes {
-		total += usage.diskBytesWritten
-	}
-	return total
 }
 
 func (s usageSnapshot) sumCPUTime() (total time.Duration) {

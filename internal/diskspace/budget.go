@@ -62,9 +62,9 @@ const (
 	refreshIntervalBytes = minFloorBytes / 4
 	// pollInterval is how soon the node notices what other programs write or delete.
 	pollInterval = time.Second
-	// pollsPerMeasurement spaces the walks of the directory. The node's own writes do not
-	// change its capacity.
-	pollsPerMeasurement = 10
+	// pollsPerMeasurement spaces the walks of the directory, each of which costs a system
+	// call per file. GetFileTotals is at most that old.
+	pollsPerMeasurement = 2
 	// unknownBytes is the free space of a file system that reports none.
 	unknownBytes = math.MaxInt64 / 4
 )
@@ -84,6 +84,8 @@ type Budget struct {
 	availableBytes, capacityBytes atomic.Int64
 	// unmeasuredBytes have been written since availableBytes was read.
 	unmeasuredBytes atomic.Int64
+	// totalsByPath is replaced by each walk of the directory.
+	totalsByPath atomic.Pointer[map[string]FileTotals]
 
 	mutex      sync.Mutex
 	hasBallast bool
@@ -187,20 +189,7 @@ func (b *Budget) readAvailable() int64 {
 
 func (b *Budget) measureCapacity() {
 	b.refreshAvailable()
-	b.capacityBytes.Store(b.GetAvailableBytes() + MeasureDirectory(b.fs, b.directory))
-}
-
-// MeasureDirectory returns the size of the files under directory. It skips those that
-// it cannot read, since they may be deleted meanwhile.
-func MeasureDirectory(fs vfs.FS, directory string) (byteCount int64) {
-	names, _ := fs.List(directory)
-	for _, name := range names {
-		path := fs.PathJoin(directory, name)
-		if info, err := fs.Stat(path); err == nil && info.IsDir() {
-			byteCount += MeasureDirectory(fs, path)
-		} else if err == nil {
-			byteCount += info.Size()
-		}
-	}
-	return byteCount
+	totalsByPath := map[string]FileTotals{}
+	b.capacityBytes.Store(b.GetAvailableBytes() + measureDirectory(b.fs, b.directory, totalsByPath).ByteCount)
+	b.totalsByPath.Store(&totalsByPath)
 }

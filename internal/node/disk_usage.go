@@ -10,20 +10,27 @@ import (
 // next append makes dirty again.
 const syncOverheadBytes = 4096
 
-// countingFS adds the writes to its files to the usage of the process. The kernel's
-// count for a process is no substitute: it includes the whole page cache folio, of
+// GetLogBytes returns the size of the Raft log's files, as last measured.
+func (n *Node) GetLogBytes() int64 { return n.Disk.GetFileTotals(logDirectoryName).ByteCount }
+
+// countingFS adds its writes and positioned reads to the usage of the process. The kernel's
+// count of writes for a process is no substitute: it includes the whole page cache folio, of
 // up to 2 MiB, each time a write makes one dirty.
 type countingFS struct{ vfs.FS }
 
 func (f countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return countWrites(f.FS.Create(name, category))
+	return newCountingFile(f.FS.Create(name, category))
+}
+
+func (f countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return newCountingFile(f.FS.Open(name, options...))
 }
 
 func (f countingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return countWrites(f.FS.OpenReadWrite(name, category, options...))
+	return newCountingFile(f.FS.OpenReadWrite(name, category, options...))
 }
 
-func countWrites(file vfs.File, err error) (vfs.File, error) {
+func newCountingFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -31,6 +38,11 @@ func countWrites(file vfs.File, err error) (vfs.File, error) {
 }
 
 type countingFile struct{ vfs.File }
+
+func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	rpc.RecordFileRead()
+	return f.File.ReadAt(buffer, offset)
+}
 
 func (f countingFile) Write(data []byte) (int, error) {
 	rpc.RecordDiskWrite(len(data))

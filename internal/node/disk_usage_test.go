@@ -23,3 +23,16 @@ func TestUsageCountsWrittenBytesAndSyncs(t *testing.T) {
 	require.NoError(t, opened.SyncData())
 	require.EqualValues(t, 100_030+2*syncOverheadBytes, rpc.ReadUsage().DiskBytesWritten-firstBytes)
 }
+
+func TestUsageCountsPositionedReads(t *testing.T) {
+	filesystem, firstCount := countingFS{vfs.NewMem()}, rpc.ReadUsage().FileReadCount
+	created, err := filesystem.Create("run", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = created.Write(make([]byte, 100))
+	require.NoError(t, err)
+	opened, err := filesystem.Open("run")
+	require.NoError(t, err)
+	_, err = opened.ReadAt(make([]byte, 30), 5)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, rpc.ReadUsage().FileReadCount-firstCount)
+}

@@ -10,10 +10,13 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// inputBlockBytes is the unit of ru_inblock on Linux.
+const inputBlockBytes = 512
+
 var (
 	processID                       = rand.Uint64()
 	sentMessageCount, sentByteCount atomic.Int64
-	diskByteCount                   atomic.Int64
+	diskByteCount, fileReadCount    atomic.Int64
 )
 
 func recordSentMessage(byteCount int) {
@@ -23,6 +26,9 @@ func recordSentMessage(byteCount int) {
 
 // RecordDiskWrite adds byteCount to the disk writes of this process.
 func RecordDiskWrite(byteCount int) { diskByteCount.Add(int64(byteCount)) }
+
+// RecordFileRead counts one positioned read of a file by this process.
+func RecordFileRead() { fileReadCount.Add(1) }
 
 // ReadUsage returns the totals of this process since it started.
 func ReadUsage() *pb.ProcessUsage {
@@ -36,6 +42,8 @@ func ReadUsage() *pb.ProcessUsage {
 		ProcessId:         processID,
 		CpuMicroseconds:   time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds(),
 		DiskBytesWritten:  diskByteCount.Load(),
+		DiskBytesRead:     usage.Inblock * inputBlockBytes,
+		FileReadCount:     fileReadCount.Load(),
 		SentMessageCount:  sentMessageCount.Load(),
 		SentBytes:         sentByteCount.Load(),
 		PeakResidentBytes: usage.Maxrss,

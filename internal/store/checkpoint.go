@@ -68,6 +68,10 @@ func (r *replica) writeCheckpoint() error {
 func (r *replica) flushTree(c checkpoint, commit lsm.Commit) error {
 	lower, upper := getDataSpan(r.storedState.Load().Shard)
 	defer queue.Signal(r.store.storageSignal)
+	previousBytes := r.tree.GetStatus().DiskBytes
+	defer func() {
+		r.store.events.record(eventFlushedByte, int(max(r.tree.GetStatus().DiskBytes-previousBytes, 0)))
+	}()
 	return r.tree.Flush(r.rangeContext, c.mark, lower, upper, func(partitions lsm.Partitions) error {
 		if err := commit(partitions); err != nil {
 			return err

@@ -48,6 +48,8 @@ func (s *store) getDiskStatus() *pb.DiskStatus {
 	return &pb.DiskStatus{
 		Level: s.getDiskLevel(memtableBytes), StoreName: s.Name, AvailableBytes: s.Disk.GetAvailableBytes(), ReserveBytes: s.Disk.GetReserveBytes(),
 		SpareBytes: s.Disk.GetSpareBytes(diskspace.Growth) - memtableBytes,
+		DataBytes:  s.Disk.GetFileTotals(engineDirectoryName).ByteCount, LogBytes: s.GetLogBytes(),
+		RunFileCount: s.Disk.GetFileTotals(engineDirectoryName, runDirectoryName).FileCount,
 	}
 }
 

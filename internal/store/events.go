@@ -21,6 +21,7 @@ const (
 	eventClaimedRow
 	eventProcessedRow
 	eventRollup
+	eventFlushedByte
 	eventCollection
 	eventCollectedKey
 	eventDeferredCompaction
@@ -42,6 +43,7 @@ var eventDescriptions = [eventCount]struct{ name, help string }{
 	eventClaimedRow:         {"claimed_rows", "Notified rows leased to workers."},
 	eventProcessedRow:       {"processed_rows", "Notified rows that workers have processed."},
 	eventRollup:             {"rollups", "Rollups written for counters."},
+	eventFlushedByte:        {"flushed_bytes", "Size of the run files written from memtables."},
 	eventCollection:         {"collections", "Garbage collections of the shards that the store leads."},
 	eventCollectedKey:       {"collected_keys", "Keys that those collections dropped."},
 	eventDeferredCompaction: {"deferred_compactions", "Merges of runs and collections that were put off for lack of disk space."},

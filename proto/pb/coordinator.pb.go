@@ -219,8 +219,11 @@ type ProcessUsage struct {
 	SentMessageCount  int64 `protobuf:"varint,4,opt,name=sent_message_count,json=sentMessageCount,proto3" json:"sent_message_count,omitempty"`
 	SentBytes         int64 `protobuf:"varint,5,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	PeakResidentBytes int64 `protobuf:"varint,6,opt,name=peak_resident_bytes,json=peakResidentBytes,proto3" json:"peak_resident_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Positioned reads, and what the kernel has read from storage for the process.
+	FileReadCount int64 `protobuf:"varint,7,opt,name=file_read_count,json=fileReadCount,proto3" json:"file_read_count,omitempty"`
+	DiskBytesRead int64 `protobuf:"varint,8,opt,name=disk_bytes_read,json=diskBytesRead,proto3" json:"disk_bytes_read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProcessUsage) Reset() {
@@ -291,6 +294,20 @@ func (x *ProcessUsage) GetSentBytes() int64 {
 func (x *ProcessUsage) GetPeakResidentBytes() int64 {
 	if x != nil {
 		return x.PeakResidentBytes
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetFileReadCount() int64 {
+	if x != nil {
+		return x.FileReadCount
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetDiskBytesRead() int64 {
+	if x != nil {
+		return x.DiskBytesRead
 	}
 	return 0
 }
@@ -712,7 +729,11 @@ type DiskStatus struct {
 	AvailableBytes int64                  `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	ReserveBytes   int64                  `protobuf:"varint,4,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	// What the store can take before it is LOW, or the negative of what it must shed.
-	SpareBytes    int64 `protobuf:"varint,5,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	SpareBytes int64 `protobuf:"varint,5,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	// The files of the engine and of the Raft log.
+	DataBytes     int64 `protobuf:"varint,6,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	LogBytes      int64 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	RunFileCount  int64 `protobuf:"varint,8,opt,name=run_file_count,json=runFileCount,proto3" json:"run_file_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +799,27 @@ func (x *DiskStatus) GetReserveBytes() int64 {
 func (x *DiskStatus) GetSpareBytes() int64 {
 	if x != nil {
 		return x.SpareBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetDataBytes() int64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetLogBytes() int64 {
+	if x != nil {
+		return x.LogBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetRunFileCount() int64 {
+	if x != nil {
+		return x.RunFileCount
 	}
 	return 0
 }
@@ -2624,7 +2666,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\bis_ready\x18( \x01(\bR\aisReady\x12\x1d\n" +
 	"\n" +
 	"is_rebuilt\x18) \x01(\bR\tisRebuilt\x12=\n" +
-	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\"\x83\x02\n" +
+	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\"\xd3\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -2633,7 +2675,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12sent_message_count\x18\x04 \x01(\x03R\x10sentMessageCount\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
-	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\"\xd2\x01\n" +
+	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\x12&\n" +
+	"\x0ffile_read_count\x18\a \x01(\x03R\rfileReadCount\x12&\n" +
+	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\"\xd2\x01\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2665,7 +2709,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fis_restoring\x18\a \x01(\bR\visRestoring\x12&\n" +
 	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\xff\x01\n" +
+	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\xe1\x02\n" +
 	"\n" +
 	"DiskStatus\x120\n" +
 	"\x05level\x18\x01 \x01(\x0e2\x1a.cutwater.DiskStatus.LevelR\x05level\x12\x1d\n" +
@@ -2674,7 +2718,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x03 \x01(\x03R\x0eavailableBytes\x12#\n" +
 	"\rreserve_bytes\x18\x04 \x01(\x03R\freserveBytes\x12\x1f\n" +
 	"\vspare_bytes\x18\x05 \x01(\x03R\n" +
-	"spareBytes\"1\n" +
+	"spareBytes\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x06 \x01(\x03R\tdataBytes\x12\x1b\n" +
+	"\tlog_bytes\x18\a \x01(\x03R\blogBytes\x12$\n" +
+	"\x0erun_file_count\x18\b \x01(\x03R\frunFileCount\"1\n" +
 	"\x05Level\x12\x06\n" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +

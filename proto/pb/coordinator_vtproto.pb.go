@@ -82,6 +82,8 @@ func (m *ProcessUsage) CloneVT() *ProcessUsage {
 	r.SentMessageCount = m.SentMessageCount
 	r.SentBytes = m.SentBytes
 	r.PeakResidentBytes = m.PeakResidentBytes
+	r.FileReadCount = m.FileReadCount
+	r.DiskBytesRead = m.DiskBytesRead
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -238,6 +240,9 @@ func (m *DiskStatus) CloneVT() *DiskStatus {
 	r.AvailableBytes = m.AvailableBytes
 	r.ReserveBytes = m.ReserveBytes
 	r.SpareBytes = m.SpareBytes
+	r.DataBytes = m.DataBytes
+	r.LogBytes = m.LogBytes
+	r.RunFileCount = m.RunFileCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1001,6 +1006,12 @@ func (this *ProcessUsage) EqualVT(that *ProcessUsage) bool {
 	if this.PeakResidentBytes != that.PeakResidentBytes {
 		return false
 	}
+	if this.FileReadCount != that.FileReadCount {
+		return false
+	}
+	if this.DiskBytesRead != that.DiskBytesRead {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1223,6 +1234,15 @@ func (this *DiskStatus) EqualVT(that *DiskStatus) bool {
 		return false
 	}
 	if this.SpareBytes != that.SpareBytes {
+		return false
+	}
+	if this.DataBytes != that.DataBytes {
+		return false
+	}
+	if this.LogBytes != that.LogBytes {
+		return false
+	}
+	if this.RunFileCount != that.RunFileCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2419,6 +2439,16 @@ func (m *ProcessUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskBytesRead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytesRead))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.FileReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileReadCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PeakResidentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakResidentBytes))
 		i--
@@ -2863,6 +2893,21 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunFileCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunFileCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogBytes))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.DataBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.SpareBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpareBytes))
@@ -4770,6 +4815,12 @@ func (m *ProcessUsage) SizeVT() (n int) {
 	if m.PeakResidentBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakResidentBytes))
 	}
+	if m.FileReadCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileReadCount))
+	}
+	if m.DiskBytesRead != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBytesRead))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4937,6 +4988,15 @@ func (m *DiskStatus) SizeVT() (n int) {
 	}
 	if m.SpareBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpareBytes))
+	}
+	if m.DataBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DataBytes))
+	}
+	if m.LogBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogBytes))
+	}
+	if m.RunFileCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunFileCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6061,6 +6121,44 @@ func (m *ProcessUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileReadCount", wireType)
+			}
+			m.FileReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileReadCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskBytesRead", wireType)
+			}
+			m.DiskBytesRead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskBytesRead |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7082,6 +7180,63 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataBytes", wireType)
+			}
+			m.DataBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogBytes", wireType)
+			}
+			m.LogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunFileCount", wireType)
+			}
+			m.RunFileCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunFileCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12398,6 +12553,44 @@ func (m *ProcessUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileReadCount", wireType)
+			}
+			m.FileReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileReadCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskBytesRead", wireType)
+			}
+			m.DiskBytesRead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskBytesRead |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13432,6 +13625,63 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataBytes", wireType)
+			}
+			m.DataBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogBytes", wireType)
+			}
+			m.LogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunFileCount", wireType)
+			}
+			m.RunFileCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunFileCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
