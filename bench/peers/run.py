@@ -22,7 +22,7 @@ from harness.postgresql import PostgreSQL
 from harness.system import BUILD_DIRECTORY, CORE_COUNT, ROOT_DIRECTORY, System
 
 # The number of copies and the constructor of each system.
-SYSTEMS: dict[str, tuple[int, Callable[[Path, Path], System]]] = {
+SYSTEMS: dict[str, tuple[int, Callable[..., System]]] = {
     "cutwater-3": (3, partial(Cutwater, replica_count=3)),
     "postgresql-in-place": (3, partial(PostgreSQL, use_deltas=False)),
     "postgresql-deltas": (3, partial(PostgreSQL, use_deltas=True)),
@@ -62,6 +62,7 @@ def measure_system(system: System, input_path: Path, change_count: int) -> Figur
         start_cpu, start_time = cpu.read_cpu_seconds(), time.monotonic()
         system.load_changes(input_path)
         load_seconds, loaded_cpu = time.monotonic() - start_time, cpu.read_cpu_seconds()
+        system.wait_for_retention()
         idle_cpu_seconds = cpu.wait_until_quiet()
         system.flush_buffers()
         end_cpu = cpu.read_cpu_seconds() - idle_cpu_seconds
@@ -75,8 +76,10 @@ def measure_system(system: System, input_path: Path, change_count: int) -> Figur
     )
 
 
-def run_system(name: str, input_path: Path, change_count: int, log_path: Path) -> Result:
+def run_system(name: str, input_path: Path, change_count: int, log_path: Path, batch_size: int) -> Result:
     copy_count, create_system = SYSTEMS[name]
+    if name.startswith("postgresql"):
+        create_system = partial(create_system, batch_size=batch_size)
     result = Result(name, copy_count, change_count)
     directory = input_path.parent / name
     directory.mkdir()
@@ -109,6 +112,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="seed of the generated file")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS), help="in the order to run")
     parser.add_argument("--fluo-changes", type=int, default=50_000, help="length of the prefix that Fluo reads")
+    parser.add_argument("--postgresql-batch-size", type=int, default=1000, help="changes in a transaction")
     parser.add_argument("--work-dir", type=Path, default=tempfile.gettempdir(), help="parent of the temporary data")
     parser.add_argument(
         "--output", type=Path, default=ROOT_DIRECTORY / "results/peers.json", help="JSON file; logs go beside it"
@@ -139,7 +143,8 @@ def main() -> int:
                 path, change_count = input_path.with_name("prefix.jsonl"), arguments.fluo_changes
                 with input_path.open("rb") as input_file, path.open("wb") as prefix_file:
                     prefix_file.writelines(itertools.islice(input_file, change_count))
-            results.append(run_system(name, path, change_count, arguments.output.with_suffix(f".{name}.log")))
+            log_path = arguments.output.with_suffix(f".{name}.log")
+            results.append(run_system(name, path, change_count, log_path, arguments.postgresql_batch_size))
 
     report = {"seed": arguments.seed, "change_count": arguments.changes, "core_count": CORE_COUNT}
     arguments.output.write_text(json.dumps({**report, "results": list(map(asdict, results))}, indent=2) + "\n")

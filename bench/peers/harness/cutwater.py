@@ -1,13 +1,16 @@
 """Cutwater through its command line."""
 
 import json
+import time
+import urllib.request
 from pathlib import Path
+from typing import Any
 
 from .system import BUILD_DIRECTORY, System, find_free_ports
 
 CUTWATER = BUILD_DIRECTORY / "bin/cutwater"
 # As in `cutwater bench`: short, so that the collection of old versions falls inside the measurement.
-GC_RETENTION = "15s"
+GC_RETENTION_SECONDS = 15
 
 
 class Cutwater(System):
@@ -26,7 +29,7 @@ class Cutwater(System):
             f"--base-port={self.base_port}",
             f"--stores={self.replica_count}",
             f"--replicas={self.replica_count}",
-            f"--gc-retention={GC_RETENTION}",
+            f"--gc-retention={GC_RETENTION_SECONDS}s",
         )
         cluster_path = data_directory / "cluster.json"
         self.wait_until(cluster_path.exists)
@@ -36,7 +39,20 @@ class Cutwater(System):
         self.run_command(CUTWATER, "ingest", "--endpoint", self.endpoint, input_path)
         self.run_command(CUTWATER, "wait", "--endpoint", self.endpoint, "--timeout=10m")
 
+    def get_response(self, path: str, method: str = "GET") -> Any:
+        request = urllib.request.Request(self.endpoint + path, method=method)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return json.load(response)
+
+    def wait_for_retention(self) -> None:
+        snapshot = int(self.get_response("/v1/wait", "POST")["snapshot"])
+        # Polling costs the cluster CPU time, so it starts once the safe point can have passed.
+        time.sleep(GC_RETENTION_SECONDS)
+        self.wait_until(lambda: int(self.get_response("/v1/status")["cluster"]["safe_point"]) >= snapshot)
+
     def flush_buffers(self) -> None:
+        with self.log_path.open("a") as log:
+            print("events:", self.get_response("/v1/status")["cluster"]["events"], file=log)
         self.stop_processes()
 
     def export_views(self, output_directory: Path) -> None:

@@ -16,9 +16,10 @@ SERVER_USER = "nobody" if os.geteuid() == 0 else None
 
 
 class PostgreSQL(System):
-    def __init__(self, directory: Path, log_path: Path, use_deltas: bool) -> None:
+    def __init__(self, directory: Path, log_path: Path, use_deltas: bool, batch_size: int) -> None:
         super().__init__(directory, log_path)
         self.use_deltas = use_deltas
+        self.batch_size = batch_size
         self.base_port = find_free_ports(len(SERVER_NAMES))
         self.server_options: dict[str, Any] = {"user": SERVER_USER, "cwd": directory}
 
@@ -61,6 +62,7 @@ class PostgreSQL(System):
     def load_changes(self, input_path: Path) -> None:
         partition_count = max(1, CORE_COUNT // 4) if self.use_deltas else 0
         flags = [f"-database={self.format_address(0)}", f"-rollup-partitions={partition_count}"]
+        flags.append(f"-batch-size={self.batch_size}")
         self.run_command(LOADER, *flags, "load", input_path, env={**os.environ, "GOGC": "400"})
 
     def flush_buffers(self) -> None:

@@ -33,6 +33,9 @@ class System(ABC):
     def load_changes(self, input_path: Path) -> None:
         """Returns once all changes are committed and all four views show them."""
 
+    def wait_for_retention(self) -> None:
+        """Returns once no garbage of the load is too young to be collected."""
+
     @abstractmethod
     def flush_buffers(self) -> None:
         """Writes out the buffered data that only a timer or more input would flush."""
@@ -56,7 +59,7 @@ class System(ABC):
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not is_ready():
             if any(process.poll() is not None for process in self.processes):
-                raise RuntimeError("a server exited during startup")
+                raise RuntimeError("a server exited")
             if time.monotonic() > deadline:
                 raise TimeoutError(f"the servers were not ready after {START_TIMEOUT_SECONDS} s")
             time.sleep(0.1)
