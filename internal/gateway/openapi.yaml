@@ -1391,11 +1391,14 @@ components:
         disk:
           type: object
           description: Absent until the coordinators' leader has heard from the store.
-          required: [level, available_bytes, reserve_bytes]
+          required: [level, available_bytes, reserve_bytes, data_bytes, log_bytes, run_files]
           properties:
             level: {type: string, enum: [ok, low, full, exhausted]}
             available_bytes: {$ref: "#/components/schemas/Count"}
             reserve_bytes: {$ref: "#/components/schemas/Count", description: The available space below which the store is full.}
+            data_bytes: {$ref: "#/components/schemas/Count", description: The size of the run files and their catalog.}
+            log_bytes: {$ref: "#/components/schemas/Count", description: The size of the Raft log.}
+            run_files: {$ref: "#/components/schemas/Count"}
         events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
         uptime_ms: {$ref: "#/components/schemas/Count", description: "The store's age at its last heartbeat, which had `events`."}
         usage: {$ref: "#/components/schemas/ProcessUsage"}
@@ -1422,11 +1425,13 @@ components:
     ProcessUsage:
       type: object
       description: The totals of a process since it started, as it last reported them.
-      required: [process_id, cpu_us, disk_bytes_written, sent_messages, sent_bytes, peak_resident_bytes]
+      required: [process_id, cpu_us, disk_bytes_written, file_reads, disk_bytes_read, sent_messages, sent_bytes, peak_resident_bytes]
       properties:
         process_id: {type: string, description: "Random, and different after each restart. All zeros until the process has reported."}
         cpu_us: {$ref: "#/components/schemas/Count"}
         disk_bytes_written: {$ref: "#/components/schemas/Count"}
+        file_reads: {$ref: "#/components/schemas/Count", description: "Positioned reads, those from the page cache included."}
+        disk_bytes_read: {$ref: "#/components/schemas/Count", description: What the kernel has read from storage for the process.}
         sent_messages: {$ref: "#/components/schemas/Count", description: gRPC messages to other nodes.}
         sent_bytes: {$ref: "#/components/schemas/Count"}
         peak_resident_bytes: {$ref: "#/components/schemas/Count"}
