@@ -67,7 +67,12 @@ func TestIncompleteFetches(t *testing.T) {
 		{"", "HTTP/1.1 200 OK\r\nContent-Type: application/pdf\r\nContent-Length: 99\r\n\r\n%PDF", SkipIncomplete},
 		{"", htmlHeader + chunked, SkipIncomplete},
 		{"", htmlHeader + chunked + "10\r\n" + pageBody + "\r\n", SkipIncomplete},
+		{"", htmlHeader + gzipped, SkipIncomplete},
+		{"", htmlHeader + "Content-Length: 99\r\nContent-Encoding: UTF-8\r\n\r\n" + pageBody, SkipIncomplete},
+		{"", htmlHeader + "Content-Length: 16\r\nContent-Range: bytes 83-98/99\r\n\r\n" + pageBody, SkipIncomplete},
+		{"", htmlHeader + "Content-Range: bytes 0-15/99\r\n\r\n" + pageBody, SkipIncomplete},
 
+		{"", htmlHeader + "Content-Range: bytes 0-15/16\r\n\r\n" + pageBody, pageResult},
 		{"", htmlHeader + "Content-Length: 99\r\n" + chunked + "10\r\n" + pageBody + "\r\n0\r\n", pageResult},
 		{"", htmlHeader + "Content-Length: 99\r\n" + gzipped + pageBody, pageResult},
 		{"", htmlHeader + "Content-Length: 99\r\nX-Crawler-" + gzipped + pageBody, pageResult},

@@ -3,8 +3,10 @@ package warc
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +15,10 @@ import (
 	"github.com/cutwater/cutwater/crawl/htmlextract"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
+
+// compressionPattern excludes the values of Content-Encoding that name no compression, such
+// as "none" or a charset.
+var compressionPattern = regexp.MustCompile(`(?i)\b(gzip|deflate|br|zstd|compress|dcb|dcz|sdch)\b`)
 
 // response is a stored HTTP response.
 type response struct {
@@ -100,8 +106,20 @@ func (r *response) wasCompressed() bool {
 	const suffix = "Content-Encoding"
 	return slices.ContainsFunc(r.header, func(entry field) bool {
 		return strings.EqualFold(entry.name[max(0, len(entry.name)-len(suffix)):], suffix) &&
-			entry.value != "" && !strings.EqualFold(entry.value, "identity")
+			compressionPattern.MatchString(entry.value)
 	})
+}
+
+// isPartialRange reports whether Content-Range omits part of the content. Some servers
+// answer a range request that way with status 200.
+func (r *response) isPartialRange() bool {
+	contentRange := r.header.getValue("Content-Range")
+	if contentRange == "" {
+		return false
+	}
+	var first, last, length int64
+	_, err := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &first, &last, &length)
+	return first > 0 || err == nil && last+1 < length
 }
 
 // countMissingBytes returns how much shorter the stored body is than its Content-Length.
@@ -118,7 +136,7 @@ func (r *response) countMissingBytes() int64 {
 // off. The length of a compressed body is checked only when it is decompressed.
 func (r *response) isIncomplete() bool {
 	switch {
-	case r.isHeaderCut:
+	case r.isHeaderCut || hasContent(r.status) && r.isPartialRange():
 		return true
 	case r.bodyLength == 0 && !hasContent(r.status):
 		return false // Browsers do not give a crawler the body of a redirect.
@@ -126,6 +144,8 @@ func (r *response) isIncomplete() bool {
 		return r.bodyLength == int64(len(r.body)) && errors.Is(visitChunks(r.body, func([]byte) {}), io.ErrUnexpectedEOF)
 	case r.bodyLength > 0 && r.wasCompressed():
 		return false
+	case r.bodyLength == 0 && r.wasCompressed():
+		return r.header.getValue("Content-Length") != "0" // No compressed stream is empty.
 	}
 	missingCount := r.countMissingBytes()
 	// Some writers drop the last line terminator of a complete document.
