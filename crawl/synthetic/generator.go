@@ -53,10 +53,16 @@ func (g *Generator) GetChange(index int64) crawl.Change {
 // are the pages, tombstones included, of an index that has ingested that prefix.
 // IsSuperseded panics unless 0 <= index < MaxChangeCount.
 func (g *Generator) IsSuperseded(index, changeCount int64) bool {
+	return g.GetNextIndex(index) < min(changeCount, MaxChangeCount)
+}
+
+// GetNextIndex returns the index of the next change to the page of change number index,
+// or at least MaxChangeCount if there is none. It panics unless 0 <= index < MaxChangeCount.
+func (g *Generator) GetNextIndex(index int64) int64 {
 	checkIndex(index)
 	visits := g.stream.getSchedule()
 	current := visits.getVisit(index)
-	return visits.getIndex(current.page, current.version+1) < min(changeCount, MaxChangeCount)
+	return visits.getIndex(current.page, current.version+1)
 }
 
 // CountLinkChanges returns the number of links that change number index adds to

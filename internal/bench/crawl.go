@@ -34,6 +34,8 @@ type crawlRun struct {
 	load    *load
 	prober  *prober
 	queries *queryLoad
+	// watermarks comes from the statuses of the timeline.
+	watermarks []watermark
 	// elapsed runs from the first scheduled change until the backlog has drained,
 	// and drainTime from the last acknowledgement.
 	elapsed, drainTime time.Duration
@@ -80,6 +82,9 @@ func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	}
 	// The checks must not start within the measurement.
 	if err := r.waitForPartitions(ctx, "measured"); err != nil {
+		return err
+	}
+	if err := r.checkQueryAnswers(ctx); err != nil {
 		return err
 	}
 	return r.checkIndex(ctx, r.generator, r.endIndex)
@@ -197,6 +202,7 @@ func (r *crawlRun) measureLoad(ctx context.Context, firstIndex int64) error {
 	}
 	r.load.startTime = startTime
 	r.queries = &queryLoad{gateway: r.gateway, generator: r.generator, rate: r.Partition.getShare(r.QueryRate), startTime: startTime, getChangeCount: r.load.getAcknowledgedEnd}
+	r.queries.recordInterval, r.queries.maxAnswerCount = 1+int64(float64(r.QueryRate)*r.Duration.Seconds())/maxRecordedAnswers, r.Partition.getShare(maxRecordedAnswers)
 
 	sent, drained := make(chan struct{}), make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)

@@ -26,7 +26,7 @@ type probe struct {
 	fetchedAt              time.Time
 	scheduledTime, dueTime time.Time
 	// visibleTime is zero until a query has returned the change.
-	acknowledgedTime, visibleTime time.Time
+	visibleTime time.Time
 }
 
 // prober measures freshness: the time from a change's scheduled send time to the
@@ -47,7 +47,7 @@ func (p *prober) addProbes(probes []probe, scheduledTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, added := range probes {
-		added.scheduledTime, added.acknowledgedTime = scheduledTime, time.Now()
+		added.scheduledTime = scheduledTime
 		p.waiting = append(p.waiting, added)
 	}
 	p.pendingCount += len(probes)

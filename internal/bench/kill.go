@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/launcher"
 )
@@ -23,6 +25,8 @@ type killRun struct {
 	killTime time.Time
 	// unlockTime runs from the kill until no shard has a lock from before it.
 	unlockTime time.Duration
+	// commitTime runs from the kill until every shard has committed a write sent after it.
+	commitTime time.Duration
 }
 
 func runKillStore(ctx context.Context, s *session) error {
@@ -116,6 +120,10 @@ func (r *killRun) killNodes(ctx context.Context) (err error) {
 	if r.killedNames, err = r.selectVictims(ctx); err != nil {
 		return err
 	}
+	status, err := r.getClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
 	r.killTime = time.Now()
 	for _, name := range r.killedNames {
 		if err := r.cluster.KillProcess(name); err != nil {
@@ -123,9 +131,18 @@ func (r *killRun) killNodes(ctx context.Context) (err error) {
 		}
 	}
 	r.Logf("Killed %v", r.killedNames)
-	err = waitUntilStable(ctx, r.storage)
-	r.unlockTime = time.Since(r.killTime)
-	return err
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		err := commitToEachShard(ctx, r.storage, status.Shards)
+		r.commitTime = time.Since(r.killTime)
+		return err
+	})
+	group.Go(func() error {
+		err := waitUntilStable(ctx, r.storage)
+		r.unlockTime = time.Since(r.killTime)
+		return err
+	})
+	return group.Wait()
 }
 
 // waitUntilStable returns once the stable timestamp of every shard has passed the call.
@@ -148,9 +165,9 @@ func (r *killRun) addRecoveryMetrics() {
 	report, recovery := r.report, computeRecovery(r.prober.results, r.killTime)
 	headline := "no change was scheduled after the kill"
 	if recovery.hasLaterChange {
-		report.addMetric("commit_resume_s", "Kill until a later change is committed", recovery.commitTime.Seconds(), "s")
+		report.addMetric("commit_resume_s", "Kill until every shard has committed a later write", r.commitTime.Seconds(), "s")
 		report.addMetric("index_resume_s", "Kill until a later change is indexed", recovery.indexTime.Seconds(), "s")
-		headline = fmt.Sprintf("commits resume after %s s and indexing after %s s; ", formatNumber(recovery.commitTime.Seconds()), formatNumber(recovery.indexTime.Seconds()))
+		headline = fmt.Sprintf("commits resume after %s s and indexing after %s s; ", formatNumber(r.commitTime.Seconds()), formatNumber(recovery.indexTime.Seconds()))
 		if recovery.isFreshAtEnd {
 			report.addMetric("freshness_recovery_s", "Kill until p99 freshness stays under 2 s", recovery.freshnessTime.Seconds(), "s")
 			headline += fmt.Sprintf("p99 freshness under 2 s after %s s", formatNumber(recovery.freshnessTime.Seconds()))
@@ -164,10 +181,10 @@ func (r *killRun) addRecoveryMetrics() {
 
 // recoveryTimes holds durations from a kill.
 type recoveryTimes struct {
-	// commitTime and indexTime end when the first change that was scheduled after
-	// the kill is acknowledged and visible. They are valid if hasLaterChange is set.
-	commitTime, indexTime time.Duration
-	hasLaterChange        bool
+	// indexTime ends when the first change that was scheduled after the kill is visible.
+	// It is valid if hasLaterChange is set.
+	indexTime      time.Duration
+	hasLaterChange bool
 	// freshnessTime ends when all changes are visible that were scheduled in a second
 	// whose p99 freshness exceeds the target. It is valid if isFreshAtEnd is set.
 	freshnessTime time.Duration
@@ -179,11 +196,9 @@ func computeRecovery(probes []probe, killTime time.Time) (times recoveryTimes) {
 		if current.scheduledTime.Before(killTime) {
 			continue
 		}
-		commitTime, indexTime := current.acknowledgedTime.Sub(killTime), current.visibleTime.Sub(killTime)
-		if times.hasLaterChange {
-			commitTime, indexTime = min(commitTime, times.commitTime), min(indexTime, times.indexTime)
+		if indexTime := current.visibleTime.Sub(killTime); !times.hasLaterChange || indexTime < times.indexTime {
+			times.indexTime, times.hasLaterChange = indexTime, true
 		}
-		times.commitTime, times.indexTime, times.hasLaterChange = commitTime, indexTime, true
 	}
 	times.isFreshAtEnd = true
 	for _, span := range listStaleSpans(probes, killTime) {

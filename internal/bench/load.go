@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -71,6 +73,25 @@ type load struct {
 	// may have written them.
 	retriedUnchangedCount atomic.Int64
 	retryCount            atomic.Int64
+
+	mutex sync.Mutex
+	// requests is in the order of the acknowledgements.
+	requests []requestRecord
+}
+
+func (l *load) recordRequest(record requestRecord) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.requests = append(l.requests, record)
+}
+
+func (l *load) getLastCommitTimestamp() client.Timestamp {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.requests) == 0 {
+		return 0
+	}
+	return l.requests[len(l.requests)-1].CommitTimestamp
 }
 
 // sendChanges returns once every change of the partition before getSentEnd is acknowledged.
@@ -155,6 +176,7 @@ func (l *load) sendRequest(ctx context.Context, start, end int64) error {
 	if err := sleepUntil(ctx, scheduledTime); err != nil || changeCount == 0 {
 		return err
 	}
+	priorTimestamp := l.getLastCommitTimestamp()
 	response, retryCount, err := retryRequest(ctx, func(ctx context.Context) (*api.IngestResponse, error) {
 		return l.gateway.Ingest(ctx, bytes.NewReader(body))
 	})
@@ -165,6 +187,7 @@ func (l *load) sendRequest(ctx context.Context, start, end int64) error {
 		return fmt.Errorf("ingest changes %d to %d: the gateway committed %d of %d; rejected: %v",
 			start, end-1, response.Committed, changeCount, response.RejectedByReason)
 	}
+	l.recordRequest(requestRecord{start, end, priorTimestamp, response.CommitTimestamp})
 	l.acknowledgedCount.Add(changeCount)
 	l.liveCount.Add(liveCount)
 	l.retryCount.Add(retryCount)

@@ -22,7 +22,7 @@ type crawlResult struct {
 }
 
 // probeResult holds times since the start of the load, so that no two clocks are compared.
-type probeResult struct{ Scheduled, Acknowledged, Visible time.Duration }
+type probeResult struct{ Scheduled, Visible time.Duration }
 
 // mergePartitions adds the measurements of the other partitions to those of the first.
 func (r *crawlRun) mergePartitions(ctx context.Context) error {
@@ -35,7 +35,7 @@ func (r *crawlRun) mergePartitions(ctx context.Context) error {
 	}
 	startTime := r.load.startTime
 	for _, current := range r.prober.results {
-		own.Probes = append(own.Probes, probeResult{current.scheduledTime.Sub(startTime), current.acknowledgedTime.Sub(startTime), current.visibleTime.Sub(startTime)})
+		own.Probes = append(own.Probes, probeResult{current.scheduledTime.Sub(startTime), current.visibleTime.Sub(startTime)})
 	}
 	results, err := exchange(ctx, r.session, "result", own)
 	if err != nil {
@@ -71,6 +71,12 @@ func (r *crawlRun) completePrefix(ctx context.Context) error {
 	if err := rest.sendChanges(ctx); err != nil {
 		return err
 	}
+	// These requests fill gaps between those of the other partitions.
+	priorTimestamp := r.load.getLastCommitTimestamp()
+	for _, request := range rest.requests {
+		request.PriorTimestamp = priorTimestamp
+		r.load.recordRequest(request)
+	}
 	if err := r.waitForPartitions(ctx, "completed"); err != nil {
 		return err
 	}
@@ -90,7 +96,7 @@ func (r *crawlRun) mergeResult(result crawlResult) {
 	for _, current := range result.Probes {
 		r.prober.freshness.addSample(current.Visible - current.Scheduled)
 		r.prober.results = append(r.prober.results, probe{
-			scheduledTime: startTime.Add(current.Scheduled), acknowledgedTime: startTime.Add(current.Acknowledged), visibleTime: startTime.Add(current.Visible),
+			scheduledTime: startTime.Add(current.Scheduled), visibleTime: startTime.Add(current.Visible),
 		})
 	}
 	for index := range r.report.Timeline {

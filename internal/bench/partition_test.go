@@ -37,7 +37,7 @@ func TestPartitionsSendEachChangeOnce(t *testing.T) {
 	options.Scenario, options.Workload, options.Rate = "burst", "first-crawl", 400
 	report, err := runPartitions(t, options, "first", nil)
 	require.NoError(t, err)
-	require.Len(t, report.Checks, 3)
+	require.Len(t, report.Checks, 4)
 	require.True(t, report.Passed, report.Checks)
 	require.EqualValues(t, 400, report.Metrics["changes"])
 	require.Zero(t, report.Metrics["overtaken_changes"]+report.Metrics[metricUnsentChanges])
@@ -48,6 +48,7 @@ func TestPartitionsSendEachChangeOnce(t *testing.T) {
 
 	// Saturating partitions stop at different indexes, and must fill the gaps.
 	options.Scenario, options.Rate, options.Duration, options.StartIndex = "crawl", 0, time.Millisecond, int64(report.Metrics[metricEndIndex])
+	options.QueryRate = 0 // A run this short may end before its first query.
 	report, err = runPartitions(t, options, "second", nil)
 	require.NoError(t, err)
 	require.Len(t, report.Checks, 3)

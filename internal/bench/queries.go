@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/cutwater/cutwater/crawl/synthetic"
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -27,6 +30,9 @@ type queryLoad struct {
 	generator *synthetic.Generator
 	rate      int
 	startTime time.Time
+	// One pair of queries in recordInterval has its answers kept, up to maxAnswerCount.
+	recordInterval int64
+	maxAnswerCount int
 	// getChangeCount returns the length of the prefix that targets come from.
 	getChangeCount func() int64
 
@@ -34,6 +40,7 @@ type queryLoad struct {
 
 	mutex    sync.Mutex
 	failures queryFailures
+	answers  []queryAnswer
 }
 
 // queryFailures describes the queries that got an error, which is not retried.
@@ -82,19 +89,42 @@ func (q *queryLoad) drawTarget() string {
 func (q *queryLoad) sendQuery(ctx context.Context, number int64, target string, scheduledTime time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	var err error
-	results := &q.countLatencies
-	if number%2 == 0 {
-		_, err = q.gateway.CountInlinks(ctx, target, api.ReadOptions{})
-	} else {
-		results = &q.inlinkLatencies
-		_, err = q.gateway.ListInlinks(ctx, target, api.ListOptions{Limit: 100})
+	results, requestAnswer := &q.countLatencies, q.requestCount
+	if number%2 == 1 {
+		results, requestAnswer = &q.inlinkLatencies, q.requestInlinks
 	}
+	answer, err := requestAnswer(ctx, target)
+	endTime := time.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	if err != nil {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.failures.addFailures(queryFailures{[]time.Duration{time.Since(q.startTime)}, err.Error()})
+		q.failures.addFailures(queryFailures{[]time.Duration{endTime.Sub(q.startTime)}, err.Error()})
 		return
 	}
-	results.addSample(time.Since(scheduledTime))
+	results.addSample(endTime.Sub(scheduledTime))
+	if number/2%q.recordInterval == 0 && len(q.answers) < q.maxAnswerCount {
+		// target shares the memory of all links of its page.
+		answer.Target = strings.Clone(target)
+		q.answers = append(q.answers, answer)
+	}
+}
+
+func (q *queryLoad) requestCount(ctx context.Context, target string) (queryAnswer, error) {
+	response, err := q.gateway.CountInlinks(ctx, target, api.ReadOptions{})
+	if err != nil {
+		return queryAnswer{}, err
+	}
+	return queryAnswer{Snapshot: response.Timestamp, Count: response.Count}, nil
+}
+
+func (q *queryLoad) requestInlinks(ctx context.Context, target string) (queryAnswer, error) {
+	response, err := q.gateway.ListInlinks(ctx, target, api.ListOptions{Limit: api.DefaultListLimit})
+	if err != nil {
+		return queryAnswer{}, err
+	}
+	answer := queryAnswer{Snapshot: response.Timestamp, Count: response.Count, IsList: true}
+	for _, link := range response.Inlinks {
+		answer.SourceHashes = append(answer.SourceHashes, xxh3.HashString(link.Source))
+	}
+	return answer, nil
 }

@@ -57,13 +57,13 @@ func TestScenariosPassTheirChecks(t *testing.T) {
 
 func TestWrongCountFailsRun(t *testing.T) {
 	t.Parallel()
-	for scenario, expectedCheck := range map[string]string{"hot-url": "hot row", "queries": "answers"} {
+	for scenario, expectedChecks := range map[string][]string{"hot-url": {"background queries", "hot row"}, "queries": {"answers"}} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			report := runShortScenario(t, scenario, func(writer http.ResponseWriter, request *http.Request) bool {
 				return request.URL.Path == "/v1/count" && assert.NoError(t, json.NewEncoder(writer).Encode(api.CountResponse{Count: 1 << 30}))
 			})
-			require.Equal(t, []string{expectedCheck}, listFailedChecks(report))
+			require.Equal(t, expectedChecks, listFailedChecks(report))
 		})
 	}
 }
@@ -92,16 +92,15 @@ func TestComparisonsFindWrongAnswers(t *testing.T) {
 func TestRecoveryTimes(t *testing.T) {
 	t.Parallel()
 	killTime := time.Unix(1000, 0)
-	newProbe := func(scheduled, acknowledged, visible time.Duration) probe {
+	newProbe := func(scheduled, visible time.Duration) probe {
 		return probe{
-			scheduledTime:    killTime.Add(scheduled * time.Millisecond),
-			acknowledgedTime: killTime.Add(acknowledged * time.Millisecond),
-			visibleTime:      killTime.Add(visible * time.Millisecond),
+			scheduledTime: killTime.Add(scheduled * time.Millisecond),
+			visibleTime:   killTime.Add(visible * time.Millisecond),
 		}
 	}
-	probes := []probe{newProbe(-100, 10, 50), newProbe(100, 1600, 4000), newProbe(1200, 1500, 5000)}
-	expected := recoveryTimes{commitTime: 1500 * time.Millisecond, indexTime: 4 * time.Second, hasLaterChange: true, freshnessTime: 5 * time.Second}
+	probes := []probe{newProbe(-100, 50), newProbe(100, 4000), newProbe(1200, 5000)}
+	expected := recoveryTimes{indexTime: 4 * time.Second, hasLaterChange: true, freshnessTime: 5 * time.Second}
 	require.Equal(t, expected, computeRecovery(probes, killTime))
 	expected.isFreshAtEnd = true
-	require.Equal(t, expected, computeRecovery(append(probes, newProbe(6000, 6010, 6200)), killTime))
+	require.Equal(t, expected, computeRecovery(append(probes, newProbe(6000, 6200)), killTime))
 }

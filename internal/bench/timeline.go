@@ -74,6 +74,7 @@ func (r *crawlRun) recordTimeline(ctx context.Context, stop <-chan struct{}) {
 				defer mutex.Unlock()
 				if r.report.Timeline[index].Cluster = r.summarizeStatus(status); status.Index != nil {
 					r.report.Timeline[index].Backlog, backlog = status.Index.Backlog, status.Index.Backlog
+					r.watermarks = append(r.watermarks, newWatermark(status.Index))
 				}
 			}
 		})
