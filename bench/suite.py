@@ -8,14 +8,16 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from statistics import median
 from typing import TextIO
+
+from results import format_range
 
 CRAWL = "changes_per_s changes_per_cpu_s freshness_p99_ms"
 LATENCY = f"{CRAWL} freshness_p50_ms freshness_p999_ms count_query_p99_ms count_query_p999_ms inlinks_query_p99_ms inlinks_query_p999_ms"
 COST = (
     f"{LATENCY} link_changes_per_s cpu_store_us_per_change cpu_gateway_us_per_change cpu_worker_us_per_change"
     " cpu_coordinator_us_per_change disk_bytes_per_change network_bytes_per_change peak_memory_mib verify_s"
+    " peak_data_bytes_per_page peak_older_data_bytes_per_page peak_log_mib peak_run_files disk_read_bytes_per_change"
 )
 PEAK = "changes_per_s acknowledged_per_s link_changes_per_s changes_per_cpu_s acknowledged_per_cpu_s indexed_percent"
 KILL = "commit_resume_s freshness_recovery_s"
@@ -57,10 +59,6 @@ RUNS: dict[str, tuple[str, str]] = {
 }
 
 
-def format_number(value: float) -> str:
-    return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
-
-
 def summarize_run(name: str, output_directory: Path) -> str:
     """Without a list of metrics, it gives the headline of each repeat."""
     reports = [json.loads(path.read_text()) for path in sorted(output_directory.glob(f"{name}.*.json"))]
@@ -68,8 +66,7 @@ def summarize_run(name: str, output_directory: Path) -> str:
     lines = [f"{name}: {len(passed)} of {len(reports)} passed"]
     for metric in RUNS[name][1].split():
         if values := [report["metrics"][metric] for report in passed if metric in report["metrics"]]:
-            low, middle, high = map(format_number, (min(values), median(values), max(values)))
-            lines.append(f"  {metric} {middle} ({low} to {high})")
+            lines.append(f"  {metric} {format_range(values)}")
     if not RUNS[name][1]:
         lines += [f"  {report['headline']}" for report in passed]
     return "\n".join(lines)
