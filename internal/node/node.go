@@ -52,7 +52,8 @@ type Config struct {
 	// FS replaces the operating system's file system.
 	FS vfs.FS
 	// RuntimeFS replaces the tmpfs that holds the restart record. It must be emptied at
-	// each simulated boot. A node with an FS and no RuntimeFS keeps no record.
+	// each simulated boot. Without it, a node keeps a record only if FS is nil or wraps
+	// the operating system's file system.
 	RuntimeFS vfs.FS
 	// Listener replaces ListenAddress. Run closes it.
 	Listener      net.Listener

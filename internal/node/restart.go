@@ -30,7 +30,7 @@ func (n *Node) openRestartRecord(config Config) *restart.Record {
 	var err error
 	if config.RuntimeFS != nil {
 		record, err = restart.Open(config.RuntimeFS, fmt.Sprintf("%016x", n.GetID()), n.Logger)
-	} else if config.FS == nil {
+	} else if config.FS == nil || vfs.Root(config.FS) == vfs.Default {
 		var directory string
 		if directory, err = restart.PrepareDirectory(n.GetID(), n.DataDirectory); err == nil {
 			record, err = restart.Open(vfs.Default, directory, n.Logger)
