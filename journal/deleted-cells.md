@@ -34,6 +34,8 @@ Each replica now samples one deletion in 8,192. The leader scans the sample's gr
 
 The first version scanned only from the sample and from the gap before it. With 3 million links the slowest query still took 329 ms, at a load average near 100. A log of the scans showed why: deletions arrive out of order, so a gap ended at a link whose later deletion was not sampled. Nothing joined the gaps, and there was a new one for about every 35,000 links.
 
+With the gaps joined, one run of `bench many-inlinks --inlinks 3000000 --duration 12s --gc-retention 1m` on a busy machine had a slowest query of 17 ms after the deletions, and passed its checks. Its first scan took 49,000 steps. 10 million links were not run.
+
 Probes read 300 ms below the stable timestamp. A gap serves no scan below its newest deletion, and a list that spans shards may have an older timestamp than this shard.
 
 If a span loses its cells in random order, it has no long gap until the last ones go. A query in the next 0.2 s a million cells is then still slow. That was not measured.

@@ -16,14 +16,17 @@ The target of 2,500 changes per CPU-second leaves about 230 µs a change for the
 
 A throwaway program put 200,000 changes of the synthetic crawl through the engine alone, in transactions of 800 pages: one tree of pages, and the links on a leader and on a follower. Each page is read for its write and again for its observer. Figures are µs of thread CPU a change and replica. Each row adds to the one above.
 
-These are single runs on a busy machine, where the same build varied by up to 15%.
+The builds ran side by side, three times, on a busy machine. Cells have the median and the range.
 
-| Build | Apply links: follower, leader | Flush links | Collect links | Page reads | Queries |
+| Build | Apply links, follower | Flush links, leader | Collect links | Page reads | Queries |
 |---|---|---|---|---|---|
-| Parent | 10.0, 15.6 | 19.0 | 16.6 | 35.7 | 12.8 |
-| Keys stay prefix-coded in memory and in merges | 9.7, 14.4 | 18.4 | 13.4 | 34.2 | 10.1 |
-| Older runs are skipped; a block cache | 9.0, 13.5 | 17.4 | 13.5 | 21.6 | 9.5 |
-| A commit keeps its batch's prefix coding | 6.9, 11.3 | 18.3 | 14.4 | 24.0 | 10.0 |
+| Parent | 8.7 (8.6–9.6) | 18.4 (17.7–18.7) | 17.1 (16.2–17.4) | 33.9 (33.3–34.3) | 12.5 (12.2–12.6) |
+| Keys stay prefix-coded in memory and in merges | 9.4 (8.9–10.1) | 18.8 (18.6–19.1) | **13.9** (13.7–15.5) | 34.5 (33.1–36.0) | **10.0** (9.9–10.6) |
+| Older runs are skipped; a block cache | 9.3 (8.5–10.1) | 19.1 (18.9–19.4) | 14.6 (14.2–14.9) | **23.7** (22.2–24.9) | 10.0 (9.5–10.2) |
+| A commit keeps its batch's prefix coding | **6.3** (5.8–6.4) | 18.9 (18.6–20.4) | 13.8 (13.1–15.3) | 22.8 (22.0–23.0) | 10.0 (9.6–10.1) |
+| A read allocates its cells in chunks | 6.1 (5.9–7.7) | 19.1 (18.1–19.1) | 13.8 (13.6–15.6) | 22.1 (22.0–24.6) | **9.4** (9.1–9.7) |
+
+All parts, summed over three replicas, fell from 252 to 219 µs, or by 13%. Flushes are 95 of those and collections 63. The gain in a whole cluster was not measured apart from other changes.
 
 **Prefix coding** rests on one fact. A key that is stored as a shared length and a suffix can be decoded from any key between its predecessor and itself. So merged runs need no new encoding, no cursor keeps a key, and the shared length is nearly an offset-value code. [storage-engine.md](storage-engine.md) had found such codes no faster than a heap, over whole keys. The same links took 11 flushes instead of 17.
 
@@ -52,7 +55,7 @@ Entropy coding saves a fifth of the disk, but at least doubles the decoding of e
 
 | Design | Why |
 |---|---|
-| Followers keep a batch encoded | Their whole apply is now 7 µs of the figures above, and a flush would have to do most of it. |
+| Followers keep a batch encoded | Their whole apply is now 6 µs for the links, and a flush would have to do most of it. |
 | Files built only by the leader | It would save two flushes of three. But replicas flush and collect on their own, a follower must still be able to lead at once, and the files would cross the network. |
 | Counts derived from link rows | Deltas are 40% of the keys, and the work for each key is an estimated sixth of the cluster's CPU. The 7% needs a new schema beside the old one in the feed, backups and repair. |
 | Links apart from a page's header | A new schema too. Skipping old runs and the cache already removed a third of the page reads' cost. |
@@ -60,4 +63,4 @@ Entropy coding saves a fifth of the disk, but at least doubles the decoding of e
 
 ## Wrong guesses
 
-- That merging without key comparisons would halve a flush. It gained 3%, which is within the noise. Compression and `write` are most of a flush, and short copies of varying length most of the rest.
+- That merging without key comparisons would halve a flush. It gained nothing there. Compression and `write` are most of a flush, and short copies of varying length most of the rest.
