@@ -94,6 +94,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			// The default logger receives the records of gRPC and of package log.
 			slog.SetDefault(options.logger)
 			limitRuntimeMemory(options.budget, ballast.Cap())
+			raiseTimerSlack()
 		}
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {
