@@ -13,8 +13,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxParallelCalls bounds the requests that one fan-out has in flight.
-const maxParallelCalls = 512
+// maxParallelCalls bounds the requests that one fan-out has in flight. It exceeds the
+// shards of a thousand stores, so that a phase of a commit goes to all of them at once.
+const maxParallelCalls = 4096
 
 // ErrUnavailable reports a shard that has had no reachable leader for seconds.
 var ErrUnavailable = errors.New("shard is unavailable")

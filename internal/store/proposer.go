@@ -60,10 +60,12 @@ func (s *changeSet) add(l *leader, change *lockChange) {
 // proposes in rounds, so that the entries of all the store's shards share messages and
 // fsyncs, and grow with the load. Changes in flight together are applied in any order.
 type proposer struct {
+	paced pacedChanges
+
 	mutex sync.Mutex
-	// queued waits for the next round, and paced for the next tick of the schedule.
-	queued, paced changeSet
-	isRunning     bool
+	// queued waits for the next round.
+	queued    changeSet
+	isRunning bool
 	// usualLatency is a moving average, and belongs to the running goroutine.
 	usualLatency time.Duration
 }
@@ -119,7 +121,8 @@ func (s *store) runProposalRounds() {
 func (s *store) runProposalRound(round changeSet, timeout time.Duration) time.Duration {
 	startTime, firstLatency := time.Now(), new(atomic.Int64)
 	pendingCount, done := new(atomic.Int64), make(chan struct{})
-	proposals := round.buildProposals(func() {
+	proposals := round.buildProposals(func(report func()) {
+		report()
 		firstLatency.CompareAndSwap(0, int64(time.Since(startTime)))
 		if pendingCount.Add(-1) == 0 {
 			close(done)
@@ -157,7 +160,7 @@ func (l *leader) submitChange(c call, change *lockChange) {
 	case c.isInline:
 		s.proposer.enqueue(l, change)
 	case change.countBytes() > maxSharedLockBytes:
-		s.host.ProposeAll(changeSet{l: {change}}.buildProposals(func() {}))
+		s.host.ProposeAll(changeSet{l: {change}}.buildProposals(func(report func()) { report() }))
 	default:
 		s.proposer.enqueue(l, change)
 		s.startProposals()
@@ -176,24 +179,9 @@ func (l *leader) submitMaintenance(command *pb.MaintenanceCommand, isPaced bool)
 	}
 }
 
-func (s *store) proposeAtNextTick(l *leader, change *lockChange) {
-	p := &s.proposer
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.paced == nil {
-		time.AfterFunc(s.router.GetSchedule().GetTickDelay(time.Now()), func() {
-			p.mutex.Lock()
-			paced := p.paced
-			p.paced = nil
-			p.mutex.Unlock()
-			s.host.ProposeAll(paced.buildProposals(func() {}))
-		})
-	}
-	p.paced.add(l, change)
-}
-
-// buildProposals packs the changes into entries. onEntryDone follows the onDone calls of each.
-func (s changeSet) buildProposals(onEntryDone func()) (proposals []multiraft.Proposal) {
+// buildProposals packs the changes into entries. Once an entry is applied or has failed,
+// onEntryDone gets the function that calls onDone of its changes.
+func (s changeSet) buildProposals(onEntryDone func(report func())) (proposals []multiraft.Proposal) {
 	for l, changes := range s {
 		for len(changes) > 0 {
 			count := queue.CountPrefix(changes[:min(len(changes), maxChangesPerEntry)], maxSharedEntryBytes, (*lockChange).countBytes)
@@ -203,7 +191,7 @@ func (s changeSet) buildProposals(onEntryDone func()) (proposals []multiraft.Pro
 	return proposals
 }
 
-func (l *leader) buildProposal(changes []*lockChange, onEntryDone func()) multiraft.Proposal {
+func (l *leader) buildProposal(changes []*lockChange, onEntryDone func(report func())) multiraft.Proposal {
 	command := &pb.LockCommand{}
 	var lockChanges, writeChanges []*lockChange
 	for _, change := range changes {
@@ -219,8 +207,13 @@ func (l *leader) buildProposal(changes []*lockChange, onEntryDone func()) multir
 		}
 	}
 	finish := func(err error) {
-		l.finishChanges(changes, convertRaftError(err))
-		onEntryDone()
+		err = convertRaftError(err)
+		l.finishChanges(changes, err)
+		onEntryDone(func() {
+			for _, change := range changes {
+				change.onDone(cmp.Or(err, change.refusal))
+			}
+		})
 	}
 	return multiraft.Proposal{
 		Group: l.replica.group, Term: l.term, Attachment: append(lockChanges, writeChanges...),
@@ -241,7 +234,4 @@ func (l *leader) finishChanges(changes []*lockChange, err error) {
 		l.concurrency.FinishChange(change.Change, cmp.Or(err, change.refusal))
 	}
 	l.mutex.Unlock()
-	for _, change := range changes {
-		change.onDone(cmp.Or(err, change.refusal))
-	}
 }

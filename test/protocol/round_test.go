@@ -114,6 +114,8 @@ func TestPacedWritesWaitForTickAndAreVisibleOnceApplied(t *testing.T) {
 		transaction, err := f.client.Begin(f.ctx)
 		require.NoError(t, err)
 		transaction.Set(parseKey("t:a"), []byte("new"))
+		// A request that is sent just before a tick would arrive after it.
+		time.Sleep(f.client.GetSchedule().GetTickDelay(time.Now()))
 		tickTime := time.Now().Add(f.client.GetSchedule().GetTickDelay(time.Now()))
 		timestamp, err := transaction.Commit(pacing.WithPacing(f.ctx))
 		require.NoError(t, err)
