@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -172,6 +173,47 @@ func TestFlushFailureStopsStoreAndLosesNothing(t *testing.T) {
 	}
 }
 
+// The store is the only replica, so its log must still hold what waits for a flush.
+func TestFlushWithoutSpaceLosesNothing(t *testing.T) {
+	t.Parallel()
+	for name, isTarget := range map[string]func(path string) bool{"run": isRunFile, "catalog": isCatalogFile} {
+		for _, losesPower := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,losesPower=%t", name, losesPower), func(t *testing.T) {
+				clustertest.RunInVirtualTime(t, func(t *testing.T) {
+					f := startFixture(t, clustertest.Options{StoreCount: 1, LogRetentionBytes: smallLogRetentionBytes})
+					store := f.StoreNodes[0]
+					disk := f.attachDiskFault(store)
+					f.workload.commitTransactions(20)
+					var hasFailed, hasSpace, isRepeated atomic.Bool
+					disk.setInjector(func(operation errorfs.Op) error {
+						if !isWrite(operation) || !isTarget(operation.Path) {
+							return nil
+						}
+						if hasSpace.Load() {
+							isRepeated.Store(true)
+							return nil
+						}
+						hasFailed.Store(true)
+						return syscall.ENOSPC
+					})
+					stopLoad := f.workload.startLoad()
+					f.waitUntil("a write has failed", hasFailed.Load)
+					require.Never(t, store.HasExited, fullDiskDuration, time.Second)
+					stopLoad()
+					diskAtPowerLoss := store.CopyDisk()
+					hasSpace.Store(true)
+					f.waitUntil("the write is repeated", isRepeated.Load)
+					if losesPower {
+						restartWithDisk(store, diskAtPowerLoss)
+					}
+					f.workload.commitTransactions(20)
+					f.workload.verifyData()
+				})
+			})
+		}
+	}
+}
+
 func TestWriteFailureDuringSnapshotAffectsOnlyTheReceiver(t *testing.T) {
 	t.Parallel()
 	for _, injected := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
@@ -246,7 +288,7 @@ func TestCorruptLogStopsStoreAtStart(t *testing.T) {
 		store := f.StoreNodes[2]
 		f.setCell(leftRow, markerValue)
 		f.workload.verifyReplicas()
-		f.cutPower(rand.New(rand.NewPCG(1, 0)), store)
+		store.CutPower(rand.New(rand.NewPCG(1, 0)))
 		path := listFiles(t, store.Disk, logDirectory, ".log")[0]
 		offset := bytes.Index(readFile(t, store.Disk, path), []byte(markerValue))
 		require.Positive(t, offset)
