@@ -7,9 +7,10 @@ const bytesPerQuantile = 16 << 10
 // an equal part of the runs' byteCount bytes.
 func (r Runs) ListQuantileKeys(schema *Schema, maxCount int) (keys [][]byte, byteCount int64, err error) {
 	byteCount = r.summarize().Total.ByteCount
-	spans, err := r.sampleRows(schema, min(maxCount, 1+int(byteCount/bytesPerQuantile)))
-	for _, span := range spans {
-		keys = append(keys, span.lower)
+	// Runs overlap and are sampled one by one, so a quantile needs several samples.
+	spans, err := r.sampleRows(schema, samplesPerPart*min(maxCount, 1+int(byteCount/bytesPerQuantile)))
+	for index := 0; index < len(spans); index += samplesPerPart {
+		keys = append(keys, spans[index].lower)
 	}
 	return keys, byteCount, err
 }

@@ -167,8 +167,12 @@ func (r *run) injectFaultsUnderLoad() error {
 	}
 	faults.Go(func() { r.failOnError(r.injectDiskFaults(faultContext, plan.storeDiskFaults)) })
 	faults.Go(func() { r.failOnError(r.injectDiskFaults(faultContext, plan.coordinatorDiskFaults)) })
+	faults.Go(func() { r.SplitLargeShards(faultContext, splitBytes) })
 	for index := range uint64(2) {
 		faults.Go(func() { r.ForceTopologyChanges(faultContext, rand.New(rand.NewPCG(r.seed, 1+index)), r.countFault) })
+	}
+	for index := range uint64(4) {
+		faults.Go(func() { r.ForceMoves(faultContext, rand.New(rand.NewPCG(r.seed, 100+index)), r.countFault) })
 	}
 	faults.Wait()
 	r.logger.Info("all faults are healed")

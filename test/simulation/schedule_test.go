@@ -79,6 +79,7 @@ func (s *simulation) injectFaults() {
 	}
 	// The status does not show when a coordinator has caught up, so at most one loses data.
 	planFault(drawSeconds(random, 0.2, 30), coordinatorDiskFaults)
+	group.Go(func() { s.operator.SplitLargeShards(ctx, s.SplitBytes) })
 	for range 1 + random.IntN(3) {
 		random := splitRandom(random)
 		group.Go(func() {
@@ -86,6 +87,7 @@ func (s *simulation) injectFaults() {
 			s.operator.ForceTopologyChanges(ctx, random, s.countFault)
 		})
 	}
+	group.Go(func() { s.operator.ForceMoves(ctx, rand.New(rand.NewPCG(s.seed, 100)), s.countFault) })
 }
 
 func (s *simulation) countFault(name string) { s.counts["fault "+name]++ }

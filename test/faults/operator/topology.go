@@ -58,6 +58,19 @@ func (o *Operator) ForceTopologyChanges(ctx context.Context, random *rand.Rand, 
 	})
 }
 
+// ForceMoves moves one random replica after another, until ctx ends. The balancer moves
+// few by itself while faults keep the shards from settling.
+func (o *Operator) ForceMoves(ctx context.Context, random *rand.Rand, countFault func(name string)) {
+	rpc.Repeat(ctx, pollInterval, func() {
+		ctx, cancel := context.WithTimeout(ctx, topologyTimeout)
+		defer cancel()
+		status, err := o.GetStatus(ctx)
+		if err == nil && o.moveRandomReplica(ctx, random, status, Choose(random, status.Shards...).Report.Shard) == nil {
+			countFault("forced_move")
+		}
+	})
+}
+
 func (o *Operator) moveRandomReplica(ctx context.Context, random *rand.Rand, status *pb.ClusterStatus, shard *pb.ShardDescriptor) error {
 	target := Choose(random, status.Stores...)
 	if target.State != "live" || shard.Membership.FindNode(target.Store.NodeId) != nil {
