@@ -1,5 +1,7 @@
 # Placement
 
+The stages for merges and for replica balance, and the split load, were replaced by [layouts](shard-layout.md).
+
 ## Problem
 
 Every 500 ms the coordinator must decide which replicas and leaders to move, for up to 400 stores and 20,000 shards. The goals compete: a merge needs two shards on the same stores while the balancer wants them spread, and balancing leaders by load unbalances their count. A planner that lets two goals undo each other moves data forever.

@@ -103,7 +103,8 @@ func newPinnedSimulator(t require.TestingT, storeCount, domainCount, shardCount 
 
 func TestEmptyPinnedShardsSpreadByCount(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		storeCount, shardCount := 3*rapid.IntRange(1, 4).Draw(t, "copysetCount"), rapid.IntRange(1, 150).Draw(t, "shardCount")
+		storeCount := 3 * rapid.IntRange(1, 4).Draw(t, "copysetCount")
+		shardCount := rapid.IntRange(storeCount+1, 150).Draw(t, "shardCount")
 		s := newPinnedSimulator(t, storeCount, rapid.SampledFrom([]int{0, 1, 3}).Draw(t, "domainCount"), shardCount)
 		s.runToConvergence()
 		s.checkFinalPlacement()

@@ -44,9 +44,3 @@ func (p *round) canImproveDiversity(s *shardView, liveDomains []int) bool {
 	}
 	return false
 }
-
-// computeConflictChange returns by how much the number of pairs of voters that
-// share a failure domain grows if to replaces from.
-func (p *round) computeConflictChange(s *shardView, from, to storeIndex) int {
-	return p.countConflicts(s, from, to) - p.countConflicts(s, from, from)
-}

@@ -84,6 +84,20 @@ func TestEmptyClusterSpreadsAtOnce(t *testing.T) {
 	})
 }
 
+func TestStartupRequestsDoNotDelayTheFirstLayout(t *testing.T) {
+	s := newEmptySimulator(t, 1, 48, 0)
+	s.createShards(10, s.chooseInitialStores)
+	for i := range s.shards[1:] {
+		s.shards[i+1].IsStartPinned = true
+	}
+	s.workload.addLoad(3000, 0, 1)
+	s.runFor(15 * time.Second)
+	require.Zero(t, s.layoutCount)
+	s.workload.setLoad(48*testStoreLoad, firstLoadWeights)
+	s.runFor(5 * time.Second)
+	require.Greater(t, len(s.planner.target), 2*48)
+}
+
 func TestThreeStoresUseFewShards(t *testing.T) {
 	s := newCrawlingSimulator(t, 1, 3, 0)
 	require.LessOrEqual(t, len(s.shards), 5)

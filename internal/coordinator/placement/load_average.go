@@ -2,8 +2,12 @@ package placement
 
 import "slices"
 
-// loadWeight averages a shard's load over about 10 seconds of rounds.
-const loadWeight = 0.05
+const (
+	// loadWeight averages a shard's load over about 10 seconds of rounds.
+	loadWeight = 0.05
+	// newLoadFactor is above the bursts of a crawl, which reach twice its mean.
+	newLoadFactor = 4
+)
 
 // shardEpoch identifies a range of rows: a split leaves a shard less load than it had.
 type shardEpoch struct{ id, epoch uint64 }
@@ -18,18 +22,23 @@ type loadAverage struct {
 type loadAverages map[shardEpoch]loadAverage
 
 // update adds a measurement, and returns a copy of shards with the average loads. isPaused
-// reports a total far below the average.
-func (a *loadAverages) update(shards []Shard) (averaged []Shard, isPaused bool) {
+// and isNew report a total far below and far above the average.
+func (a *loadAverages) update(shards []Shard) (averaged []Shard, isPaused, isNew bool) {
 	isMeasured := func(s *Shard) bool { return s.Leader != 0 && !s.IsLoadUnknown }
 	var measuredTotal, averageTotal float64
 	for i := range shards {
-		if s := &shards[i]; isMeasured(s) {
-			measuredTotal, averageTotal = measuredTotal+s.Load, averageTotal+(*a)[shardEpoch{s.ID, s.Epoch}].load
+		s := &shards[i]
+		if average, isKnown := (*a)[shardEpoch{s.ID, s.Epoch}]; isKnown && isMeasured(s) {
+			measuredTotal, averageTotal = measuredTotal+s.Load, averageTotal+average.load
 		}
 	}
 	// Below half of the usual load, a measurement counts in proportion to its total. So the
 	// few requests during a pause do not replace the distribution that will resume.
 	activity := min(1, (2*measuredTotal+1)/(averageTotal+1))
+	// A multiple of the usual load is a new load, about which the averages say little.
+	if isNew = measuredTotal > newLoadFactor*max(averageTotal, minLoadTolerance); isNew {
+		a.restart()
+	}
 	averaged, next := slices.Clone(shards), make(loadAverages, len(shards))
 	for i := range averaged {
 		s := &averaged[i]
@@ -47,7 +56,7 @@ func (a *loadAverages) update(shards []Shard) (averaged []Shard, isPaused bool) 
 		}
 	}
 	*a = next
-	return averaged, activity < 1
+	return averaged, activity < 1, isNew
 }
 
 // restart makes the next measurements replace the averages, unless the load has paused.

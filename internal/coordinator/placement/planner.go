@@ -15,10 +15,14 @@ const (
 	maxBackoffExponent   = 5
 	// An imbalance just above the tolerance must last as long as a store's bytes take at
 	// correctionBytesPerSecond, within these bounds: the more a correction costs, the less
-	// a burst may cause it. A greater imbalance divides that time by its square.
-	correctionBytesPerSecond = 16 << 20
+	// a burst may cause it. Even a small one doubles the p99 freshness for seconds, so the
+	// longest delay applies from 300 MiB on. A greater imbalance divides it by its square.
+	correctionBytesPerSecond = 512 << 10
 	minCorrectionDelay       = 20 * time.Second
 	maxCorrectionDelay       = 10 * time.Minute
+	// A load that decides the layout must first have touched minSampledStoreLoad rows for each
+	// store, of which about 50 are sampled. So the requests of starting processes cause none.
+	minSampledStoreLoad = 1600
 	// A pause of the load freezes the noise in the averages, so up to pausedImbalance is then tolerated.
 	pausedImbalance = 1.5
 	// Moves and merges wait for a slow store, so while there is one, only a severeImbalance is
@@ -47,6 +51,11 @@ type Planner struct {
 	memberIDs []uint64
 	// target is the layout in progress, or nil.
 	target layout
+	// targetLoad is the total load for which target was made.
+	targetLoad float64
+	// severeTime is when the load was last new, or a first layout was about to correct a severe
+	// imbalance. Transfers pause then, since a survey waits until no operation runs.
+	severeTime time.Time
 	// These are the last times at which an operation was running, the stores were balanced,
 	// and there was no surplus of shards or peers.
 	activeTime, balancedTime, compactTime time.Time
@@ -66,16 +75,22 @@ func NewPlanner(config Config) *Planner { return &Planner{config: config} }
 // by running or lacks a quorum. It never gives a replica or a leader to a store that is not
 // live. It does not modify its arguments.
 func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []Operation) (operations []Operation, survey *Survey) {
-	if memberIDs := listMemberIDs(stores); !slices.Equal(memberIDs, p.memberIDs) {
+	shards, isPaused, isNewLoad := p.loads.update(shards)
+	// While a layout is in progress, shards have no load or are new, so the averages understate it.
+	isNewLoad = isNewLoad && (p.target == nil || sumLoads(shards) > newLoadFactor*newLoadFactor*p.targetLoad)
+	if isNewLoad {
+		p.severeTime = now
+	}
+	// A layout and its backoff belong to the stores and the load for which it was made.
+	if memberIDs := listMemberIDs(stores); isNewLoad || !slices.Equal(memberIDs, p.memberIDs) {
 		p.memberIDs, p.target, p.attemptCount = memberIDs, nil, 0
 		p.balancedTime, p.compactTime = now, now
 	}
-	shards, isPaused := p.loads.update(shards)
 	r := newRound(stores, shards, running, p.config.ReplicaCount)
 	if len(r.liveStores) == 0 {
 		return nil, nil
 	}
-	isReached := r.planOperations(p.target)
+	isReached := r.planOperations(p.target, p.target == nil && now.Sub(p.severeTime) > minImbalanceDuration)
 	isActive := len(running)+len(r.operations) > 0
 	if isActive {
 		p.activeTime = now
@@ -93,6 +108,13 @@ func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []
 	return r.operations, survey
 }
 
+func sumLoads(shards []Shard) (load float64) {
+	for i := range shards {
+		load += shards[i].Load
+	}
+	return load
+}
+
 func listMemberIDs(stores []Store) (ids []uint64) {
 	for _, store := range stores {
 		if store.State == StoreLive || store.State == StoreSuspect {
@@ -107,6 +129,9 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 	s := newSurvey(r, p.config)
 	replicaImbalance, leaderImbalance := s.computeReplicaImbalance(), s.computeLeaderImbalance()
 	imbalance := max(replicaImbalance, leaderImbalance)
+	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused {
+		p.severeTime = now
+	}
 	isDegraded := replicaImbalance < severeImbalance && slices.ContainsFunc(r.stores, func(store storeView) bool { return store.isSlow && store.replicaCount > 0 })
 	if imbalance <= 1 || (isPaused && imbalance <= pausedImbalance) || isDegraded {
 		p.balancedTime, p.attemptCount = now, 0
@@ -116,6 +141,9 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 	}
 	correctionSeconds := min(max(s.computeStoreMean(dimensionBytes)/correctionBytesPerSecond, minCorrectionDelay.Seconds()), maxCorrectionDelay.Seconds())
 	delay := max(minImbalanceDuration<<min(p.attemptCount, maxBackoffExponent), time.Duration(correctionSeconds/math.Pow(max(imbalance, 1), 2)*float64(time.Second)))
+	if weights := s.normalize(s.total); weights[dimensionLoad] > weights.computeSum()/2 {
+		delay = max(delay, time.Duration(minSampledStoreLoad*float64(len(r.liveStores))/s.total[dimensionLoad]*float64(time.Second)))
+	}
 	isSurplusDue := now.Sub(p.compactTime) >= p.config.MergeDelay
 	if !isSurplusDue && now.Sub(p.balancedTime) < delay {
 		return nil
@@ -130,6 +158,6 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 // SetLayout computes the layout toward which the next calls of Plan work, and returns its
 // number of shards. samples has one element for each shard of the call that returned survey.
 func (p *Planner) SetLayout(survey *Survey, samples []Sample) (shardCount int) {
-	p.target = survey.computeLayout(samples)
+	p.target, p.targetLoad = survey.computeLayout(samples), survey.total[dimensionLoad]
 	return len(p.target)
 }

@@ -179,6 +179,10 @@ func (s *simulator) runToConvergence() time.Duration {
 	firstRound, activeRound, activeLayoutCount := s.roundCount, s.roundCount, s.layoutCount
 	for deadline := s.roundCount + 20_000; ; {
 		require.Less(s.t, s.roundCount, deadline, "no convergence; running %v", s.running)
+		if s.roundCount > activeRound+40 {
+			// Skipping rounds shortens the wait for the planner's delays.
+			s.roundCount += 7
+		}
 		if s.runRound() {
 			activeRound, activeLayoutCount = s.roundCount, s.layoutCount
 		}

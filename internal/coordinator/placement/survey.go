@@ -104,7 +104,8 @@ func newSurvey(r *round, config Config) *Survey {
 		fullCount = len(r.liveStores)
 	}
 	s.targetShardCount = min(fullCount, int(max(1, s.total[dimensionLoad]/minShardLoad, s.total[dimensionBytes]/minShardBytes)))
-	if s.pinCount = int(s.total[dimensionPins]); s.pinCount < s.targetShardCount {
+	// Spreading fewer pins than that would only delay the layout for the first load.
+	if s.pinCount = int(s.total[dimensionPins]); s.pinCount < max(s.targetShardCount, len(r.liveStores)) {
 		s.tolerance[dimensionPins] = math.Inf(1)
 	}
 	return s
