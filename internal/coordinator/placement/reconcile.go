@@ -99,11 +99,12 @@ func (p *round) listMoves(s *shardView, target targetShard) (moves []Move) {
 	return moves
 }
 
-// planRelocation plans moves, unless a target is not live, is slow, or lacks space or capacity.
+// planRelocation plans moves, unless a target is not live, or lacks space or capacity.
+// A slow target is accepted, since a layout that cannot be reached would be repeated forever.
 // The quotas already leave a margin of space.
 func (p *round) planRelocation(s *shardView, moves []Move) {
 	for _, move := range moves {
-		if to := p.resolveStore(move.To); !p.stores[to].mayLead() || !p.hasMoveCapacity(s, noStore, to, maxOptionalMoveCost) || !p.hasSpace(s, to, maxUrgentMoveCost) {
+		if to := p.resolveStore(move.To); p.stores[to].state != StoreLive || !p.hasMoveCapacity(s, noStore, to, maxOptionalMoveCost) || !p.hasSpace(s, to, maxUrgentMoveCost) {
 			return
 		}
 	}
