@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/socket"
 )
 
 // refusalLogInterval spaces out the warnings about peers, which reconnect twice a second.
@@ -96,7 +98,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (connection net.Conn, info cr
 	if err := errors.Join(h.greeting.checkPeer(peer), h.greeting.send(raw)); err != nil {
 		return nil, nil, err
 	}
-	connection, info, err = h.TransportCredentials.ServerHandshake(raw)
+	connection, info, err = h.TransportCredentials.ServerHandshake(socket.WrapConnection(raw))
 	if err == nil && h.greeting.UsesTLS {
 		err = h.greeting.send(connection)
 	}

@@ -3,6 +3,8 @@ package transfer
 import (
 	"net"
 	"net/http"
+
+	"github.com/cutwater/cutwater/internal/socket"
 )
 
 // NewListener lets ServeResponse set options on the TCP connections of listener.
@@ -12,18 +14,21 @@ type socketListener struct{ net.Listener }
 
 func (l socketListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	if socket, isTCP := connection.(*net.TCPConn); isTCP {
-		connection = socketConnection{socket}
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		connection = socketConnection{socket.WrapConnection(tcp), tcp}
 	}
 	return connection, err
 }
 
 // socketConnection exposes its socket in its local address, which alone reaches a
 // handler through the wrappers of TLS and of netutil.LimitListener.
-type socketConnection struct{ *net.TCPConn }
+type socketConnection struct {
+	net.Conn
+	tcp *net.TCPConn
+}
 
 func (c socketConnection) LocalAddr() net.Addr {
-	return socketAddress{c.TCPConn.LocalAddr(), c.TCPConn}
+	return socketAddress{c.tcp.LocalAddr(), c.tcp}
 }
 
 type socketAddress struct {
