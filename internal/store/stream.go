@@ -32,6 +32,9 @@ const (
 	maxSharedKeyCount      = 8
 	// maxSharedGetCount bounds the gets of one goroutine, since each may read the disk.
 	maxSharedGetCount = 32
+	// maxIdleGoroutines of a stream serve its usual concurrency. A new goroutine copies
+	// its stack several times during its first read of the engine.
+	maxIdleGoroutines = 4
 )
 
 // call is one request being served.
@@ -54,6 +57,7 @@ type clientStream struct {
 	// ctx ends with the stream.
 	ctx       context.Context
 	tasks     sync.WaitGroup
+	pool      *queue.GoroutinePool
 	responses *queue.Queue[*pb.Response]
 	// sentSignal is signalled after unansweredCount has decreased.
 	unansweredCount atomic.Int64
@@ -69,6 +73,7 @@ type clientStream struct {
 func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
 	ctx, cancel := context.WithCancel(transport.Context())
 	stream := &clientStream{store: s, ctx: ctx, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
+	stream.pool = queue.NewGoroutinePool(ctx, maxIdleGoroutines)
 	stream.keepAliveTimer = time.NewTimer(keepAliveInterval)
 	defer func() { s.unsentBytes.Add(-stream.unsentBytes.Load()) }()
 	defer stream.tasks.Wait()
@@ -131,9 +136,18 @@ func (s *clientStream) dispatchRequests(requests []*pb.Request) {
 	}
 	for l, calls := range gets {
 		for chunk := range slices.Chunk(calls, maxSharedGetCount) {
-			s.tasks.Go(func() { l.runGets(chunk) })
+			s.startTask(func() { l.runGets(chunk) })
 		}
 	}
+}
+
+// startTask runs task concurrently. Execute waits for it.
+func (s *clientStream) startTask(task func()) {
+	s.tasks.Add(1)
+	s.pool.StartTask(func() {
+		defer s.tasks.Done()
+		task()
+	})
 }
 
 func isSmallWrite(request *pb.Request) bool {
@@ -179,7 +193,7 @@ func (l *leader) runInOrder(calls []call) {
 	detach := func() {
 		if rest := calls; len(rest) > 0 {
 			calls = nil
-			rest[0].tasks.Go(func() { l.runInOrder(rest) })
+			rest[0].startTask(func() { l.runInOrder(rest) })
 		}
 	}
 	for len(calls) > 0 {
@@ -199,7 +213,7 @@ func (c call) prepareToWait() {
 // start runs the call on a goroutine of its own. l is the result of findLeader.
 func (c call) start(l *leader) {
 	c.confirm = l.confirm
-	c.tasks.Go(func() { c.run(l) })
+	c.startTask(func() { c.run(l) })
 }
 
 func (c call) run(l *leader) {
