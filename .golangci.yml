@@ -78,7 +78,7 @@ linters:
     #   internal/routing, internal/node, internal/security
     #   internal/mvcc, internal/multiraft, internal/link
     #   internal/rpc
-    #   internal/queue, internal/reduce, internal/pacing, internal/invariants, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
+    #   internal/queue, internal/socket, internal/reduce, internal/pacing, internal/invariants, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
     #   internal/diskspace
     #   proto
     depguard:
@@ -277,6 +277,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/internal/rpc
+            - github.com/cutwater/cutwater/internal/socket
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
