@@ -57,6 +57,7 @@ The fault harness, three seeds of 30 s on a busy machine:
 - **Two objectives for leaders.** Transfers evened out the led load, and layouts its excess over a fair part. With unequal quotas they undid each other. Both now use the excess.
 - **Frozen averages** during a pause froze their noise too, which could outlast the delay. A pause now widens the tolerance.
 - **Spreading the link index's nine pinned shards while idle.** Layouts for those and for the requests of starting processes, with their backoff, delayed the real one by 12 s on 12 stores and by 20 s on 400. Pins now count only if there is one for each store, a load must yield enough samples first, and a fourfold rise drops the averages, the layout and the backoff.
+- **One tolerance for all clusters.** On 400 lightly loaded stores some store always exceeded 15%: a layout every 55 s, with 930 moves, 622 splits and 566 merges in a 30 s run, and a p99 of 6 s. The tolerance is now 150% unless a store is busy or unused, or has 8 GiB too much, and a correction runs few operations at once. The simulator's stores in the table above are busy. This was not run on 400 stores again.
 
 ## Limits
 

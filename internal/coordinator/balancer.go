@@ -16,6 +16,8 @@ import (
 
 const (
 	planInterval = 500 * time.Millisecond
+	// busyStoreLoad is the rows per second of replicas that take about two cores, by estimate.
+	busyStoreLoad = 200_000
 	// A survey holds up the planning of repairs, and so has a short timeout.
 	surveyTimeout          = 3 * time.Second
 	maxConcurrentSamplings = 512
@@ -31,7 +33,7 @@ type balancer struct {
 }
 
 func newBalancer(l *leader) *balancer {
-	config := placement.Config{ReplicaCount: l.config.ReplicaCount, SplitLoad: l.config.SplitLoad, MergeDelay: l.config.MergeDelay}
+	config := placement.Config{ReplicaCount: l.config.ReplicaCount, SplitLoad: l.config.SplitLoad, BusyLoad: busyStoreLoad, MergeDelay: l.config.MergeDelay}
 	return &balancer{leader: l, planner: placement.NewPlanner(config)}
 }
 

@@ -124,6 +124,19 @@ func TestNothingMovesUnderSteadyPausedOrResumedLoad(t *testing.T) {
 	})
 }
 
+func TestLightLoadAndFewBytesAreNotRebalanced(t *testing.T) {
+	s := newEmptySimulator(t, 1, 48, 0)
+	s.startFirstLoad()
+	s.runToConvergence()
+	s.workload.setLoad(48*testStoreLoad/6, steadyCrawlWeights)
+	s.workload.addLoad(testStoreLoad/3, 0, 100)
+	s.workload.setBytes(48 * 100e6)
+	s.resetCounts()
+	s.runFor(15 * time.Minute)
+	require.Greater(t, s.measureQuality().loadPeak, 1.4)
+	require.Zero(t, s.movedBytes)
+}
+
 func TestBurstMovesNoData(t *testing.T) {
 	s := newCrawlingSimulator(t, 1, 12, 0)
 	s.workload.addLoad(testStoreLoad, 0, 100)

@@ -42,11 +42,11 @@ func ChooseInitialStores(stores []Store, replicaCount int) []uint64 {
 
 // planOperations plans for repair, drain, disk space and failure-domain diversity, in that
 // order, and then for target, which may be nil. It reports whether target is reached.
-func (p *round) planOperations(target layout, balancesLeaders bool) (isReached bool) {
+func (p *round) planOperations(target layout, operationLimit int, balancesLeaders bool) (isReached bool) {
 	p.planRepairs()
 	p.planDiskRelief()
 	p.planDiversity()
-	isReached = target == nil || p.planLayout(target)
+	isReached = target == nil || p.planLayout(target, operationLimit)
 	p.planLeaderBalance(balancesLeaders)
 	return isReached
 }

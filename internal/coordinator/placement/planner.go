@@ -28,6 +28,10 @@ const (
 	// Moves and merges wait for a slow store, so while there is one, only a severeImbalance is
 	// corrected. That may be why the store is slow.
 	severeImbalance = 3
+	// Each operation delays the large transactions, so a mere correction runs only
+	// minOperationLimit at once, and one more for each storesPerOperation stores.
+	minOperationLimit  = 2
+	storesPerOperation = 50
 	// stallTimeout abandons a layout for which nothing can be planned, as when a target has
 	// no space. It outlasts an election.
 	stallTimeout = 10 * time.Second
@@ -38,6 +42,8 @@ type Config struct {
 	ReplicaCount int
 	// SplitLoad is the most rows per second of one shard, even in a balanced cluster.
 	SplitLoad float64
+	// BusyLoad is the load of a store's replicas from which a small imbalance is corrected too.
+	BusyLoad float64
 	// MergeDelay is how long a surplus of shards or of peers is left alone.
 	MergeDelay time.Duration
 }
@@ -51,6 +57,8 @@ type Planner struct {
 	memberIDs []uint64
 	// target is the layout in progress, or nil.
 	target layout
+	// operationLimit bounds the running operations to which those for target are added.
+	operationLimit int
 	// targetLoad is the total load for which target was made.
 	targetLoad float64
 	// severeTime is when the load was last new, or a first layout was about to correct a severe
@@ -90,7 +98,7 @@ func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []
 	if len(r.liveStores) == 0 {
 		return nil, nil
 	}
-	isReached := r.planOperations(p.target, p.target == nil && now.Sub(p.severeTime) > minImbalanceDuration)
+	isReached := r.planOperations(p.target, p.operationLimit-len(running), p.target == nil && now.Sub(p.severeTime) > minImbalanceDuration)
 	isActive := len(running)+len(r.operations) > 0
 	if isActive {
 		p.activeTime = now
@@ -126,7 +134,7 @@ func listMemberIDs(stores []Store) (ids []uint64) {
 
 // checkBalance returns a survey if a new layout is due.
 func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
-	s := newSurvey(r, p.config)
+	s := newSurvey(r, p.config, isPaused)
 	replicaImbalance, leaderImbalance := s.computeReplicaImbalance(), s.computeLeaderImbalance()
 	imbalance := max(replicaImbalance, leaderImbalance)
 	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused {
@@ -152,6 +160,9 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 	s.movesReplicas = isSurplusDue || replicaImbalance > 1
 	p.activeTime, p.balancedTime, p.compactTime = now, now, now
 	p.attemptCount++
+	if p.operationLimit = minOperationLimit + len(r.liveStores)/storesPerOperation; s.hasUnusedStore || isSurplusDue {
+		p.operationLimit = math.MaxInt
+	}
 	return s
 }
 

@@ -16,13 +16,14 @@ const (
 )
 
 // planLayout plans the next operation of each shard that differs from target: splits, then
-// moves, then merges, then a transfer. It reports whether no shard differs.
-func (p *round) planLayout(target layout) (isReached bool) {
+// moves, then merges, then a transfer, until the round has operationLimit operations.
+// It reports whether no shard differs.
+func (p *round) planLayout(target layout, operationLimit int) (isReached bool) {
 	isReached = true
 	for i := range p.shards {
 		s := &p.shards[i]
 		overlapping := target.listOverlapping(s.Shard)
-		if !s.settled || s.occupied || !p.followsPrevious(i) {
+		if !s.settled || s.occupied || !p.followsPrevious(i) || len(p.operations) >= operationLimit {
 			isReached = false
 			continue
 		}

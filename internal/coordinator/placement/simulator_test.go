@@ -43,7 +43,7 @@ func newSimulator(t require.TestingT, seed uint64, replicaCount int) *simulator 
 }
 
 func newTestPlanner(replicaCount int) *Planner {
-	return NewPlanner(Config{ReplicaCount: replicaCount, SplitLoad: 300_000, MergeDelay: 30 * time.Second})
+	return NewPlanner(Config{ReplicaCount: replicaCount, SplitLoad: 300_000, BusyLoad: 2 * testStoreLoad, MergeDelay: 30 * time.Second})
 }
 
 // addStores adds count stores, round-robin over domainCount domains. With

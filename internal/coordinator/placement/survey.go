@@ -33,6 +33,13 @@ func (v vector) computeImbalance() float64 { return max(slices.Max(v[:]), -slice
 const (
 	// relativeTolerance is the fraction of the mean by which a store may exceed its quota.
 	relativeTolerance = 0.15
+	// wideTolerance applies instead to the load while no store is busy, and to bytes up to an
+	// excess of maxWideBytesTolerance. Such an imbalance limits nothing, and some store of
+	// several hundred always has one.
+	wideTolerance         = 1.5
+	maxWideBytesTolerance = 8 << 30
+	// A store is unused below unusedFraction of its quota.
+	unusedFraction = 0.25
 	// A lesser excess than these is not worth an operation: about 1% of a core, a second of
 	// copying, and two shards.
 	minLoadTolerance  = 500
@@ -63,6 +70,8 @@ type Survey struct {
 	quotas           []float64
 	targetShardCount int
 	pinCount         int
+	// hasUnusedStore is set in a new cluster, and after stores were added.
+	hasUnusedStore bool
 	// movesReplicas is false if only the leaders are to be balanced.
 	movesReplicas bool
 }
@@ -90,14 +99,12 @@ func (s *Shard) getWeight() vector {
 	return weight
 }
 
-func newSurvey(r *round, config Config) *Survey {
+func newSurvey(r *round, config Config, isPaused bool) *Survey {
 	s := &Survey{round: r, config: config, quotas: r.computeQuotas()}
 	for i := range r.shards {
 		s.total = s.total.addScaled(1, r.shards[i].getWeight())
 	}
-	for dimension, minimum := range (vector{minLoadTolerance, minBytesTolerance, minPinsTolerance}) {
-		s.tolerance[dimension] = max(minimum, relativeTolerance*s.computeStoreMean(dimension))
-	}
+	s.setTolerances(isPaused)
 	fullCount := shardsPerStore * len(r.liveStores)
 	if len(r.liveStores) == r.replicaCount {
 		// Every store has every row, so only the leaders need shards.
@@ -109,6 +116,34 @@ func newSurvey(r *round, config Config) *Survey {
 		s.tolerance[dimensionPins] = math.Inf(1)
 	}
 	return s
+}
+
+func (s *Survey) setTolerances(isPaused bool) {
+	for dimension, minimum := range (vector{minLoadTolerance, minBytesTolerance, minPinsTolerance}) {
+		s.tolerance[dimension] = max(minimum, relativeTolerance*s.computeStoreMean(dimension))
+	}
+	isBusy := false
+	for store, weight := range s.sumStoreWeights() {
+		isBusy = isBusy || weight[dimensionLoad] >= s.config.BusyLoad
+		s.hasUnusedStore = s.hasUnusedStore || s.normalize(weight).computeSum() < unusedFraction*s.quotas[store]*s.normalize(s.total).computeSum()
+	}
+	if s.hasUnusedStore {
+		return
+	}
+	s.tolerance[dimensionBytes] = max(s.tolerance[dimensionBytes], min(maxWideBytesTolerance, wideTolerance*s.computeStoreMean(dimensionBytes)))
+	if isPaused || !isBusy {
+		s.tolerance[dimensionLoad] *= wideTolerance / relativeTolerance
+	}
+}
+
+func (s *Survey) sumStoreWeights() []vector {
+	weights := make([]vector, len(s.stores))
+	for i := range s.shards {
+		for _, voter := range s.shards[i].voters {
+			weights[voter] = weights[voter].addScaled(1, s.shards[i].getWeight())
+		}
+	}
+	return weights
 }
 
 func (s *Survey) computeStoreMean(dimension int) float64 {
@@ -132,12 +167,7 @@ func (s *Survey) GetQuantileCount(index int) int {
 
 // computeReplicaImbalance returns the greatest deviation of a store from its quota. Up to 1 is tolerated.
 func (s *Survey) computeReplicaImbalance() (imbalance float64) {
-	weights := make([]vector, len(s.stores))
-	for i := range s.shards {
-		for _, voter := range s.shards[i].voters {
-			weights[voter] = weights[voter].addScaled(1, s.shards[i].getWeight())
-		}
-	}
+	weights := s.sumStoreWeights()
 	for _, store := range s.liveStores {
 		imbalance = max(imbalance, s.normalize(weights[store].addScaled(-s.quotas[store], s.total)).computeImbalance())
 	}
