@@ -27,7 +27,12 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
-	cluster := clustertest.Start(t, clustertest.Options{}).NewClient()
+	return newFixtureWithOptions(t, clustertest.Options{})
+}
+
+func newFixtureWithOptions(t *testing.T, options clustertest.Options) *fixture {
+	t.Helper()
+	cluster := clustertest.Start(t, options).NewClient()
 	index, err := Open(t.Context(), cluster)
 	require.NoError(t, err)
 	return &fixture{t: t, cluster: cluster, index: index}

@@ -38,8 +38,9 @@ var (
 // Index is a handle on the link index of a cluster. It holds no per-page state
 // and is safe for concurrent use.
 type Index struct {
-	cluster  *client.Client
-	metadata atomic.Pointer[metadata]
+	cluster   *client.Client
+	metadata  atomic.Pointer[metadata]
+	blockList atomic.Pointer[blockList]
 }
 
 // metadata is what an Index caches of the metadata table. It changes only with the

@@ -129,8 +129,8 @@ func compareEncodedPages(url string, a, b []byte) (int, error) {
 	if timeA != timeB || bytes.Equal(a, b) {
 		return cmp.Compare(timeA, timeB), nil
 	}
-	changeA, errA := decodePage(url, a)
-	changeB, errB := decodePage(url, b)
+	changeA, errA := decodeOriginalPage(url, a)
+	changeB, errB := decodeOriginalPage(url, b)
 	if err := cmp.Or(errA, errB); err != nil {
 		return 0, err
 	}

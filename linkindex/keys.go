@@ -19,6 +19,9 @@ const (
 	clusterSizeTable   = "cs"
 	domainTable        = "dm"
 	redirectTable      = "rd"
+	hiddenLinkTable    = "hl"
+	// blockTable sorts next to MetadataTable, and so shares its shard.
+	blockTable = MetadataTable + "_blocks"
 
 	sourceColumn  = "s"
 	indexedColumn = "i"

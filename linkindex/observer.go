@@ -29,13 +29,13 @@ const maxBatchPages = 1536
 //
 // It needs no ack cell, because the indexed version is one: every run that has an
 // effect on a page writes that cell, so of two concurrent runs one aborts, and a
-// later run finds nothing to do. A source version never returns once replaced.
+// later run finds nothing to do.
 func (x *Index) Observer() observer.Observer {
 	return observer.Observer{Name: ObserverName, Table: pageTable, Column: sourceColumn, ReadColumns: []string{sourceColumn, indexedColumn}, Weak: true, ThrottlesWrites: true, MaxBatchRows: maxBatchPages, Observe: x.indexPages}
 }
 
 // indexPages brings the views from the indexed version of each page in rows to
-// its source version. It reads only those rows, and writes only rows that belong
+// its source version. It reads those rows and the blocks, and writes only rows that belong
 // to one of the pages and counter deltas, so runs on different pages never conflict.
 func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, rows []string) error {
 	cells, err := readVersions(ctx, transaction, rows)
@@ -43,6 +43,9 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 		return err
 	}
 	if err := x.Refresh(ctx); err != nil {
+		return err
+	}
+	if err := x.applyBlocks(ctx, transaction, cells); err != nil {
 		return err
 	}
 	differ := newPageDiffer(transaction, x.metadata.Load().domains)
@@ -125,6 +128,11 @@ func (d *pageDiffer) indexPage(row string, source, indexed client.Cell) error {
 	}
 	moveClusterMember(d.transaction, url, getClusterHash(&d.indexed), getClusterHash(&d.source))
 	moveRedirect(d.transaction, url, aliasString(d.indexed.redirectTo), aliasString(d.source.redirectTo))
+	if hasHiddenLinks := d.source.hasHiddenLinks(); hasHiddenLinks && !d.indexed.hasHiddenLinks() {
+		d.transaction.Set(buildHiddenLinkKey(url), nil)
+	} else if !hasHiddenLinks && d.indexed.hasHiddenLinks() {
+		d.transaction.Delete(buildHiddenLinkKey(url))
+	}
 	d.transaction.Copy(source, indexedColumn)
 	return nil
 }

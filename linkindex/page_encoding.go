@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 )
 
@@ -28,13 +29,15 @@ import (
 //	string     rest of the target
 //	uvarint    anchor length << relBitCount | crawl.Rel
 //	bytes      anchor
+//	bytes    with rewrittenFlag, in a live page: an encoded page that has the hidden links
 const (
 	pageFormat       = 1
 	truncatedFlag    = 0x80
 	noindexFlag      = 0x40
 	canonicalFlag    = 0x20
 	metadataFlag     = 0x10
-	kindMask         = 0x0f
+	rewrittenFlag    = 0x08
+	kindMask         = 0x07
 	fetchTimeOffset  = 2
 	fixedHeaderBytes = fetchTimeOffset + 8
 	relBitCount      = 3
@@ -116,6 +119,10 @@ type pageDecoder struct {
 	anchor []byte
 	rel    crawl.Rel
 
+	// hiddenLinks is set once readLink has passed the last link.
+	hiddenLinks []crawl.Link
+
+	url             string
 	unread          []byte
 	unreadLinkCount int
 	// err is the first decoding error.
@@ -135,7 +142,7 @@ func (d *pageDecoder) readHeader(url string, value []byte) error {
 
 // readSummary is readHeader for a value whose links may be cut off.
 func (d *pageDecoder) readSummary(url string, value []byte) error {
-	*d = pageDecoder{target: append(d.target[:0], url...)}
+	*d = pageDecoder{url: url, target: append(d.target[:0], url...)}
 	if d.fetchedAt, d.err = decodeFetchTime(value); d.err != nil {
 		return d.err
 	}
@@ -175,7 +182,7 @@ func decodeFetchTime(value []byte) (int64, error) {
 // an error, which it leaves in d.err.
 func (d *pageDecoder) readLink() bool {
 	if d.unreadLinkCount == 0 && len(d.unread) > 0 {
-		d.setError("%d bytes follow the last link", len(d.unread))
+		d.readHiddenLinks()
 	}
 	if d.unreadLinkCount == 0 || d.err != nil {
 		return false
@@ -191,6 +198,16 @@ func (d *pageDecoder) readLink() bool {
 	lengthAndRel := d.readUvarint()
 	d.anchor, d.rel = d.readBytes(lengthAndRel>>relBitCount), crawl.Rel(lengthAndRel&relMask)
 	return d.err == nil
+}
+
+func (d *pageDecoder) readHiddenLinks() {
+	if !d.hasHiddenLinks() || isRewritten(client.Cell{Value: d.unread}) {
+		d.setError("%d bytes follow the last link", len(d.unread))
+	} else if hidden, err := decodePage(d.url, d.unread); err != nil {
+		d.setError("hidden links: %v", err)
+	} else {
+		d.hiddenLinks, d.unread = hidden.Links, nil
+	}
 }
 
 func (d *pageDecoder) readUvarint() uint64 {
@@ -237,30 +254,33 @@ func (d *pageDecoder) getChange(url string) *crawl.Change {
 	return change
 }
 
-// decodePage inverts encodePage. The result does not alias value.
+// decodePage inverts encodePage, and omits hidden links. The result does not alias value.
 func decodePage(url string, value []byte) (*crawl.Change, error) {
-	var decoder pageDecoder
-	if err := decoder.readHeader(url, value); err != nil {
+	return new(pageDecoder).readPage(url, value)
+}
+
+func (d *pageDecoder) readPage(url string, value []byte) (*crawl.Change, error) {
+	if err := d.readHeader(url, value); err != nil {
 		return nil, err
 	}
-	change := decoder.getChange(url)
+	change := d.getChange(url)
 	// Substrings of a Builder stay valid when it grows.
 	var text strings.Builder
-	if decoder.linkCount > 0 {
-		change.Links = make([]crawl.Link, 0, decoder.linkCount)
+	if d.linkCount > 0 {
+		change.Links = make([]crawl.Link, 0, d.linkCount)
 		text.Grow(2 * len(value))
 	}
-	for decoder.readLink() {
+	for d.readLink() {
 		start := text.Len()
-		text.Write(decoder.target)
-		text.Write(decoder.anchor)
+		text.Write(d.target)
+		text.Write(d.anchor)
 		link := text.String()[start:]
 		change.Links = append(change.Links, crawl.Link{
-			URL: link[:len(decoder.target)], Anchor: link[len(decoder.target):], Rel: decoder.rel,
+			URL: link[:len(d.target)], Anchor: link[len(d.target):], Rel: d.rel,
 		})
 	}
-	if decoder.err != nil {
-		return nil, decoder.err
+	if d.err != nil {
+		return nil, d.err
 	}
 	return change, nil
 }

@@ -18,7 +18,7 @@ func (r *repairRound) correctDefects(ctx context.Context, transaction client.Rea
 		switch found.View {
 		case ViewPages:
 			pageRows = append(pageRows, found.Key.Row)
-		case ViewInlinks, ViewClusterMembers, ViewRedirects:
+		case ViewInlinks, ViewClusterMembers, ViewRedirects, ViewHiddenLinks:
 			cellKeys = append(cellKeys, found.Key)
 		default:
 			counterKeys = append(counterKeys, found.Key)
@@ -136,6 +136,8 @@ func (r *repairRound) correctPageCells(ctx context.Context, transaction client.R
 		switch row.id.view {
 		case ViewInlinks:
 			keys[index] = buildLinkKey(row.id.subkey, row.id.key)
+		case ViewHiddenLinks:
+			keys[index] = buildHiddenLinkKey(row.id.subkey)
 		case ViewRedirects:
 			keys[index] = buildRedirectKey(row.id.subkey, row.id.key)
 		default:
@@ -157,7 +159,7 @@ func (r *repairRound) correctPageCells(ctx context.Context, transaction client.R
 	for index, row := range rows {
 		key, expected, isStored := keys[index], row.sides[expectedSide], row.sides[actualSide] != rowValue{}
 		if page != nil {
-			expected, isStored = computeExpectedCell(page, row.id), storedCells[index].Exists
+			expected, isStored = computeExpectedCell(page, isRewritten(storedCells[len(keys)]), row.id), storedCells[index].Exists
 		} else if !indexed.Exists {
 			expected = rowValue{}
 		}
@@ -178,8 +180,12 @@ func (r *repairRound) correctPageCells(ctx context.Context, transaction client.R
 }
 
 // computeExpectedCell returns the value that page gives to a cell that it owns.
-func computeExpectedCell(page *crawl.Change, id rowID) rowValue {
+func computeExpectedCell(page *crawl.Change, isPageRewritten bool, id rowID) rowValue {
 	switch id.view {
+	case ViewHiddenLinks:
+		if isPageRewritten && page.Kind == crawl.KindLive {
+			return newRowValue(1)
+		}
 	case ViewInlinks:
 		if index, found := slices.BinarySearchFunc(page.Links, id.key, func(link crawl.Link, url string) int { return strings.Compare(link.URL, url) }); found {
 			return newLinkValue(page.Links[index].Anchor, page.Links[index].Rel)

@@ -43,6 +43,8 @@ const (
 	totalClusterSizes
 	totalRedirectPages
 	totalRedirectRows
+	totalHiddenLinkPages
+	totalHiddenLinkRows
 	// totalCurrentSchemas is 1 if the stored schema version is SchemaVersion.
 	totalCurrentSchemas
 	totalCount
@@ -112,6 +114,8 @@ func (r *RangeTally) AddCell(table, row, column, value []byte, isCopy bool) {
 		if string(row) == schemaVersionKey.Row && string(value) == SchemaVersion {
 			r.totals[totalCurrentSchemas]++
 		}
+	case hiddenLinkTable:
+		r.countRow(totalHiddenLinkRows, column)
 	case redirectTable:
 		r.countRow(totalRedirectRows, column)
 	case inlinkTable:
@@ -155,6 +159,9 @@ func (r *RangeTally) addIndexedVersion(value []byte) {
 		r.totals[totalRedirectPages]++
 	} else if r.decoder.kind == crawl.KindLive {
 		r.totals[totalLivePages]++
+		if r.decoder.hasHiddenLinks() {
+			r.totals[totalHiddenLinkPages]++
+		}
 		r.totals[totalPageLinks] += int64(r.decoder.linkCount)
 		r.totals[totalHashedPages] += int64(min(len(r.decoder.contentHash), 1))
 	}
@@ -203,6 +210,7 @@ func (t *Tally) CheckTotals(hasNotifications bool) error {
 		{totalPageLinks, totalInlinkCounts, "the pages have %d links, but the inlink counts sum to %d"},
 		{totalPageLinks, totalDomainOutlinks, "the pages have %d links, but the domains have %d outlinks"},
 		{totalPageLinks, totalDomainInlinks, "the pages have %d links, but the domains have %d inlinks"},
+		{totalHiddenLinkPages, totalHiddenLinkRows, "%d pages have hidden links, but their table lists %d"},
 		{totalLivePages, totalDomainPages, "%d pages are live, but the domains have %d"},
 		{totalHashedPages, totalMemberRows, "%d pages have a content hash, but the clusters have %d members"},
 		{totalHashedPages, totalClusterSizes, "%d pages have a content hash, but the cluster sizes sum to %d"},

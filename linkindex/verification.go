@@ -31,6 +31,7 @@ type Verification struct {
 	releasePin       func()
 	suffixList       []byte
 	hasRedirects     bool
+	blocks           []BlockStatus
 	maxCollectedRows int64
 	state            verificationState
 }
@@ -117,6 +118,9 @@ func (x *Index) openVerification(ctx context.Context, state verificationState) (
 		suffixList, err = v.snapshot.Get(ctx, suffixListKey)
 	}
 	if v.suffixList = suffixList.Value; err == nil {
+		v.blocks, err = ListBlocks(ctx, v.snapshot)
+	}
+	if err == nil {
 		v.hasRedirects, err = hasCurrentSchema(ctx, v.snapshot)
 	}
 	if err == nil {

@@ -16,6 +16,7 @@ const (
 	ViewClusterSizes   = "cluster_sizes"
 	ViewDomains        = "domains"
 	ViewRedirects      = "redirects"
+	ViewHiddenLinks    = "hidden_links"
 )
 
 // MaxDifferences bounds Report.Differences.

@@ -221,6 +221,8 @@ func formatRowID(id rowID) string {
 		return id.key + " from " + id.subkey
 	case ViewClusterMembers:
 		return fmt.Sprintf("%q member %s", id.key, id.subkey)
+	case ViewHiddenLinks:
+		return id.subkey
 	case ViewClusterSizes:
 		return fmt.Sprintf("%q", id.key)
 	default:
@@ -237,7 +239,7 @@ func formatRowValue(view string, value rowValue) string {
 		return fmt.Sprintf("anchor=%q rel=%#x", value.anchor, numbers[1])
 	case view == ViewInlinks:
 		return fmt.Sprintf("anchor=%q rel=%v", value.anchor, crawl.Rel(numbers[1]).ListNames())
-	case view == ViewClusterMembers || view == ViewRedirects:
+	case view == ViewClusterMembers || view == ViewRedirects || view == ViewHiddenLinks:
 		return "present"
 	case view == ViewDomains:
 		return fmt.Sprintf("pages=%d outlinks=%d inlinks=%d external_inlinks=%d",

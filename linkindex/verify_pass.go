@@ -24,7 +24,7 @@ const (
 )
 
 // verifiedTables is sorted.
-var verifiedTables = []string{clusterMemberTable, clusterSizeTable, domainTable, inlinkTable, pageTable, redirectTable}
+var verifiedTables = []string{clusterMemberTable, clusterSizeTable, domainTable, hiddenLinkTable, inlinkTable, pageTable, redirectTable}
 
 // runPass is a whole pass.
 func (v *Verification) runPass(ctx context.Context, pass scanPass, handleResult func(*rangeResult) error) error {
@@ -60,7 +60,7 @@ func (v *Verification) beginPass(ctx context.Context, pass scanPass) error {
 // range pending and succeeds, the results have covered every row exactly once.
 func (v *Verification) continuePass(ctx context.Context, deadline time.Time, handleResult func(*rangeResult) error) error {
 	state := &v.state
-	argument, err := encodeGob(verifyArgument{state.Pass, v.suffixList, v.hasRedirects})
+	argument, err := encodeGob(verifyArgument{state.Pass, v.suffixList, v.hasRedirects, v.blocks})
 	if err != nil {
 		return err
 	}

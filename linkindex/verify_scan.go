@@ -46,6 +46,7 @@ type verifyArgument struct {
 	SuffixList []byte
 	// HasRedirects is false until the upgrade has completed that view.
 	HasRedirects bool
+	Blocks       []BlockStatus
 }
 
 // rangeResult is the result of verifyReducer.
@@ -91,9 +92,11 @@ func newVerifyFunction(encoded []byte) (client.ReduceFunction, error) {
 		return nil, err
 	}
 	domains, err := domain.NewResolver(argument.SuffixList)
+	activeBlocks := newBlockSet(argument.Blocks, BlockActive)
 	return func(pages iter.Seq[client.RowPage]) ([]byte, error) {
 		collector := newRowCollector(&pass.Filter)
 		scan := &rangeScan{sink: collector, domains: domains, reportsDefects: pass.isFirst(), hasRedirects: argument.HasRedirects}
+		scan.blocks = blockMatcher{blockSet: activeBlocks, resolver: domains}
 		if !pass.collectsRows() {
 			scan.result.Buckets = make([]bucketSum, pass.countBuckets())
 			scan.sink = &digest{&pass.Filter, pass.BucketBits, scan.result.Buckets}
@@ -119,6 +122,7 @@ type rangeScan struct {
 	domains        *domain.Resolver
 	reportsDefects bool
 	hasRedirects   bool
+	blocks         blockMatcher
 
 	result      rangeResult
 	defectBytes int
@@ -156,6 +160,9 @@ func (s *rangeScan) addEntry(entry *client.Entry) {
 	case table == redirectTable && !isCounter && s.hasRedirects:
 		stored, err := decodeRedirectCell(client.Cell{Key: key, Value: entry.Value})
 		s.addStoredRow(entry, err == nil, rowID{ViewRedirects, stored.target, stored.source}, newRowValue(1))
+	case table == hiddenLinkTable && !isCounter:
+		url, isValid := decodeURLKey(key.Row)
+		s.addStoredRow(entry, isValid && key.Column == valueColumn, rowID{view: ViewHiddenLinks, subkey: url}, newRowValue(1))
 	case table == clusterSizeTable && isCounter:
 		cluster, err := decodeSizeCounter(client.Counter{Key: key, Values: entry.Sum})
 		counts.Clusters += s.addStoredRow(entry, err == nil, rowID{view: ViewClusterSizes, key: cluster.ContentHash}, newRowValue(cluster.Size))
@@ -178,8 +185,7 @@ func (s *rangeScan) addStoredRow(entry *client.Entry, isValid bool, id rowID, va
 func (s *rangeScan) reportMalformedEntry(view string, entry *client.Entry, cause error) {
 	if s.reportsDefects {
 		malformed := &MalformedRowError{Key: entry.GetKey(), Cause: cause}
-		found := defect{Difference{View: view, Row: GetRowURL(malformed.Key.Row), Actual: malformed.Error()}, malformed.Key}
-		s.result.Defects, s.defectBytes = append(s.result.Defects, found), s.defectBytes+len(found.Row)+len(found.Actual)+len(entry.Row)
+		s.addDefect(defect{Difference{View: view, Row: GetRowURL(malformed.Key.Row), Actual: malformed.Error()}, malformed.Key})
 	}
 }
 
@@ -200,8 +206,28 @@ func (s *rangeScan) addPageCell(entry *client.Entry) {
 			s.reportMalformedEntry(ViewPages, entry, err)
 		} else {
 			s.result.RowCounts.Pages++
+			s.checkBlocks(url, entry)
 		}
 	}
+}
+
+// checkBlocks reports a valid indexed version that an active block should have rewritten.
+func (s *rangeScan) checkBlocks(url string, entry *client.Entry) {
+	page := &s.page
+	if !s.reportsDefects || s.blocks.isEmpty() || page.readHeader(url, entry.Value) != nil || page.kind == crawl.KindDeleted {
+		return
+	}
+	// Before the first link, page.target is the page's own URL.
+	for hasURL := true; hasURL; hasURL = page.readLink() {
+		if s.blocks.matchesURL(aliasString(page.target)) {
+			s.addDefect(defect{Difference{View: ViewPages, Row: url, Expected: "no blocked URL", Actual: string(page.target)}, entry.GetKey()})
+			return
+		}
+	}
+}
+
+func (s *rangeScan) addDefect(found defect) {
+	s.result.Defects, s.defectBytes = append(s.result.Defects, found), s.defectBytes+len(found.Row)+len(found.Actual)+len(found.Key.Row)
 }
 
 func (s *rangeScan) finishPageRow() {
@@ -227,6 +253,9 @@ func (s *rangeScan) recomputePage(url string, encoded []byte) error {
 	}
 	if page.kind != crawl.KindLive {
 		return nil
+	}
+	if page.hasHiddenLinks() {
+		s.sink.addRow(expectedSide, rowID{view: ViewHiddenLinks, subkey: url}, newRowValue(1))
 	}
 	if contentHash := aliasString(page.contentHash); contentHash != "" {
 		s.sink.addRow(expectedSide, rowID{ViewClusterMembers, contentHash, url}, newRowValue(1))

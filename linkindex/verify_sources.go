@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl"
 )
 
 // maxSourceCheckCount bounds the pages of one read.
@@ -51,7 +50,7 @@ func (v *Verification) checkSourceBatch(ctx context.Context, pageRows []string) 
 	// A source version above the watermark may hide an earlier one that was never indexed.
 	hiddenSources, err := v.readAtWatermark(ctx, pendingKeys)
 	for index, source := range hiddenSources {
-		if source.Exists && winsOver(source, indexedCells[index]) {
+		if source.Exists && winsOver(source, indexedCells[index]) && !isRewriteOf(indexedCells[index], source) {
 			defects = append(defects, newUnindexedSourceDefect(source, indexedCells[index]))
 		}
 	}
@@ -77,8 +76,13 @@ func winsOver(source, indexed client.Cell) bool {
 	if err != nil || !indexed.Exists {
 		return err == nil
 	}
-	indexedChange, err := decodePageCell(indexed)
-	return err == nil && crawl.CompareVersions(sourceChange, indexedChange) > 0
+	order, err := compareEncodedPages(sourceChange.URL, source.Value, indexed.Value)
+	return err == nil && order > 0
+}
+
+// isRewriteOf reports whether blocks may have turned source, a valid version, into indexed.
+func isRewriteOf(indexed, source client.Cell) bool {
+	return isRewritten(indexed) && slices.Equal(indexed.Value[fetchTimeOffset:fixedHeaderBytes], source.Value[fetchTimeOffset:fixedHeaderBytes])
 }
 
 func newUnindexedSourceDefect(source, indexed client.Cell) defect {

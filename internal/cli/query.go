@@ -25,16 +25,20 @@ func newQueryCommand(command *cobra.Command, query func(ctx context.Context, con
 	var readOptions api.ReadOptions
 	command.Args = requireOneArgument(strings.Fields(command.Use)[1])
 	command, options := newClientCommand(command, func(ctx context.Context, connection *connection, arguments []string) error {
-		err := query(ctx, connection, arguments[0], readOptions)
-		if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeInvalidRequest {
-			return newUsageError("%s", escapeText(failure.Message))
-		}
-		return err
+		return convertInvalidRequest(query(ctx, connection, arguments[0], readOptions))
 	})
 	options.timeout = defaultQueryTimeout
 	addDurationFlag(command, &options.timeout, "timeout", "fail if a request takes longer; 0 means never")
 	addSnapshotFlags(command, &readOptions)
 	return command
+}
+
+// convertInvalidRequest turns the gateway's refusal of an argument into a usage error.
+func convertInvalidRequest(err error) error {
+	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeInvalidRequest {
+		return newUsageError("%s", escapeText(failure.Message))
+	}
+	return err
 }
 
 func newCountCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,10 @@ func (c *currentService) serveCluster(ctx, running context.Context, cluster *cli
 	s := newService(ctx, running, cluster, index, floor, limits, logger)
 	c.Store(s)
 	logger.Info("gateway is ready", "index_id", index.GetCreationTimestamp())
-	s.runSchemaUpgrades(ctx)
+	var background sync.WaitGroup
+	background.Go(func() { s.runSchemaUpgrades(ctx) })
+	background.Go(func() { index.MaintainBlocks(ctx, logger) })
+	background.Wait()
 	s.liveBatcher.WaitForBatches()
 	s.bulkBatcher.WaitForBatches()
 	if errors.Is(context.Cause(ctx), client.ErrClusterReplaced) {

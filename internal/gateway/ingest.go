@@ -152,6 +152,10 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 }
 
 func (s *service) submitRecord(ctx context.Context, record input.Record, submission *ingest.Submission, response *api.IngestResponse) error {
+	// A deletion passes, so that an older version cannot return once the block is removed.
+	if change := record.Change; change != nil && change.Kind != crawl.KindDeleted && s.index.IsBlocked(change.URL) {
+		record.Change, record.SkipReason = nil, api.SkipBlocked
+	}
 	switch {
 	case record.Err != nil:
 		s.counters.rejected.Add(1)

@@ -759,6 +759,60 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/block:
+    post:
+      operationId: addBlock
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Delete pages, refuse their new versions, and hide the links to them
+      parameters:
+        - $ref: "#/components/parameters/block_url"
+        - $ref: "#/components/parameters/block_url_prefix"
+        - $ref: "#/components/parameters/block_domain"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The block has reached all pages.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BlockResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/unblock:
+    post:
+      operationId: removeBlock
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Remove a block, if it exists
+      parameters:
+        - $ref: "#/components/parameters/block_url"
+        - $ref: "#/components/parameters/block_url_prefix"
+        - $ref: "#/components/parameters/block_domain"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The links that it hid are visible.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BlockResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/blocks:
+    get:
+      operationId: listBlocks
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: List the blocks
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: All blocks, by kind and pattern.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BlocksResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/remove-observer:
     post:
       operationId: removeObserver
@@ -851,6 +905,9 @@ components:
       description: An absolute http or https URL. It is normalized first, and may then have 4,096 bytes.
       schema: {type: string, minLength: 1}
       example: https://example.com/
+    block_url: {name: url, in: query, description: "One URL. Give exactly one of `url`, `url_prefix` and `domain`.", schema: {type: string}}
+    block_url_prefix: {name: url_prefix, in: query, description: "A prefix of URLs, with their scheme and whole host.", schema: {type: string}}
+    block_domain: {name: domain, in: query, description: A registrable domain., schema: {type: string}}
     follow_redirects:
       name: follow_redirects
       in: query
@@ -1039,6 +1096,24 @@ components:
       allOf:
         - $ref: "#/components/schemas/InlinkCountRow"
         - {type: object, properties: {redirects: {$ref: "#/components/schemas/FollowedRedirects"}}}
+        - $ref: "#/components/schemas/Snapshot"
+    Block:
+      type: object
+      required: [kind, pattern]
+      properties:
+        kind: {type: string, enum: [url, url_prefix, domain]}
+        pattern: {type: string}
+    BlockResponse:
+      allOf:
+        - $ref: "#/components/schemas/Block"
+        - $ref: "#/components/schemas/Snapshot"
+    BlockStatus:
+      allOf:
+        - $ref: "#/components/schemas/Block"
+        - {type: object, required: [state], properties: {state: {type: string, enum: [applying, active, removing]}}}
+    BlocksResponse:
+      allOf:
+        - {type: object, required: [blocks], properties: {blocks: {type: array, items: {$ref: "#/components/schemas/BlockStatus"}}}}
         - $ref: "#/components/schemas/Snapshot"
     FollowedRedirects:
       type: object

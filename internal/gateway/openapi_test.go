@@ -23,6 +23,8 @@ var typeBySchemaName = map[string]any{
 	"BackupResponse":       api.BackupResponse{},
 	"FinishRestoreRequest": api.FinishRestoreRequest{},
 	"CountResponse":        api.CountResponse{},
+	"BlockResponse":        api.BlockResponse{},
+	"BlocksResponse":       api.BlocksResponse{},
 	"RedirectsResponse":    api.RedirectsResponse{},
 	"DomainResponse":       api.DomainResponse{},
 	"DuplicatesResponse":   api.DuplicatesResponse{},
@@ -197,6 +199,9 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	}
 
 	require.NoError(t, cluster.NewClient().Subscribe(t.Context(), client.Subscription{Observer: "other", Table: "t", Column: "c"}))
+	send(http.MethodPost, "/v1/block?domain=spam.com", "", "")
+	send(http.MethodGet, "/v1/blocks", "", "")
+	send(http.MethodPost, "/v1/unblock?url=http://absent.com/", "", "")
 	send(http.MethodPost, "/v1/remove-observer?name=other", "", "")
 
 	spare := cluster.AddStore()

@@ -41,6 +41,8 @@ func listRoutes() []route {
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
 	backups := newBufferingLimit("backup and restore requests", 64, 8<<20)
 	verifications := newBufferingLimit("verifications", 4, 64<<20)
+	// Concurrent sweeps of one shard would fill its backlog.
+	blockChanges := newConcurrencyLimit("block and unblock requests", 4)
 	reading := func(names ...string) []string {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through")
 	}
@@ -73,6 +75,9 @@ func listRoutes() []route {
 		{get, "/v1/overview", read, (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
 		{get, "/v1/shards", read, (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},
 		{get, "/v1/scan", admin, (*service).handleScan, reading("table", "kind", "start", "end", "prefix", "column", "limit", "cursor"), queryTimeout, newBufferingLimit("scans", 16, 3*maxScanPageBytes)},
+		{post, "/v1/block", admin, (*service).handleBlock, blockParameters, 0, blockChanges},
+		{post, "/v1/unblock", admin, (*service).handleUnblock, blockParameters, 0, blockChanges},
+		{get, "/v1/blocks", admin, (*service).handleBlocks, nil, queryTimeout, newConcurrencyLimit("block lists", 16)},
 		{get, "/v1/observers", read, (*service).handleObservers, nil, queryTimeout, newConcurrencyLimit("observer lists", 16)},
 		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, waits},
 		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store"}, 0, waits},

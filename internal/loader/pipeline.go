@@ -315,7 +315,7 @@ func (p *pipeline) sendBatch(ctx context.Context, batch *ingestBatch) (*api.Inge
 		return nil, err
 	}
 	// Exit code 0 promises that no record is lost, so every line must be accounted for.
-	if accountedCount := response.Committed + int64(len(response.Rejections)); accountedCount != lineCount {
+	if accountedCount := response.Committed + response.Skipped + int64(len(response.Rejections)); accountedCount != lineCount {
 		return nil, fmt.Errorf("the gateway accounted for %d of the %d lines of a request", accountedCount, lineCount)
 	}
 	for _, rejection := range response.Rejections {
@@ -360,9 +360,11 @@ func (p *pipeline) settleBatch(batch *ingestBatch, summary *Summary) {
 		}
 		p.config.Report(message)
 	}
-	for reason, count := range batch.skippedByReason {
-		summary.Skipped += count
-		summary.SkippedByReason[reason] += count
+	for _, skippedByReason := range []map[string]int64{batch.skippedByReason, batch.response.SkippedByReason} {
+		for reason, count := range skippedByReason {
+			summary.Skipped += count
+			summary.SkippedByReason[reason] += count
+		}
 	}
 	summary.Committed += batch.response.Committed
 	summary.Unchanged += batch.response.Unchanged

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// blockParameters has one parameter for each kind of block.
+var blockParameters = []string{string(linkindex.BlockURL), string(linkindex.BlockPrefix), string(linkindex.BlockDomain)}
+
+func (r *request) getBlock() (block linkindex.Block, err error) {
+	names := slices.DeleteFunc(slices.Clone(blockParameters), func(name string) bool { return !r.parameters.Has(name) })
+	if len(names) != 1 {
+		return block, newInvalidRequestError("expected exactly one of the parameters url, url_prefix and domain, found %d", len(names))
+	}
+	if block.Kind = linkindex.BlockKind(names[0]); block.Kind != linkindex.BlockDomain {
+		block.Pattern, err = r.getNamedURL(names[0])
+	} else if block.Pattern, err = domain.NormalizeName(r.parameters.Get(names[0])); err != nil {
+		err = newInvalidRequestError("parameter domain: %v", err)
+	}
+	return block, err
+}
+
+func (s *service) handleBlock(ctx context.Context, incoming *request) (any, error) {
+	return s.changeBlock(ctx, incoming, s.index.AddBlock)
+}
+
+func (s *service) handleUnblock(ctx context.Context, incoming *request) (any, error) {
+	return s.changeBlock(ctx, incoming, s.index.RemoveBlock)
+}
+
+func (s *service) changeBlock(ctx context.Context, incoming *request, applyChange func(context.Context, linkindex.Block) error) (any, error) {
+	block, err := incoming.getBlock()
+	if err != nil {
+		return nil, err
+	}
+	if err := applyChange(ctx, block); err != nil {
+		return nil, err
+	}
+	timestamp, err := s.cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.floor.raise(timestamp)
+	return api.BlockResponse{Block: convertBlock(block), Snapshot: describeSnapshot(timestamp)}, nil
+}
+
+func convertBlock(block linkindex.Block) api.Block {
+	return api.Block{Kind: string(block.Kind), Pattern: block.Pattern}
+}
+
+func (s *service) handleBlocks(ctx context.Context, _ *request) (any, error) {
+	var blocks []linkindex.BlockStatus
+	snapshot, err := s.readViews(ctx, api.ReadOptions{Fresh: true}, func(reader client.Reader) (err error) {
+		blocks, err = linkindex.ListBlocks(ctx, reader)
+		return err
+	})
+	response := api.BlocksResponse{Blocks: make([]api.BlockStatus, len(blocks)), Snapshot: snapshot}
+	for index, status := range blocks {
+		response.Blocks[index] = api.BlockStatus{Block: convertBlock(status.Block), State: string(status.State)}
+	}
+	return response, err
+}

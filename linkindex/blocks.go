@@ -1,0 +1,168 @@
+package linkindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// A block acts on pages, not on queries. The observer replaces both versions of a blocked
+// page by a tombstone, and sets aside the links of other pages to it (blocks_rewrite.go).
+// So the views remain a function of the indexed versions, and no reader needs the blocks.
+// A sweep notifies the observer of the pages that were indexed earlier (blocks_sweep.go).
+
+// BlockKind says how a block matches URLs.
+type BlockKind string
+
+// The kinds of block.
+const (
+	BlockURL    BlockKind = "url"
+	BlockPrefix BlockKind = "url_prefix"
+	BlockDomain BlockKind = "domain"
+)
+
+// Block names URLs that the index excludes.
+type Block struct {
+	Kind BlockKind
+	// Pattern is a normalized URL, or for BlockDomain a result of Index.GetDomain.
+	Pattern string
+}
+
+// BlockState says whether a block has reached all pages.
+type BlockState string
+
+// The states of a block.
+const (
+	BlockApplying BlockState = "applying"
+	BlockActive   BlockState = "active"
+	// BlockRemoving matches no URL, but some links may still be hidden.
+	BlockRemoving BlockState = "removing"
+)
+
+// BlockStatus is a block at one snapshot.
+type BlockStatus struct {
+	Block
+	State BlockState
+}
+
+// MaxBlocks bounds the list that every worker and gateway reads after each change to it.
+const MaxBlocks = 10_000
+
+// ErrInvalidBlock reports a malformed block, or one past MaxBlocks.
+var ErrInvalidBlock = errors.New("invalid block")
+
+// blockListVersionKey is written by every transaction that changes the state of a block.
+var blockListVersionKey = client.Key{Table: blockTable, Row: "version", Column: "version"}
+
+// storedBlock is a cell of blockTable. Its row is the kind, a space and the pattern. Its
+// value is the state, sweepTable and sweepRow, separated by spaces.
+type storedBlock struct {
+	BlockStatus
+	// The sweep continues at sweepRow of sweepTable. Both are empty once it has notified all pages.
+	sweepTable, sweepRow string
+	timestamp            client.Timestamp
+}
+
+func (b Block) buildKey() client.Key {
+	return client.Key{Table: blockTable, Row: string(b.Kind) + " " + b.Pattern, Column: valueColumn}
+}
+
+func (b *storedBlock) writeCell(transaction client.ReadWriter) {
+	transaction.Set(b.buildKey(), []byte(string(b.State)+" "+b.sweepTable+" "+b.sweepRow))
+}
+
+// decodeBlockCell returns an empty State for an absent cell.
+func decodeBlockCell(cell client.Cell) (storedBlock, error) {
+	kind, pattern, _ := strings.Cut(cell.Row, " ")
+	state, cursor, _ := strings.Cut(string(cell.Value), " ")
+	stored := storedBlock{BlockStatus: BlockStatus{Block{BlockKind(kind), pattern}, BlockState(state)}, timestamp: cell.Timestamp}
+	stored.sweepTable, stored.sweepRow, _ = strings.Cut(cursor, " ")
+	if err := stored.validatePattern(); err != nil {
+		return stored, &MalformedRowError{Key: cell.Key, Cause: err}
+	}
+	return stored, nil
+}
+
+func readBlock(ctx context.Context, reader client.Reader, block Block) (storedBlock, error) {
+	cell, err := reader.Get(ctx, block.buildKey())
+	if err != nil {
+		return storedBlock{}, err
+	}
+	return decodeBlockCell(cell)
+}
+
+func readBlocks(ctx context.Context, reader client.Reader) ([]storedBlock, error) {
+	return collectRows(decodeRows(reader.Scan(ctx, client.Range{Table: blockTable, Column: valueColumn}), decodeBlockCell))
+}
+
+// ListBlocks returns all blocks, by kind and pattern.
+func ListBlocks(ctx context.Context, reader client.Reader) ([]BlockStatus, error) {
+	blocks, err := readBlocks(ctx, reader)
+	statuses := make([]BlockStatus, len(blocks))
+	for index, stored := range blocks {
+		statuses[index] = stored.BlockStatus
+	}
+	return statuses, err
+}
+
+func (b Block) validatePattern() error {
+	if (b.Kind == BlockDomain && b.Pattern != "") || ((b.Kind == BlockURL || b.Kind == BlockPrefix) && isValidURL(b.Pattern) && hasOrigin(b.Pattern, getOrigin(b.Pattern))) {
+		return nil
+	}
+	return fmt.Errorf("%w: %.120q is not a normalized pattern of kind %.20q", ErrInvalidBlock, b.Pattern, b.Kind)
+}
+
+// AddBlock returns once every matching page is a tombstone, and every link to a matching
+// URL is hidden. From then on, the same happens to each new version as it is indexed. The
+// call is safe to repeat, and MaintainBlocks completes one that is interrupted.
+func (x *Index) AddBlock(ctx context.Context, block Block) error {
+	if err := x.beginBlockChange(ctx, block, BlockApplying); err != nil {
+		return err
+	}
+	return x.sweepBlock(ctx, block)
+}
+
+// RemoveBlock is the inverse of AddBlock, except that pages return only when they are
+// ingested again. It has no effect on a block that does not exist.
+func (x *Index) RemoveBlock(ctx context.Context, block Block) error {
+	if err := x.beginBlockChange(ctx, block, BlockRemoving); err != nil {
+		return err
+	}
+	return x.sweepBlock(ctx, block)
+}
+
+func (x *Index) beginBlockChange(ctx context.Context, block Block, state BlockState) error {
+	if err := block.validatePattern(); err != nil {
+		return err
+	}
+	if block.Kind == BlockDomain && x.GetDomain(block.Pattern) != block.Pattern {
+		return fmt.Errorf("%w: %q is a host in the domain %q; name that domain, or a URL prefix of the host", ErrInvalidBlock, block.Pattern, x.GetDomain(block.Pattern))
+	}
+	// A block frees disk space.
+	_, err := x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+		blocks, err := readBlocks(ctx, transaction)
+		var previousState BlockState
+		for _, stored := range blocks {
+			if stored.Block == block {
+				previousState = stored.State
+			}
+		}
+		next, finalState := storedBlock{BlockStatus: BlockStatus{block, state}, sweepTable: pageTable}, BlockActive
+		if state == BlockRemoving {
+			next.sweepTable, finalState = hiddenLinkTable, ""
+		}
+		if err != nil || previousState == state || previousState == finalState {
+			return err
+		}
+		if previousState == "" && len(blocks) >= MaxBlocks {
+			return fmt.Errorf("%w: the index is at its limit of %d blocks", ErrInvalidBlock, MaxBlocks)
+		}
+		next.writeCell(transaction)
+		transaction.Set(blockListVersionKey, nil)
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,119 @@
+package linkindex
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// A version that blocks have rewritten has rewrittenFlag, and its original fetch time.
+// It is a tombstone, or a live page whose encoding is followed by that of a page with the
+// hidden links. hiddenLinkTable lists the latter kind, for the sweep of RemoveBlock.
+
+func isRewritten(version client.Cell) bool {
+	return len(version.Value) >= fixedHeaderBytes && version.Value[1]&rewrittenFlag != 0
+}
+
+func (d *pageDecoder) hasHiddenLinks() bool {
+	return d.kind == crawl.KindLive && d.flags&rewrittenFlag != 0
+}
+
+func buildHiddenLinkKey(url string) client.Key {
+	return client.Key{Table: hiddenLinkTable, Row: encodeURLKey(url), Column: valueColumn}
+}
+
+// applyBlocks rewrites the source versions among cells, a result of readVersions, both
+// there and in transaction.
+func (x *Index) applyBlocks(ctx context.Context, transaction client.ReadWriter, cells []client.Cell) error {
+	maxAge := blockListLease
+	// An older list than the one that rewrote a page would undo that.
+	if slices.ContainsFunc(cells, isRewritten) {
+		maxAge = 0
+	}
+	list, err := x.getBlockList(ctx, transaction, transaction.StartTimestamp(), maxAge)
+	if err != nil {
+		return err
+	}
+	rewriter := pageRewriter{blockMatcher: blockMatcher{blockSet: list.enforced, resolver: x.metadata.Load().domains}}
+	for pair := range slices.Chunk(cells, 2) {
+		source := pair[0]
+		if !source.Exists || (rewriter.isEmpty() && !isRewritten(source)) {
+			continue
+		}
+		value, err := rewriter.rewritePage(source)
+		if err != nil {
+			return fmt.Errorf("index page %s: %w", GetRowURL(source.Row), err)
+		}
+		if !bytes.Equal(value, source.Value) {
+			pair[0] = client.Cell{Key: source.Key, Value: value, Exists: true}
+			transaction.Set(source.Key, value)
+		}
+	}
+	return nil
+}
+
+type pageRewriter struct {
+	blockMatcher
+	page pageDecoder
+}
+
+// rewritePage returns the form of a version under the blocks. It is idempotent.
+func (r *pageRewriter) rewritePage(version client.Cell) ([]byte, error) {
+	url, isValid := decodeURLKey(version.Row)
+	if !isValid {
+		return nil, &MalformedRowError{Key: version.Key}
+	}
+	if err := r.page.readHeader(url, version.Value); err != nil || r.page.kind == crawl.KindDeleted {
+		return version.Value, err
+	}
+	if r.matchesURL(url) {
+		// The original wins the tie, so it can be ingested again once the block is removed.
+		return markRewritten(encodePage(&crawl.Change{URL: url, FetchedAt: r.page.getChange(url).FetchedAt, Kind: crawl.KindDeleted})), nil
+	}
+	needsRewrite := r.page.hasHiddenLinks()
+	for !needsRewrite && r.page.readLink() {
+		needsRewrite = r.matchesURL(aliasString(r.page.target))
+	}
+	if !needsRewrite {
+		return version.Value, r.page.err
+	}
+	visible, err := decodeOriginalPage(url, version.Value)
+	if err != nil {
+		return nil, err
+	}
+	hidden := &crawl.Change{URL: url, FetchedAt: visible.FetchedAt, Kind: crawl.KindLive}
+	links := visible.Links
+	visible.Links = nil
+	for _, link := range links {
+		if r.matchesURL(link.URL) {
+			hidden.Links = append(hidden.Links, link)
+		} else {
+			visible.Links = append(visible.Links, link)
+		}
+	}
+	if len(hidden.Links) == 0 {
+		return encodePage(visible), nil
+	}
+	return markRewritten(appendPage(encodePage(visible), hidden)), nil
+}
+
+func markRewritten(value []byte) []byte {
+	value[1] |= rewrittenFlag
+	return value
+}
+
+// decodeOriginalPage is decodePage with the hidden links included.
+func decodeOriginalPage(url string, value []byte) (*crawl.Change, error) {
+	var decoder pageDecoder
+	change, err := decoder.readPage(url, value)
+	if err == nil && len(decoder.hiddenLinks) > 0 {
+		change.Links = append(change.Links, decoder.hiddenLinks...)
+		slices.SortFunc(change.Links, func(a, b crawl.Link) int { return strings.Compare(a.URL, b.URL) })
+	}
+	return change, err
+}
