@@ -104,7 +104,8 @@ func (r *exportRun) formatProgress() string {
 			}
 		}
 	}
-	return fmt.Sprintf("exported %d%%: received %s", 100*completeBytes/max(totalBytes, 1), humanize.IBytes(uint64(r.receivedBytes.Load())))
+	// Rows that are only in memory have no size, so the estimate stays below 100%.
+	return fmt.Sprintf("exported %d%%: received %s", 100*completeBytes/(totalBytes+1), humanize.IBytes(uint64(r.receivedBytes.Load())))
 }
 
 // writeFiles stages all files concurrently, each one segment at a time.

@@ -10,8 +10,8 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// verifyStepDuration is the work that a failure can lose. The stores are partly idle for
-// about a second at the end of each step.
+// verifyStepDuration is the work that a failure can lose. The stores are partly idle at
+// the end of each step, until the longest queue of scans is empty.
 const verifyStepDuration = 10 * time.Second
 
 func (s *service) handleVerify(ctx context.Context, incoming *request) (any, error) {
