@@ -16,6 +16,9 @@ const (
 	KindDeleted  Kind = 1
 	KindRedirect Kind = 2
 	KindLive     Kind = 3
+	// KindNotModified is a sighting: a fetch that found the URL unchanged, such as a 304. It
+	// is not a version of the page, and only postpones its expiry.
+	KindNotModified Kind = 4
 )
 
 // Rel is a set of link flags. The values are part of the stored format.
@@ -42,6 +45,8 @@ type Change struct {
 	URL       string
 	FetchedAt time.Time
 	Kind      Kind
+	// LastSeenAt is the time of a later sighting of a live page or a redirect, or zero.
+	LastSeenAt time.Time
 	// RedirectTo is set only for KindRedirect.
 	RedirectTo string
 	// ContentHash is empty for a page that belongs to no cluster.

@@ -12,7 +12,7 @@ import (
 //
 // The first difference decides, and the greater value wins: FetchedAt at
 // nanosecond precision, Kind, RedirectTo, ContentHash, Links, Truncated, Noindex,
-// DeclaredCanonicalURL, Metadata, URL. True is greater, and strings compare bytewise.
+// DeclaredCanonicalURL, Metadata, LastSeenAt, URL. True is greater, and strings compare bytewise.
 // Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
 func CompareVersions(a, b *Change) int {
 	if order := cmp.Or(
@@ -32,6 +32,7 @@ func CompareVersions(a, b *Change) int {
 		compareFlags(a.Noindex, b.Noindex),
 		strings.Compare(a.DeclaredCanonicalURL, b.DeclaredCanonicalURL),
 		strings.Compare(a.Metadata, b.Metadata),
+		a.LastSeenAt.Compare(b.LastSeenAt),
 		strings.Compare(a.URL, b.URL),
 	)
 }

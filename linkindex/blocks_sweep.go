@@ -139,11 +139,11 @@ func (s *blockSweep) runStep(ctx context.Context) error {
 	}
 	s.cellTimestamp, s.pendingBatches = commitTimestamp, append(s.pendingBatches, commitTimestamp)
 	if stored.sweepTable == "" {
-		return s.waitUntilProcessed(ctx, commitTimestamp)
+		return s.index.waitUntilProcessed(ctx, commitTimestamp)
 	}
 	if oldest := s.pendingBatches[0]; len(s.pendingBatches) == maxPendingSweepBatches {
 		s.pendingBatches = s.pendingBatches[1:]
-		return s.waitUntilProcessed(ctx, oldest)
+		return s.index.waitUntilProcessed(ctx, oldest)
 	}
 	return nil
 }
@@ -165,13 +165,13 @@ func (s *blockSweep) waitForOlderLists(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.waitUntilProcessed(ctx, now)
+	return s.index.waitUntilProcessed(ctx, now)
 }
 
-// waitUntilProcessed does not let a quarantined page hold up a block. That page stays notified.
-func (s *blockSweep) waitUntilProcessed(ctx context.Context, through client.Timestamp) error {
+// waitUntilProcessed does not wait for quarantined pages, which stay notified.
+func (x *Index) waitUntilProcessed(ctx context.Context, through client.Timestamp) error {
 	return pollUntil(ctx, sweepPollInterval, func() (bool, error) {
-		progress, err := observer.GetProgress(ctx, s.index.cluster, s.index.Observer())
+		progress, err := observer.GetProgress(ctx, x.cluster, x.Observer())
 		return progress.ProcessedExceptQuarantined >= through, err
 	})
 }

@@ -66,10 +66,9 @@ func decodeEntries[Row any](ctx context.Context, snapshot *client.Snapshot, rows
 }
 
 func scanPageRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[*crawl.Change, error] {
-	rows.Column = indexedColumn
-	return decodeEntries(ctx, snapshot, rows, client.Cells, func(entry *client.Entry) (*crawl.Change, error) {
-		return decodePageCell(client.Cell{Key: entry.GetKey(), Value: entry.Value})
-	})
+	return joinSightings(decodeEntries(ctx, snapshot, rows, client.Cells, func(entry *client.Entry) (client.Cell, error) {
+		return client.Cell{Key: entry.GetKey(), Value: entry.Value, Exists: true}, nil
+	}))
 }
 
 func aliasEntryKey(entry *client.Entry) client.Key {

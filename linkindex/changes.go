@@ -110,8 +110,8 @@ type ChangePart func(ctx context.Context, handlers ChangeHandlers) error
 // after yielding an error.
 func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) iter.Seq2[ChangePart, error] {
 	scan := &changeScan{query: query, filter: Filter{query.Domain, query.URLPrefix}, index: x, snapshot: snapshot, since: since}
-	pageRows := scan.getRange(pageTable)
-	pageRows.Column = indexedColumn
+	pageRows, sightingRows := scan.getRange(pageTable), scan.getRange(pageTable)
+	pageRows.Column, sightingRows.Column = indexedColumn, sightingColumn
 	return func(yield func(ChangePart, error) bool) {
 		if err := query.Validate(); err != nil {
 			yield(nil, err)
@@ -125,6 +125,7 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 			{query.hasView(ClusterChanges), scan.splitClusters(ctx)},
 			{query.hasView(DomainChanges), scan.splitRange(ctx, scan.getRange(domainTable), scan.visitDomains)},
 			{query.hasView(PageChanges), scan.splitRange(ctx, pageRows, scan.visitPages)},
+			{query.hasView(PageChanges), scan.splitRange(ctx, sightingRows, scan.visitSightings)},
 		} {
 			if !view.isSelected {
 				continue
@@ -228,17 +229,29 @@ func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, h
 	return nil
 }
 
-func (s *changeScan) visitPages(_ context.Context, page client.ChangePage, handlers ChangeHandlers) error {
+func (s *changeScan) visitPages(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
+	sightings, err := s.readSightings(ctx, page)
+	if err != nil {
+		return err
+	}
 	for row, change := range page.All() {
-		version, err := decodePageCell(client.Cell{Key: change.GetKey(row), Value: change.Last.Value})
-		if err == nil && s.filter.isInDomain(s.index, version.URL) {
-			err = handlers.OnPage(version)
-		}
-		if err != nil {
+		if err := s.visitPage(client.Cell{Key: change.GetKey(row), Value: change.Last.Value}, sightings[0], handlers.OnPage); err != nil {
 			return err
 		}
+		sightings = sightings[1:]
 	}
 	return nil
+}
+
+func (s *changeScan) visitPage(indexed, sighting client.Cell, onPage func(*crawl.Change) error) error {
+	version, err := decodePageCell(indexed)
+	if err == nil {
+		err = applySighting(version, sighting)
+	}
+	if err != nil || !s.filter.isInDomain(s.index, version.URL) {
+		return err
+	}
+	return onPage(version)
 }
 
 // totalQueue has the totals of the counters of a page, in order, or none.

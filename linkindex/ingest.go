@@ -26,6 +26,8 @@ type Version struct {
 	value         []byte
 	kind          crawl.Kind
 	expandedBytes int
+	// sighting is the encoding of the change's LastSeenAt, or nil.
+	sighting []byte
 }
 
 // NewVersion encodes change, whose URLs must be normalized. It fails with
@@ -37,7 +39,15 @@ func NewVersion(change *crawl.Change) (Version, error) {
 	row := encodeURLKey(change.URL)
 	// change.URL may share memory with a large input record; this copy does not.
 	url, _ := decodeURLKey(row)
-	return Version{url: url, row: row, value: encodePage(change), kind: change.Kind, expandedBytes: countLinkBytes(change)}, nil
+	version := Version{url: url, row: row, value: encodePage(change), kind: change.Kind, expandedBytes: countLinkBytes(change)}
+	if change.Kind != crawl.KindNotModified && change.LastSeenAt.After(change.FetchedAt) {
+		sighting, err := NewVersion(&crawl.Change{URL: url, FetchedAt: change.LastSeenAt, Kind: crawl.KindNotModified})
+		if err != nil {
+			return Version{}, err
+		}
+		version.sighting = sighting.value
+	}
+	return version, nil
 }
 
 // GetURL returns the URL of the page.
@@ -50,7 +60,7 @@ func (v Version) GetRow() string { return v.row }
 func (v Version) IsDeletion() bool { return v.kind == crawl.KindDeleted }
 
 // CountBytes returns the bytes of memory that v refers to.
-func (v Version) CountBytes() int { return len(v.url) + len(v.row) + cap(v.value) }
+func (v Version) CountBytes() int { return len(v.url) + len(v.row) + cap(v.value) + cap(v.sighting) }
 
 // CountExpandedBytes estimates the rows that index v, if the page has no earlier version.
 func (v Version) CountExpandedBytes() int { return v.expandedBytes }
@@ -69,7 +79,7 @@ func validateChange(change *crawl.Change) error {
 	switch {
 	case !isValidURL(change.URL):
 		return errors.New("URL is not normalized")
-	case change.Kind < crawl.KindDeleted || change.Kind > crawl.KindLive:
+	case change.Kind < crawl.KindDeleted || change.Kind > crawl.KindNotModified:
 		return fmt.Errorf("unknown kind %d", change.Kind)
 	case change.FetchedAt.Before(time.Unix(0, math.MinInt64)) || change.FetchedAt.After(time.Unix(0, math.MaxInt64)):
 		return fmt.Errorf("fetch time %s does not fit in int64 Unix nanoseconds", change.FetchedAt)
@@ -152,6 +162,19 @@ type WriteResult struct {
 // nothing, so the call is safe to repeat after any error. A call with only deletions
 // may use the disk reserve.
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
+	cellVersions := slices.Clip(versions)
+	for _, version := range versions {
+		if version.sighting != nil {
+			cellVersions = append(cellVersions, version.getSighting())
+		}
+	}
+	result, err := x.writeVersions(ctx, cellVersions)
+	result.IsWritten = result.IsWritten[:min(len(result.IsWritten), len(versions))]
+	return result, err
+}
+
+// writeVersions writes one cell for each version.
+func (x *Index) writeVersions(ctx context.Context, versions []Version) (WriteResult, error) {
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		return WriteResult{}, err
@@ -208,19 +231,20 @@ func readComparableCells(ctx context.Context, reader client.Reader, keys []clien
 	})
 }
 
-// selectWinners returns the source cell of each distinct page and the index in
-// versions of that page's winning version.
+// selectWinners returns each distinct cell of versions and the index in
+// versions of that cell's winning version.
 func selectWinners(versions []Version) (keys []client.Key, winners []int, err error) {
 	keys, winners = make([]client.Key, 0, len(versions)), make([]int, 0, len(versions))
-	keyIndexByRow := make(map[string]int, len(versions))
+	indexByCell := make(map[[2]string]int, len(versions))
 	for versionIndex, version := range versions {
 		if version.value == nil {
 			return nil, nil, fmt.Errorf("%w: versions[%d] is the zero Version", ErrInvalidChange, versionIndex)
 		}
-		keyIndex, found := keyIndexByRow[version.row]
+		cell := [2]string{version.row, version.getColumn()}
+		keyIndex, found := indexByCell[cell]
 		if !found {
-			keyIndexByRow[version.row] = len(keys)
-			keys = append(keys, client.Key{Table: pageTable, Row: version.row, Column: sourceColumn})
+			indexByCell[cell] = len(keys)
+			keys = append(keys, client.Key{Table: pageTable, Row: version.row, Column: version.getColumn()})
 			winners = append(winners, versionIndex)
 			continue
 		}

@@ -23,8 +23,9 @@ const (
 	// blockTable sorts next to MetadataTable, and so shares its shard.
 	blockTable = MetadataTable + "_blocks"
 
-	sourceColumn  = "s"
-	indexedColumn = "i"
+	sourceColumn   = "s"
+	indexedColumn  = "i"
+	sightingColumn = "t"
 	// valueColumn is the only column of every table but pageTable.
 	valueColumn = "v"
 )

@@ -93,12 +93,7 @@ func decodeSummary(url string, source, indexed client.Cell) (Page, error) {
 // ScanPages yields the indexed version of every page, tombstones included. A
 // *MalformedRowError does not end the sequence.
 func ScanPages(ctx context.Context, reader client.Reader) iter.Seq2[*crawl.Change, error] {
-	return scanPages(ctx, reader, client.Range{Table: pageTable})
-}
-
-func scanPages(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[*crawl.Change, error] {
-	rows.Column = indexedColumn
-	return decodeRows(reader.Scan(ctx, rows), decodePageCell)
+	return joinSightings(reader.Scan(ctx, client.Range{Table: pageTable}))
 }
 
 func decodePageCell(cell client.Cell) (*crawl.Change, error) {

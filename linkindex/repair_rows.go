@@ -18,7 +18,7 @@ func (r *repairRound) correctDefects(ctx context.Context, transaction client.Rea
 		switch found.View {
 		case ViewPages:
 			pageRows = append(pageRows, found.Key.Row)
-		case ViewInlinks, ViewClusterMembers, ViewRedirects, ViewHiddenLinks:
+		case ViewInlinks, ViewClusterMembers, ViewRedirects, ViewHiddenLinks, ViewSightings:
 			cellKeys = append(cellKeys, found.Key)
 		default:
 			counterKeys = append(counterKeys, found.Key)

@@ -3,6 +3,7 @@ package linkindex
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cutwater/cutwater/client"
@@ -10,9 +11,6 @@ import (
 
 // maxParallelTies bounds the transactions of one SubmitPages call.
 const maxParallelTies = 256
-
-// versionedSource orders the source versions of a page by fetch time.
-var versionedSource = client.VersionedColumn{Table: pageTable, Column: sourceColumn, VersionOffset: fetchTimeOffset, FormatLength: 1}
 
 // PageResult is the outcome of SubmitPages for one version.
 type PageResult struct {
@@ -33,6 +31,19 @@ type PageResult struct {
 // concurrently. SubmitPages keeps no version that it has reported, and returns after the
 // last. It retries a shard that has no leader until ctx ends.
 func (x *Index) SubmitPages(ctx context.Context, versions []Version, report func([]PageResult)) {
+	if slices.ContainsFunc(versions, Version.hasSighting) {
+		x.submitWithSightings(ctx, versions, report)
+	} else {
+		x.submitColumn(ctx, versions, report)
+	}
+}
+
+// submitColumn writes versions, which all belong to one column, if their fetch times are later.
+func (x *Index) submitColumn(ctx context.Context, versions []Version, report func([]PageResult)) {
+	if len(versions) == 0 {
+		return
+	}
+	column := client.VersionedColumn{Table: pageTable, Column: versions[0].getColumn(), VersionOffset: fetchTimeOffset, FormatLength: 1}
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		results := make([]PageResult, len(versions))
@@ -48,7 +59,7 @@ func (x *Index) SubmitPages(ctx context.Context, versions []Version, report func
 	for index, page := range s.pages {
 		values[index] = client.RowValue{Row: page.winner.row, Value: page.winner.value}
 	}
-	x.cluster.SetIfNewer(ctx, versionedSource, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
+	x.cluster.SetIfNewer(ctx, column, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
 	s.transactions.Wait()
 }
 
@@ -117,6 +128,6 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 func (s *pageSubmission) writeInTransaction(ctx context.Context, page *submittedPage) {
 	s.tieSlots <- struct{}{}
 	defer func() { <-s.tieSlots }()
-	result, err := s.index.WritePages(ctx, []Version{page.winner})
+	result, err := s.index.writeVersions(ctx, []Version{page.winner})
 	s.report(page.appendResults(nil, PageResult{Timestamp: result.Timestamp, IsWritten: err == nil && result.IsWritten[0], Err: err}))
 }

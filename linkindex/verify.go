@@ -16,6 +16,7 @@ const (
 	ViewClusterSizes   = "cluster_sizes"
 	ViewDomains        = "domains"
 	ViewRedirects      = "redirects"
+	ViewSightings      = "sightings"
 	ViewHiddenLinks    = "hidden_links"
 )
 

@@ -197,6 +197,10 @@ func (s *rangeScan) addPageCell(entry *client.Entry) {
 	switch string(entry.Column) {
 	case sourceColumn:
 		s.source = client.Cell{Value: entry.Value, Exists: true}
+	case sightingColumn:
+		if _, err := decodeFetchTime(entry.Value); err != nil {
+			s.reportMalformedEntry(ViewSightings, entry, err)
+		}
 	case indexedColumn:
 		s.indexed = client.Cell{Value: entry.Value, Exists: true}
 		url, isValid := decodeURLKey(aliasString(entry.Row))

@@ -16,7 +16,12 @@ func AppendLine(buffer []byte, change *crawl.Change) []byte {
 	writeStringAfter(writer, `{"url":`, change.URL)
 	writer.RawStr(`,"fetched_at":"`)
 	writer.Buf = append(change.FetchedAt.UTC().AppendFormat(writer.Buf, time.RFC3339Nano), '"')
+	if !change.LastSeenAt.IsZero() {
+		writeStringAfter(writer, `,"last_seen_at":`, change.LastSeenAt.UTC().Format(time.RFC3339Nano))
+	}
 	switch change.Kind {
+	case crawl.KindNotModified:
+		writer.RawStr(`,"not_modified":true`)
 	case crawl.KindDeleted:
 		writer.RawStr(`,"deleted":true`)
 	case crawl.KindRedirect:

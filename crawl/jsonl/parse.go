@@ -35,15 +35,18 @@ const (
 	fieldNoindex
 	fieldDeclaredCanonicalURL
 	fieldMetadata
+	fieldNotModified
+	fieldLastSeenAt
 
 	// kindFields are the fields of which a line has exactly one.
-	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted
+	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted | fieldNotModified
 )
 
 var fieldsByName = map[string]fieldSet{
 	"url": fieldURL, "fetched_at": fieldFetchedAt, "content_hash": fieldContentHash, "truncated": fieldTruncated,
 	"links": fieldLinks, "html": fieldHTML, "redirect_to": fieldRedirectTo, "deleted": fieldDeleted,
 	"noindex": fieldNoindex, "declared_canonical_url": fieldDeclaredCanonicalURL, "metadata": fieldMetadata,
+	"not_modified": fieldNotModified, "last_seen_at": fieldLastSeenAt,
 }
 
 // Parser parses lines without copying their strings. The zero value is valid. A
@@ -58,18 +61,24 @@ type Parser struct {
 type lineFields struct {
 	fields      fieldSet
 	url         string
-	fetchedAt   string
+	fetchedAt   timeValue
+	lastSeenAt  timeValue
 	contentHash string
 	redirectTo  string
 	html        []byte
 	canonical   string
 	metadata    string
-	// isUnixTime says that fetchedAt is a JSON number.
-	isUnixTime bool
 	// hasLinkItem says that "links" is not empty, even if all its items are dropped.
 	hasLinkItem bool
 	// deferredLinks is the value of a "links" field that precedes "url".
 	deferredLinks []byte
+}
+
+// timeValue is a time that is not parsed yet.
+type timeValue struct {
+	text string
+	// isUnixTime says that text is a JSON number.
+	isUnixTime bool
 }
 
 var parserPool = sync.Pool{New: func() any { return new(Parser) }}
@@ -157,7 +166,11 @@ func (p *Parser) decodeField() error {
 	case fieldURL:
 		err = p.decodePageURL()
 	case fieldFetchedAt:
-		err = p.decodeFetchTime(valueType)
+		p.fetchedAt, err = p.decodeTime("fetched_at", valueType)
+	case fieldLastSeenAt:
+		p.lastSeenAt, err = p.decodeTime("last_seen_at", valueType)
+	case fieldNotModified:
+		isPresent, err = p.decodeBool("not_modified")
 	case fieldContentHash:
 		if p.contentHash, err = p.decodeString("content_hash"); valueType == jx.Number {
 			// The digits are not the hash: leading zeros and precision are lost.
@@ -192,14 +205,13 @@ func (p *Parser) decodeField() error {
 	return err
 }
 
-func (p *Parser) decodeFetchTime(valueType jx.Type) (err error) {
-	if p.isUnixTime = valueType == jx.Number; !p.isUnixTime {
-		p.fetchedAt, err = p.decodeString("fetched_at")
-		return err
+func (p *Parser) decodeTime(fieldName string, valueType jx.Type) (timeValue, error) {
+	if valueType != jx.Number {
+		text, err := p.decodeString(fieldName)
+		return timeValue{text: text}, err
 	}
 	number, err := p.scanner.readRaw()
-	p.fetchedAt = string(number)
-	return err
+	return timeValue{text: string(number), isUnixTime: true}, err
 }
 
 func (p *Parser) decodePageURL() error {
@@ -222,12 +234,20 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 	if err := p.validateFields(); err != nil {
 		return crawl.Change{}, stats, err
 	}
-	fetchedAt, err := p.parseFetchTime(now)
+	fetchedAt, err := p.fetchedAt.parseFetchTime(now)
 	if err != nil {
 		return crawl.Change{}, stats, err
 	}
 	change := crawl.Change{URL: p.url, FetchedAt: fetchedAt, Kind: crawl.KindLive}
+	if p.fields&(fieldLastSeenAt|fieldDeleted|fieldNotModified) == fieldLastSeenAt {
+		if change.LastSeenAt, err = p.lastSeenAt.parseFetchTime(now); err != nil {
+			return crawl.Change{}, stats, crawl.NewRejection(crawl.GetReason(err), `field "last_seen_at" follows the rules of "fetched_at": %w`, err)
+		}
+	}
 	switch p.fields & kindFields {
+	case fieldNotModified:
+		change.Kind = crawl.KindNotModified
+		return change, stats, nil
 	case fieldDeleted:
 		change.Kind = crawl.KindDeleted
 		return change, stats, nil
@@ -262,7 +282,7 @@ func (p *Parser) resolveCanonicalURL() string {
 }
 
 func (p *Parser) validateFields() error {
-	const kindNames = `"links", "html", "redirect_to" and "deleted":true`
+	const kindNames = `"links", "html", "redirect_to", "deleted":true and "not_modified":true`
 	kindCount := bits.OnesCount16(uint16(p.fields & kindFields))
 	switch {
 	case p.fields&fieldURL == 0:
@@ -284,12 +304,12 @@ func (p *Parser) validateFields() error {
 	return nil
 }
 
-func (p *Parser) parseFetchTime(now time.Time) (time.Time, error) {
+func (v timeValue) parseFetchTime(now time.Time) (time.Time, error) {
 	parseTime := parseTimeText
-	if p.isUnixTime {
+	if v.isUnixTime {
 		parseTime = parseUnixTime
 	}
-	fetchedAt, err := parseTime(p.fetchedAt)
+	fetchedAt, err := parseTime(v.text)
 	if err != nil {
 		return time.Time{}, err
 	}

@@ -91,7 +91,7 @@ func (c *Converter) convertCapture(capture *capture, now time.Time) (Result, err
 	switch {
 	case err != nil:
 		return Result{}, err
-	case kind == crawl.KindDeleted:
+	case kind == crawl.KindDeleted, kind == crawl.KindNotModified:
 		return Result{Change: change}, nil
 	case kind == crawl.KindRedirect:
 		return convertRedirect(change, capture.response), nil
@@ -132,6 +132,8 @@ func classifyResponse(response *response) (kind crawl.Kind, skipReason string) {
 		return crawl.KindRedirect, ""
 	case http.StatusNotFound, http.StatusGone:
 		return crawl.KindDeleted, ""
+	case http.StatusNotModified:
+		return crawl.KindNotModified, ""
 	case http.StatusTooManyRequests:
 		return 0, SkipRateLimited
 	}
@@ -155,6 +157,19 @@ func newChange(warcHeader header, kind crawl.Kind, now time.Time) (*crawl.Change
 		return nil, err
 	}
 	return &crawl.Change{URL: pageURL, FetchedAt: fetchedAt, Kind: kind}, crawl.ValidateFetchTime(fetchedAt, now)
+}
+
+// NewSighting returns what a revisit record states without its original: that the crawler
+// has seen the URL. It returns nil if revisit is nil, or has no valid URL and date.
+func NewSighting(revisit *Record, now time.Time) *crawl.Change {
+	if revisit == nil {
+		return nil
+	}
+	capture, _ := parseCapture(revisit) // The header is valid in any case.
+	if sighting, err := newChange(capture.header, crawl.KindNotModified, now); err == nil {
+		return sighting
+	}
+	return nil
 }
 
 func convertRedirect(change *crawl.Change, response *response) Result {

@@ -23,7 +23,8 @@ func TestStatuses(t *testing.T) {
 		pageResult:      {200, 203},
 		"redirect /new": {301, 302, 303, 307, 308},
 		"deleted":       {404, 410},
-		SkipOtherStatus: {201, 202, 204, 205, 206, 226, 300, 304, 305, 400, 451},
+		"not modified":  {304},
+		SkipOtherStatus: {201, 202, 204, 205, 206, 226, 300, 305, 400, 451},
 	} {
 		for _, status := range statuses {
 			block := fmt.Sprintf("HTTP/1.1 %d\r\nContent-Type: text/html\r\nLocation: /new\r\n\r\n%s", status, pageBody)

@@ -42,7 +42,7 @@ func describeResult(result Result, err error) string {
 	case result.Change == nil:
 		return result.SkipReason
 	}
-	text := []string{"", "deleted", "redirect ", "live"}[result.Change.Kind] + result.Change.RedirectTo
+	text := []string{"", "deleted", "redirect ", "live", "not modified"}[result.Change.Kind] + result.Change.RedirectTo
 	for _, link := range result.Change.Links {
 		text += fmt.Sprintf(" %s|%s|%v", link.URL, link.Anchor, link.Rel.ListNames())
 	}
@@ -82,7 +82,7 @@ func TestResponses(t *testing.T) {
 		{"HTTP/1.1 302 Found\r\nLocation: app://open\r\n\r\n", SkipRedirectTarget},
 		{"HTTP/1.1 404 Not Found\r\nContent-Type: text/html\r\n\r\n" + pageBody, "deleted"},
 		{"HTTP/1.1 410 Gone\r\n", "deleted"},
-		{"HTTP/1.1 304 Not Modified\r\n\r\n", SkipOtherStatus},
+		{"HTTP/1.1 304 Not Modified\r\n\r\n", "not modified"},
 		{"HTTP/1.1 403 Forbidden\r\n\r\n", SkipOtherStatus},
 		{"HTTP/1.1 429 Too Many Requests\r\n\r\n", SkipRateLimited},
 		{"HTTP/1.1 503 Unavailable\r\n\r\n", SkipServerError},

@@ -119,6 +119,9 @@ func addPageRows(rows table, page *api.PageResponse) {
 	if page.State != api.StateAbsent {
 		rows.addRow("fetched_at", page.FetchedAt.UTC().Format(time.RFC3339Nano))
 	}
+	if !page.LastSeenAt.IsZero() {
+		rows.addRow("last_seen_at", page.LastSeenAt.UTC().Format(time.RFC3339Nano))
+	}
 	if page.RedirectTo != "" {
 		rows.addRow("redirect_to", page.RedirectTo)
 	}

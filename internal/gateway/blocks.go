@@ -42,11 +42,10 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 	if err := applyChange(ctx, block); err != nil {
 		return nil, err
 	}
-	timestamp, err := s.cluster.AllocateTimestamp(ctx)
+	timestamp, err := s.raiseFloorToPresent(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s.floor.raise(timestamp)
 	return api.BlockResponse{Block: convertBlock(block), Snapshot: describeSnapshot(timestamp)}, nil
 }
 

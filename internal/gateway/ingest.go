@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/warc"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/ingest"
 	"github.com/cutwater/cutwater/linkindex"
@@ -172,7 +173,9 @@ func (s *service) submitRecord(ctx context.Context, record input.Record, submiss
 		s.counters.skipped.Add(1)
 		response.Skipped++
 		response.SkippedByReason[record.SkipReason]++
-		return nil
+		if record.Change = warc.NewSighting(record.Revisit, time.Now()); record.Change == nil {
+			return nil
+		}
 	}
 	if droppedCount := int64(record.LinkStats.CountDropped()); droppedCount > 0 {
 		s.counters.droppedLinks.Add(droppedCount)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
@@ -95,6 +96,18 @@ func newLookup(body api.LookupRequest) (*lookup, error) {
 	return query, nil
 }
 
+func (l *lookup) readPages(ctx context.Context, reader client.Reader) ([]linkindex.Page, error) {
+	pages, err := linkindex.GetPageSummaries(ctx, reader, l.urls)
+	if err != nil || !l.views[api.ViewPage] {
+		return pages, err
+	}
+	versions := make([]*crawl.Change, len(pages))
+	for index, page := range pages {
+		versions[index] = page.Indexed
+	}
+	return pages, linkindex.ReadLastSeenTimes(ctx, reader, versions...)
+}
+
 // readResults sets every requested view of l.results, so it may be run again.
 func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *linkindex.Index) (err error) {
 	var counts []int64
@@ -105,7 +118,7 @@ func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *l
 	}
 	var pages []linkindex.Page
 	if l.views[api.ViewPage] || l.views[api.ViewDuplicates] {
-		if pages, err = linkindex.GetPageSummaries(ctx, reader, l.urls); err != nil {
+		if pages, err = l.readPages(ctx, reader); err != nil {
 			return err
 		}
 	}

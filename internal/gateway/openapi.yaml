@@ -813,6 +813,25 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/expire:
+    post:
+      operationId: expirePages
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Delete, in one range of pages, those not fetched or seen since a time
+      parameters:
+        - {name: not_seen_since, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: after, in: query, description: The `next_after` of the previous response., schema: {type: string}}
+        - {name: dry_run, in: query, description: Delete nothing., schema: {type: boolean}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The views reflect the deletions.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ExpireResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/remove-observer:
     post:
       operationId: removeObserver
@@ -1017,7 +1036,7 @@ components:
 
     PageChange:
       type: object
-      description: One line of JSON Lines. It has exactly one of `links`, `html`, `redirect_to` and `deleted`. Unknown fields are ignored.
+      description: One line of JSON Lines. It has exactly one of `links`, `html`, `redirect_to`, `deleted` and `not_modified`. Unknown fields are ignored.
       required: [url, fetched_at]
       properties:
         url: {type: string}
@@ -1035,6 +1054,8 @@ components:
                   anchor: {type: string}
                   rel: {type: array, items: {type: string}}
         html: {type: string}
+        not_modified: {type: boolean, description: "The URL was seen unchanged, which only postpones its expiry."}
+        last_seen_at: {type: string, format: date-time, description: The time of the latest such sighting after `fetched_at`.}
         declared_canonical_url: {type: string, description: "Resolved against the page's URL. The default is the canonical link of `html`."}
         noindex: {type: boolean, description: Also set by a robots directive in `html`.}
         metadata: {description: "Opaque, up to 4,096 bytes. A value that is not a string is kept as its JSON text."}
@@ -1046,6 +1067,7 @@ components:
         - required: [html]
         - required: [redirect_to]
         - {required: [deleted], properties: {deleted: {const: true}}}
+        - {required: [not_modified], properties: {not_modified: {const: true}}}
     IngestResponse:
       type: object
       required: [commit_timestamp, committed, unchanged, skipped, rejected, dropped_links, skipped_by_reason, rejected_by_reason, rejections]
@@ -1115,6 +1137,13 @@ components:
       allOf:
         - {type: object, required: [blocks], properties: {blocks: {type: array, items: {$ref: "#/components/schemas/BlockStatus"}}}}
         - $ref: "#/components/schemas/Snapshot"
+    ExpireResponse:
+      type: object
+      required: [scanned, expired]
+      properties:
+        scanned: {$ref: "#/components/schemas/Count"}
+        expired: {type: array, items: {type: string}}
+        next_after: {type: string, description: Absent after the last range.}
     FollowedRedirects:
       type: object
       description: Present with `follow_redirects`.
@@ -1209,6 +1238,7 @@ components:
       required: [state, link_count, pending]
       properties:
         state: {type: string, enum: [live, redirect, deleted, absent]}
+        last_seen_at: {type: string, format: date-time}
         declared_canonical_url: {type: string}
         noindex: {type: boolean}
         metadata: {type: string}

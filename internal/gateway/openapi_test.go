@@ -23,6 +23,7 @@ var typeBySchemaName = map[string]any{
 	"BackupResponse":       api.BackupResponse{},
 	"FinishRestoreRequest": api.FinishRestoreRequest{},
 	"CountResponse":        api.CountResponse{},
+	"ExpireResponse":       api.ExpireResponse{},
 	"BlockResponse":        api.BlockResponse{},
 	"BlocksResponse":       api.BlocksResponse{},
 	"RedirectsResponse":    api.RedirectsResponse{},
@@ -200,6 +201,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 
 	require.NoError(t, cluster.NewClient().Subscribe(t.Context(), client.Subscription{Observer: "other", Table: "t", Column: "c"}))
 	send(http.MethodPost, "/v1/block?domain=spam.com", "", "")
+	send(http.MethodPost, "/v1/expire?not_seen_since=2020-01-01T00:00:00Z&dry_run=true", "", "")
 	send(http.MethodGet, "/v1/blocks", "", "")
 	send(http.MethodPost, "/v1/unblock?url=http://absent.com/", "", "")
 	send(http.MethodPost, "/v1/remove-observer?name=other", "", "")

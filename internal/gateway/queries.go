@@ -213,12 +213,14 @@ func (s *service) handlePage(ctx context.Context, incoming *request) (any, error
 		if err != nil {
 			return err
 		} else if page = summaries[0]; page.LinkCount == 0 {
-			return nil
+			return linkindex.ReadLastSeenTimes(ctx, reader, page.Indexed)
 		} else if err := s.reserveMemory(incoming, estimatePageMemory(page.LinkCount)); err != nil {
 			return err
 		}
-		page, err = linkindex.GetPage(ctx, reader, url)
-		return err
+		if page, err = linkindex.GetPage(ctx, reader, url); err != nil {
+			return err
+		}
+		return linkindex.ReadLastSeenTimes(ctx, reader, page.Indexed)
 	})
 	if err != nil {
 		return nil, err
@@ -244,6 +246,7 @@ func summarizePage(page linkindex.Page) api.PageSummary {
 	return api.PageSummary{
 		State:       stateByKind[page.Indexed.Kind],
 		FetchedAt:   page.Indexed.FetchedAt,
+		LastSeenAt:  page.Indexed.LastSeenAt,
 		RedirectTo:  page.Indexed.RedirectTo,
 		ContentHash: page.Indexed.ContentHash,
 		LinkCount:   page.LinkCount,

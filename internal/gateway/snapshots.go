@@ -66,6 +66,13 @@ func (s *service) waitUntilIndexed(ctx context.Context, through client.Timestamp
 	return nil
 }
 
+// raiseFloorToPresent makes default queries reflect every commit so far.
+func (s *service) raiseFloorToPresent(ctx context.Context) (client.Timestamp, error) {
+	now, err := s.cluster.AllocateTimestamp(ctx)
+	s.floor.raise(now)
+	return now, err
+}
+
 // refuseFutureTimestamp returns client.ErrFutureTimestamp for a timestamp that the
 // oracle has not allocated yet.
 func (s *service) refuseFutureTimestamp(ctx context.Context, timestamp client.Timestamp) (err error) {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 // deferRevisit passes the revisit of a page to the resolver. Unless isSettled, the record
@@ -36,7 +38,13 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	needsRetry := make([]bool, len(files))
 	err = r.resolver.ReadRecords(ctx, r.budget, func(fileIndex int, record input.Record) error {
 		needsRetry[fileIndex] = needsRetry[fileIndex] || record.Revisit != nil || record.Err != nil
-		return r.addRecord(ctx, recordSource{file: files[fileIndex], position: record.Position, isDeferred: true}, record, &line)
+		source := recordSource{file: files[fileIndex], position: record.Position, isDeferred: true}
+		if sighting := warc.NewSighting(record.Revisit, time.Now()); sighting != nil {
+			if err := r.addRecord(ctx, source, input.Record{Change: sighting}, &line); err != nil {
+				return err
+			}
+		}
+		return r.addRecord(ctx, source, record, &line)
 	})
 	// A later run retries the other files, and reports again what stays unresolved.
 	for _, file := range files {

@@ -27,6 +27,7 @@ COLUMN_TYPES_BY_TABLE = {
         "declared_canonical_url": "VARCHAR",
         "noindex": "BOOLEAN",
         "metadata": "VARCHAR",
+        "last_seen_at": "TIMESTAMP WITH TIME ZONE",
     },
 }
 # JSON Lines omits these fields where Parquet has a default.
@@ -45,6 +46,7 @@ EDGE_CASE_CHANGES = [
         "content_hash": "hash 中",
         "declared_canonical_url": "/empty",
         "noindex": True,
+        "last_seen_at": "2021-01-01T00:00:00Z",
         "metadata": {"language": "中"},
         "links": [
             {"url": "/1", "anchor": '\n{"error":{"code":"internal"}}\n', "rel": ["nofollow", "ugc", "sponsored"]},

@@ -32,10 +32,12 @@ type pageLine struct {
 	FetchedAt   time.Time `json:"fetched_at"`
 	ContentHash string    `json:"content_hash"`
 	// Links is nil unless the page is live.
-	Links      []link  `json:"links"`
-	RedirectTo string  `json:"redirect_to"`
-	Deleted    bool    `json:"deleted"`
-	HTML       *string `json:"html"`
+	Links       []link    `json:"links"`
+	RedirectTo  string    `json:"redirect_to"`
+	Deleted     bool      `json:"deleted"`
+	HTML        *string   `json:"html"`
+	NotModified bool      `json:"not_modified"`
+	LastSeenAt  time.Time `json:"last_seen_at"`
 	declarations
 }
 
@@ -65,13 +67,15 @@ func (l *link) UnmarshalJSON(text []byte) error {
 // methods must not be called concurrently.
 type Index struct {
 	pages map[string]*pageLine
+	// sightings has the latest time at which each URL was seen unchanged.
+	sightings map[string]time.Time
 }
 
 // AddChanges applies the changes in input, which holds JSON Lines. The result
 // depends neither on their order nor on repetitions.
 func (x *Index) AddChanges(input io.Reader) error {
 	if x.pages == nil {
-		x.pages = map[string]*pageLine{}
+		x.pages, x.sightings = map[string]*pageLine{}, map[string]time.Time{}
 	}
 	var mutex sync.Mutex
 	return forEachLine(input, func(line []byte) error {
@@ -90,6 +94,16 @@ func (x *Index) AddChanges(input io.Reader) error {
 }
 
 func (x *Index) applyChange(page *pageLine) error {
+	seenAt := page.LastSeenAt
+	if page.NotModified {
+		seenAt = page.FetchedAt
+	}
+	if !page.Deleted && seenAt.After(x.sightings[page.URL]) {
+		x.sightings[page.URL] = seenAt
+	}
+	if page.LastSeenAt = (time.Time{}); page.NotModified {
+		return nil
+	}
 	order := 1
 	stored := x.pages[page.URL]
 	if stored != nil {
@@ -118,13 +132,13 @@ func (p *pageLine) getPrecedence() int {
 
 func (p *pageLine) validate() error {
 	kindCount := 0
-	for _, isPresent := range []bool{p.Links != nil, p.RedirectTo != "", p.Deleted} {
+	for _, isPresent := range []bool{p.Links != nil, p.RedirectTo != "", p.Deleted, p.NotModified} {
 		if isPresent {
 			kindCount++
 		}
 	}
 	if kindCount != 1 || p.HTML != nil || p.FetchedAt.IsZero() {
-		return errors.New("expected fetched_at and exactly one of links, redirect_to and deleted")
+		return errors.New("expected fetched_at and exactly one of links, redirect_to, deleted and not_modified")
 	}
 	for _, current := range append([]link{{URL: p.URL}}, p.Links...) {
 		if !strings.HasPrefix(current.URL, "http://") && !strings.HasPrefix(current.URL, "https://") {

@@ -69,13 +69,17 @@ func (p *pageLine) formatValue() string {
 		links[index] = current.URL + " " + formatAttributes(current.Anchor, current.Rel)
 	}
 	slices.Sort(links)
-	return fmt.Sprintf("fetched_at=%s deleted=%t redirect_to=%q content_hash=%q has_links=%t links=%v declarations=%+v",
-		p.FetchedAt.UTC().Format(time.RFC3339Nano), p.Deleted, p.RedirectTo, p.ContentHash, p.Links != nil, links, p.declarations)
+	return fmt.Sprintf("fetched_at=%s deleted=%t redirect_to=%q content_hash=%q has_links=%t links=%v declarations=%+v last_seen_at=%s",
+		p.FetchedAt.UTC().Format(time.RFC3339Nano), p.Deleted, p.RedirectTo, p.ContentHash, p.Links != nil, links, p.declarations, p.LastSeenAt.UTC())
 }
 
 func (x *Index) listPages(yield func(row)) {
 	for _, page := range x.pages {
-		yield(page)
+		exported := *page
+		if seenAt := x.sightings[page.URL]; !page.Deleted && seenAt.After(page.FetchedAt) {
+			exported.LastSeenAt = seenAt
+		}
+		yield(&exported)
 	}
 }
 

@@ -29,7 +29,7 @@ type RowCounts struct {
 
 // Difference is one row whose stored value is not the recomputed one.
 type Difference struct {
-	// View is pages, inlinks, inlink_counts, cluster_members, cluster_sizes, domains, redirects or hidden_links.
+	// View is pages, inlinks, inlink_counts, cluster_members, cluster_sizes, domains, redirects, hidden_links or sightings.
 	View string `json:"view"`
 	Row  string `json:"row"`
 	// Expected is empty for an extra row.

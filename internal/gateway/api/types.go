@@ -202,6 +202,7 @@ const (
 type PageSummary struct {
 	State       string    `json:"state"`
 	FetchedAt   time.Time `json:"fetched_at,omitzero"`
+	LastSeenAt  time.Time `json:"last_seen_at,omitzero"`
 	RedirectTo  string    `json:"redirect_to,omitempty"`
 	ContentHash string    `json:"content_hash,omitempty"`
 	LinkCount   int       `json:"link_count"`

@@ -66,6 +66,7 @@ function renderPage({ selected: { url, count, page, duplicates }, variants, isDo
       page.pending && renderBadge("pending", "newer version not yet indexed"), page.truncated && renderBadge("truncated", "links truncated"), page.noindex && renderBadge("noindex")]],
     ["Inlinks", formatInteger(count)],
     page.fetched_at && ["Fetched", page.fetched_at],
+    page.last_seen_at && ["Last seen", page.last_seen_at],
     page.redirect_to && ["Redirects to", renderSearchLink(page.redirect_to)],
     page.content_hash && ["Content hash", createElement("code.crawled", page.content_hash)],
     duplicates.size > 1 && ["Canonical URL", renderSearchLink(duplicates.canonical_url)],

@@ -145,6 +145,7 @@ type pageRecord struct {
 	DeclaredCanonicalURL string `parquet:"declared_canonical_url,optional"`
 	Noindex              bool   `parquet:"noindex"`
 	Metadata             string `parquet:"metadata,optional"`
+	LastSeenAt           *int64 `parquet:"last_seen_at,optional,timestamp(microsecond)"`
 }
 
 type linkRecord struct {
@@ -158,6 +159,9 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 		URL: page.URL, FetchedAt: page.FetchedAt.UnixMicro(), Deleted: page.Kind == crawl.KindDeleted, RedirectTo: page.RedirectTo,
 		ContentHash: page.ContentHash, Links: make([]linkRecord, len(page.Links)), Truncated: page.Truncated,
 		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata,
+	}
+	if !page.LastSeenAt.IsZero() {
+		record.LastSeenAt = new(page.LastSeenAt.UnixMicro())
 	}
 	stringBytes := len(page.URL) + len(page.RedirectTo) + len(page.ContentHash) + len(page.DeclaredCanonicalURL) + len(page.Metadata)
 	for index, link := range page.Links {

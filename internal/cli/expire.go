@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// expiryRun is one run of the expire command.
+type expiryRun struct {
+	timeText, afterURL         string
+	isDryRun                   bool
+	scannedCount, expiredCount atomic.Int64
+}
+
+type expirySummary struct {
+	Scanned int64 `json:"scanned"`
+	Expired int64 `json:"expired"`
+	DryRun  bool  `json:"dry_run"`
+}
+
+func newExpireCommand() *cobra.Command {
+	var run expiryRun
+	command, _ := newClientCommand(&cobra.Command{
+		Use:   "expire",
+		Short: "Delete the pages that the crawler has not seen since a time",
+		Long: `Delete each live page and redirect whose last fetch, 304 and revisit are all before
+--not-seen-since, and print its URL. The command works under load, and is safe to
+interrupt and repeat.`,
+		Example: "  cutwater expire --not-seen-since 2026-01-01 --dry-run",
+		Args:    requireNoArguments,
+	}, func(ctx context.Context, connection *connection, _ []string) error {
+		return run.expirePages(ctx, connection)
+	})
+	command.Flags().StringVar(&run.timeText, "not-seen-since", "", "a date in UTC, or a `time` in RFC 3339 (required)")
+	command.Flags().BoolVar(&run.isDryRun, "dry-run", false, "print the pages and delete nothing")
+	command.Flags().StringVar(&run.afterURL, "after", "", "resume after the `URL` that an interrupted run named")
+	return command
+}
+
+func (r *expiryRun) expirePages(ctx context.Context, connection *connection) error {
+	notSeenSince, err := time.Parse(time.DateOnly, r.timeText)
+	if err != nil {
+		notSeenSince, err = time.Parse(time.RFC3339, r.timeText)
+	}
+	if err != nil {
+		return newUsageError("--not-seen-since is %q, expected a date such as 2026-01-01 or a time such as 2026-01-01T12:00:00Z", r.timeText)
+	}
+	stopProgress := connection.stderr.showProgress(r.formatCounts)
+	err = r.runSteps(ctx, connection, notSeenSince)
+	stopProgress()
+	switch {
+	case err != nil && r.scannedCount.Load() > 0:
+		connection.stderr.printLine("%s; resume with --after %s", r.formatCounts(), r.afterURL)
+		return err
+	case err != nil:
+		return convertInvalidRequest(err)
+	case connection.isJSON:
+		return writeJSONLine(connection.stdout, expirySummary{r.scannedCount.Load(), r.expiredCount.Load(), r.isDryRun})
+	}
+	connection.stderr.printLine("%s", r.formatCounts())
+	return nil
+}
+
+func (r *expiryRun) runSteps(ctx context.Context, connection *connection, notSeenSince time.Time) error {
+	for {
+		step, err := callGateway(ctx, connection, func(ctx context.Context) (*api.ExpireResponse, error) {
+			return connection.gateway.ExpirePages(ctx, notSeenSince, r.afterURL, r.isDryRun)
+		})
+		if err != nil {
+			return err
+		}
+		r.scannedCount.Add(int64(step.Scanned))
+		r.expiredCount.Add(int64(len(step.Expired)))
+		if !connection.isJSON {
+			var lines strings.Builder
+			for _, url := range step.Expired {
+				lines.WriteString(formatRow(url))
+			}
+			_, err = io.WriteString(connection.stdout, lines.String())
+		}
+		if r.afterURL = step.NextAfter; r.afterURL == "" || err != nil {
+			return err
+		}
+	}
+}
+
+func (r *expiryRun) formatCounts() string {
+	verb := "deleted"
+	if r.isDryRun {
+		verb = "would delete"
+	}
+	return fmt.Sprintf("scanned %s and %s %s", formatCount(r.scannedCount.Load(), "page"), verb, formatCount(r.expiredCount.Load(), "page"))
+}

@@ -1,0 +1,28 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// ExpireResponse is the outcome of one step of an expiry.
+type ExpireResponse struct {
+	// Scanned counts the pages of the step, tombstones included.
+	Scanned int `json:"scanned"`
+	// Expired has the URLs that were deleted, or in a dry run would have been.
+	Expired []string `json:"expired"`
+	// NextAfter is the argument of the next step, and empty after the last.
+	NextAfter string `json:"next_after,omitempty"`
+}
+
+// ExpirePages runs the step that starts after afterURL or, if that is empty, the first.
+func (c *Client) ExpirePages(ctx context.Context, notSeenSince time.Time, afterURL string, isDryRun bool) (*ExpireResponse, error) {
+	query := url.Values{"not_seen_since": {notSeenSince.Format(time.RFC3339Nano)}, "dry_run": {strconv.FormatBool(isDryRun)}}
+	if afterURL != "" {
+		query.Set("after", afterURL)
+	}
+	return call[ExpireResponse](ctx, c, http.MethodPost, "/v1/expire", query, nil)
+}

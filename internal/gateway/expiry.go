@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// expiryStepPages is below half of a shard's default backlog limit, so ingest continues.
+const expiryStepPages = 8192
+
+func (r *request) getExpiry() (expiry linkindex.Expiry, err error) {
+	text := r.parameters.Get("not_seen_since")
+	if expiry.NotSeenSince, err = time.Parse(time.RFC3339, text); err != nil || expiry.NotSeenSince.After(time.Now()) {
+		return expiry, newInvalidRequestError("parameter not_seen_since is %.100q, expected a past time such as 2020-01-01T00:00:00Z", text)
+	}
+	if expiry.IsDryRun, err = r.getBool("dry_run"); err == nil && r.parameters.Has("after") {
+		expiry.AfterURL, err = r.getRequired("after")
+	}
+	expiry.PageLimit = expiryStepPages
+	return expiry, err
+}
+
+func (s *service) handleExpire(ctx context.Context, incoming *request) (any, error) {
+	expiry, err := incoming.getExpiry()
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.index.ExpirePages(ctx, expiry)
+	if err == nil && !expiry.IsDryRun && len(result.ExpiredURLs) > 0 {
+		_, err = s.raiseFloorToPresent(ctx)
+	}
+	return api.ExpireResponse{Scanned: result.ScannedCount, Expired: append([]string{}, result.ExpiredURLs...), NextAfter: result.LastURL}, err
+}

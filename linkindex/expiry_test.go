@@ -1,0 +1,72 @@
+package linkindex
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+const notModifiedField = `"not_modified":true`
+
+func TestExpiryKeepsPagesThatWereFetchedOrSeen(t *testing.T) {
+	f := newFixture(t)
+	f.startWorker()
+	newChange := func(path string, fetchSecond int64, fields string) *crawl.Change {
+		return parseChange(t, formatSiteURL(path), fetchSecond, fields)
+	}
+	const live = `"links":["/"]`
+	f.writeChanges(newChange("seen", 5, notModifiedField))
+	changes := []*crawl.Change{
+		newChange("seen", 1, live), newChange("seen", 2, notModifiedField), newChange("fetched", 5, live),
+		newChange("exported", 1, live+`,"last_seen_at":"1970-01-01T00:00:05Z"`), newChange("deleted", 1, `"deleted":true`),
+		newChange("old", 1, live), newChange("old", 4, notModifiedField), newRedirect(t, "redirect", "", 1),
+	}
+	f.indexChanges(changes...)
+	expirePages := func(isDryRun bool) (urls []string) {
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 2, IsDryRun: isDryRun}
+		for {
+			result, err := f.index.ExpirePages(t.Context(), expiry)
+			require.NoError(t, err)
+			if urls, expiry.AfterURL = append(urls, result.ExpiredURLs...), result.LastURL; result.LastURL == "" {
+				return urls
+			}
+		}
+	}
+	expected := []string{formatSiteURL("old"), formatSiteURL("redirect")}
+	require.Equal(t, expected, expirePages(true))
+	require.Equal(t, expected, expirePages(false))
+	require.Len(t, f.listVerifiedLinks(), 3)
+	require.NotContains(t, f.writeChanges(changes...).IsWritten, true)
+	require.Empty(t, expirePages(false))
+	f.indexChanges(newChange("old", 2, live))
+	require.Len(t, f.listVerifiedLinks(), 4)
+}
+
+func TestExpiryConflictsWithConcurrentSighting(t *testing.T) {
+	f := newFixture(t)
+	f.writeChanges(parseChange(t, pageURL, 1, `"links":[]`))
+	transaction, err := f.cluster.Begin(t.Context())
+	require.NoError(t, err)
+	_, err = Expiry{NotSeenSince: time.Unix(5, 0)}.expireRange(t.Context(), transaction, client.Range{Table: pageTable, Column: sourceColumn})
+	require.NoError(t, err)
+	var results []PageResult
+	f.index.SubmitPages(t.Context(), encodeVersions(t, parseChange(t, pageURL, 5, notModifiedField)), func(reported []PageResult) { results = reported })
+	require.True(t, results[0].IsWritten)
+	_, err = transaction.Commit(t.Context())
+	require.ErrorIs(t, err, client.ErrConflict)
+}
+
+func TestMalformedSightingIsRepaired(t *testing.T) {
+	f := newFixture(t)
+	f.writeCells(func(transaction client.ReadWriter) {
+		transaction.Set(buildPageKey(pageURL, sightingColumn), []byte("x"))
+	})
+	require.Len(t, f.verifyIndex().Differences, 1)
+	report, err := f.index.Repair(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, report.Differences)
+}

@@ -1,0 +1,175 @@
+package linkindex
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// A sighting is a change of crawl.KindNotModified. The latest one of a URL is stored in
+// sightingColumn, in the encoding of a page. It is independent of the page's versions, so
+// their order of arrival does not matter, and it notifies no observer.
+
+// maxWholePagesPerRead keeps a read of the largest pages within its limit.
+const maxWholePagesPerRead = client.MaxBatchReadBytes/crawl.MaxLinkBytesPerPage - 1
+
+func (v Version) getColumn() string {
+	if v.kind == crawl.KindNotModified {
+		return sightingColumn
+	}
+	return sourceColumn
+}
+
+func (v Version) hasSighting() bool { return v.kind == crawl.KindNotModified || v.sighting != nil }
+
+// getSighting returns the version for the LastSeenAt of v.
+func (v Version) getSighting() Version {
+	return Version{url: v.url, row: v.row, value: v.sighting, kind: crawl.KindNotModified}
+}
+
+// versionGroup is some versions of a SubmitPages call, with their indexes in it.
+type versionGroup struct {
+	versions []Version
+	indexes  []int
+}
+
+// submitWithSightings is SubmitPages for versions of both columns.
+func (x *Index) submitWithSightings(ctx context.Context, versions []Version, report func([]PageResult)) {
+	var pages, sightings, combined versionGroup
+	var attachedSightings []Version
+	for index, version := range versions {
+		group := &pages
+		if version.kind == crawl.KindNotModified {
+			group = &sightings
+		} else if version.sighting != nil {
+			group, attachedSightings = &combined, append(attachedSightings, version.getSighting())
+		}
+		group.versions, group.indexes = append(group.versions, version), append(group.indexes, index)
+	}
+	attachedResults := make([]PageResult, len(versions))
+	submitGroup := func(group versionGroup) {
+		x.submitColumn(ctx, group.versions, func(results []PageResult) {
+			for position, result := range results {
+				index := group.indexes[result.Index]
+				attached := attachedResults[index]
+				results[position] = PageResult{index, max(result.Timestamp, attached.Timestamp), result.IsWritten || attached.IsWritten, cmp.Or(result.Err, attached.Err)}
+			}
+			report(results)
+		})
+	}
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() { submitGroup(pages) })
+	others.Go(func() { submitGroup(sightings) })
+	x.submitColumn(ctx, attachedSightings, func(results []PageResult) {
+		for _, result := range results {
+			attachedResults[combined.indexes[result.Index]] = result
+		}
+	})
+	submitGroup(combined)
+}
+
+// applySighting sets page.LastSeenAt if the sighting exists and is later than the page.
+func applySighting(page *crawl.Change, sighting client.Cell) error {
+	if !sighting.Exists || page.Kind == crawl.KindDeleted {
+		return nil
+	}
+	seenAt, err := decodeFetchTime(sighting.Value)
+	if err != nil {
+		return &MalformedRowError{Key: sighting.Key, Cause: err}
+	}
+	if seenAt > page.FetchedAt.UnixNano() {
+		page.LastSeenAt = time.Unix(0, seenAt).UTC()
+	}
+	return nil
+}
+
+// ReadLastSeenTimes sets LastSeenAt in each of pages that is not nil. Scans and changes of
+// pages have that field already; GetPage and GetPageSummaries leave it zero.
+func ReadLastSeenTimes(ctx context.Context, reader client.Reader, pages ...*crawl.Change) error {
+	pages = slices.DeleteFunc(slices.Clone(pages), func(page *crawl.Change) bool { return page == nil })
+	keys := make([]client.Key, len(pages))
+	for index, page := range pages {
+		keys[index] = client.Key{Table: pageTable, Row: encodeURLKey(page.URL), Column: sightingColumn}
+	}
+	sightings, err := reader.BatchGet(ctx, keys)
+	for index, sighting := range sightings {
+		err = cmp.Or(err, applySighting(pages[index], sighting))
+	}
+	return err
+}
+
+// joinSightings decodes the indexed versions in a scan of all columns of the page table.
+func joinSightings(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change, error] {
+	return func(yield func(*crawl.Change, error) bool) {
+		var page *crawl.Change
+		var pageRow string
+		for cell, err := range cells {
+			if page != nil && err == nil && cell.Row != pageRow {
+				if !yield(page, nil) {
+					return
+				}
+				page = nil
+			}
+			switch {
+			case err != nil:
+				page = nil
+			case cell.Column == indexedColumn:
+				pageRow = cell.Row
+				page, err = decodePageCell(cell)
+			case cell.Column == sightingColumn && page != nil:
+				err = applySighting(page, cell)
+			}
+			if err != nil && !yield(nil, err) {
+				return
+			}
+		}
+		if page != nil {
+			yield(page, nil)
+		}
+	}
+}
+
+// readSightings returns the sighting cell for each change of page.
+func (s *changeScan) readSightings(ctx context.Context, page client.ChangePage) ([]client.Cell, error) {
+	return s.snapshot.BatchGet(ctx, listPageKeys(page, sightingColumn))
+}
+
+func listPageKeys(page client.ChangePage, column string) (keys []client.Key) {
+	for row := range page.All() {
+		keys = append(keys, client.Key{Table: pageTable, Row: string(row), Column: column})
+	}
+	return keys
+}
+
+// visitSightings reports the pages of which only LastSeenAt has changed.
+func (s *changeScan) visitSightings(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
+	sightings, err := s.readSightings(ctx, page)
+	if err != nil {
+		return err
+	}
+	for keys := range slices.Chunk(listPageKeys(page, indexedColumn), maxWholePagesPerRead) {
+		indexedCells, err := s.snapshot.BatchGet(ctx, keys)
+		for index, indexed := range indexedCells {
+			if err == nil && indexed.Exists && indexed.Timestamp <= s.since {
+				err = s.visitPage(indexed, sightings[index], func(version *crawl.Change) error {
+					if version.LastSeenAt.IsZero() {
+						return nil
+					}
+					return handlers.OnPage(version)
+				})
+			}
+		}
+		if err != nil {
+			return err
+		}
+		sightings = sightings[len(keys):]
+	}
+	return nil
+}
