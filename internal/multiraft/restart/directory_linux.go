@@ -18,6 +18,8 @@ const (
 	// dataLinkName is a symbolic link to the data directory, by which a record is found
 	// to be obsolete.
 	dataLinkName = "data"
+	// maxRetainedRecordCount is more nodes than a machine runs. A record takes a few KiB.
+	maxRetainedRecordCount = 64
 )
 
 // PrepareDirectory returns the directory for the record of a node, which it creates:
@@ -83,8 +85,14 @@ func isOnTmpfs(path string) bool {
 // removeObsoleteRecords frees the memory of the records, other than the one in ownDirectory,
 // that no process uses and whose data directory is gone. An error leaves a record to the
 // next start.
+//
+// The data directory of a stopped node in another container appears to be gone too, so
+// nothing is removed until there are more than maxRetainedRecordCount records.
 func removeObsoleteRecords(userDirectory, ownDirectory string) {
 	entries, _ := os.ReadDir(userDirectory)
+	if len(entries) <= maxRetainedRecordCount {
+		return
+	}
 	for _, entry := range entries {
 		directory := filepath.Join(userDirectory, entry.Name())
 		// A directory without the link is being prepared.

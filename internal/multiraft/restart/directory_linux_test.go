@@ -71,7 +71,13 @@ func TestOnlyUnusedRecordOfDeletedDataDirectoryIsRemoved(t *testing.T) {
 	defer record.Close()
 	obsolete := prepareDirectory(3, missingDirectory)
 
+	// Node 3 may be in another container, whose data directory this process cannot see.
 	prepareDirectory(4, t.TempDir())
+	require.DirExists(t, obsolete)
+
+	for index := range uint64(maxRetainedRecordCount) {
+		prepareDirectory(5+index, t.TempDir())
+	}
 	require.DirExists(t, stopped)
 	require.DirExists(t, running)
 	require.NoDirExists(t, obsolete)
