@@ -28,8 +28,12 @@ func (f *fixture) runUndeterminedUpdate(loseMessage requestInterceptor) *client.
 	defer f.waitUntil("the client repeats the commit", isRepetitionRefused.Load)
 	c := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
 		if isCommit(request) && ctx.Err() != nil && !isRepetitionRefused.Swap(true) {
-			// The store refuses a request without a body for good.
+			// The store's own failure could be WRONG_STORE or PENDING, after which the
+			// router would send the commit again.
 			request.Body = nil
+			return func(response *pb.Response) {
+				response.Failure = pb.NewFailure(pb.Failure_INVALID, "injected refusal")
+			}
 		}
 		if !isCommit(request) || ctx.Err() != nil {
 			return nil
