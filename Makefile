@@ -38,7 +38,7 @@ CLIENTS_VENV := bin/tools/clients-venv
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-install test test-race fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools clean help
+.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-race fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -69,7 +69,7 @@ $(VENV)/installed: test/linkcheck/requirements.txt
 $(CLIENTS_VENV)/installed: test/clients/requirements.txt
 $(VENV)/installed $(CLIENTS_VENV)/installed:
 	$(PYTHON) -m venv $(@D)
-	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
+	$(@D)/bin/python -m pip install --quiet --disable-pip-version-check -r $<
 	touch $@
 
 check-console: ## Test the console in Chromium. CUTWATER_SCREENSHOT_DIR, if set, receives screenshots.
@@ -86,6 +86,9 @@ check-proxies: ## Run the commands through nginx and HAProxy while a gateway is 
 
 check-install: ## Run HEAD from a release archive and from "go install", outside the checkout.
 	test/install/run.sh
+
+check-peers: ## Compile and vet the Go programs of the comparison with other systems.
+	$(GO) vet -C bench/peers ./...
 
 fuzz: ## Run each fuzz target on FUZZ_COUNT inputs.
 	@for package in $$($(GO) list $(PACKAGES)); do \
@@ -126,11 +129,13 @@ check-generated: ## Fail if "make generate" changes a file.
 
 tools: $(GENERATORS) $(LINTER) ## Install the pinned tools under bin/tools.
 
+python-environments: $(VENV)/installed $(CLIENTS_VENV)/installed ## Install the Python packages of the checks under bin/tools.
+
 clean: ## Remove the binary, the tools and the archives.
 	rm -rf bin dist
 
 help: ## List the targets.
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-17s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "%-19s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
 
 define install_tool
 $(call get_tool_binary,$(1)):
