@@ -6,6 +6,9 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 go=${GO:-go}
 commit_time=$(git log -1 --format=%ct)
 export CGO_ENABLED=0 GOOS=linux
+# The manual and every file to which it links. test/install/run.sh checks the links.
+document_paths=(LICENSE README.md CHANGELOG.md CONTRIBUTING.md docs journal deploy examples bench proto/cutwater
+	internal/gateway/openapi.yaml crawl/urlnorm/testdata/golden.txt test/format/testdata)
 
 rm -rf dist
 for architecture in "$@"; do
@@ -20,7 +23,7 @@ for architecture in "$@"; do
 		exit 1
 	fi
 
-	git ls-files -z LICENSE README.md CHANGELOG.md docs deploy | xargs -0 cp --parents -t "$staging_directory"
+	git ls-files -z "${document_paths[@]}" | xargs -0 cp --parents -t "$staging_directory"
 	install -D -m 644 "$("$go" env GOROOT)/LICENSE" "$staging_directory/licenses/go/LICENSE"
 	"$go" list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/cutwater | sort -u |
 		while read -r module_path module_directory; do

@@ -38,6 +38,7 @@ make -C clone --no-print-directory dist DIST_ARCHITECTURES="$architecture"
 (cd clone/dist && sha256sum --check SHA256SUMS)
 mkdir extracted
 tar -xzf "clone/dist/cutwater-$release_tag-linux-$architecture.tar.gz" -C extracted --strip-components=1
+go test -C clone -count=1 ./test/docs -run TestRelativeLinksResolve -root "$PWD/extracted"
 rm -rf clone modules
 require_match "$(LC_ALL=C ldd extracted/cutwater 2>&1 || true)" "not a dynamic executable"
 require_match "$(extracted/cutwater version --json)" "\"commit\":\"$commit\""
