@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	// planInterval is just below the stores' heartbeat interval, so that a plan follows each report.
 	planInterval = 500 * time.Millisecond
 	// busyStoreLoad is the rows per second of replicas that take about two cores, by estimate.
 	busyStoreLoad = 200_000

@@ -49,7 +49,7 @@ type Config struct {
 	// already spread over all stores. The default is 300,000.
 	SplitLoad float64
 	// MergeDelay is how long a surplus of shards lasts before they are merged. The default
-	// is 30 seconds.
+	// is 30 seconds, so that a brief surplus causes no merge that a split must undo.
 	MergeDelay time.Duration
 	// Clock replaces time.Now as the source of the milliseconds in timestamps.
 	Clock func() time.Time

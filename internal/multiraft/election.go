@@ -13,6 +13,7 @@ import (
 // groups of a failed node, the slowest would otherwise take the longest timeout, or two
 // after a split vote. Raft's timeout remains for a group that has no leader.
 const (
+	// leaderTimeoutTicks spans four heartbeats, so that a few late ones cause no election.
 	leaderTimeoutTicks = 12
 	// campaignSpacingTicks separates the campaigns of a group's followers. It exceeds
 	// the difference between the times at which they last heard from the leader.
