@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -104,7 +105,10 @@ func TestDrainMovesDataAndUnknownStoresAreNamed(t *testing.T) {
 	}
 
 	startStore("new")
-	require.Eventually(t, func() bool { return strings.Contains(gateway.runCommand(t, "status").stdout, "\nnew ") }, conditionTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		// A store is listed once it has registered, and live only after a heartbeat.
+		return regexp.MustCompile(`\nnew .*\blive\b`).MatchString(gateway.runCommand(t, "status").stdout)
+	}, conditionTimeout, pollInterval)
 	require.Equal(t, "old is drained\n", gateway.requireSuccess(t, "drain", "old", "--timeout", conditionTimeout.String()).stdout)
 	for _, shard := range decodeResult[api.StatusResponse](t, gateway.requireSuccess(t, "status", "--json")).Cluster.Shards {
 		require.Equal(t, []string{"new"}, shard.Replicas)

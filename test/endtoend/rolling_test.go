@@ -201,7 +201,10 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 		p.start()
 		waitUntilReady(p)
 		if index := slices.Index(d.gateways, p); index >= 0 {
-			waitUntil(t, "the load balancer uses "+p.name, l.isHealthy[index].Load)
+			waitUntil(t, "the load balancer uses "+p.name, func() bool {
+				require.NoError(t, context.Cause(ctx))
+				return l.isHealthy[index].Load()
+			})
 		}
 		// Nothing but readiness separates the restarts of one role.
 		if slices.Contains([]*process{d.coordinators[2], d.stores[2], d.workers[1], d.gateways[1]}, p) {

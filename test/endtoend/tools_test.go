@@ -43,7 +43,7 @@ func TestBenchPassesAndEndsWithHeadline(t *testing.T) {
 	require.NoError(t, err)
 	report := decodeJSON[bench.Report](t, string(text))
 	require.True(t, report.Passed)
-	require.Len(t, report.Checks, 3)
+	require.Len(t, report.Checks, 4)
 	require.EqualValues(t, 600, report.Metrics["preloaded_pages"])
 	require.EqualValues(t, 300, report.Metrics["changes"]+report.Metrics["overtaken_changes"]+report.Metrics["unsent_changes"])
 	require.Positive(t, report.Metrics["freshness_samples"])
