@@ -16,7 +16,7 @@ A quarantined row holds the watermark back for ever, which would have stopped ev
 
 ## Target delay
 
-The method is in [docs/bulk-load.md](../docs/bulk-load.md#performance). The machine's load average was 60 to 110 on 32 cores, so only large differences mean anything. Runs in order:
+The method is in [earlier-measurements.md](earlier-measurements.md#bulk-priority). The machine's load average was 60 to 110 on 32 cores, so only large differences mean anything. Runs in order:
 
 | Design | Until indexed, s | Live p50, s | Live p99, s |
 |---|---|---|---|

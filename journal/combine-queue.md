@@ -21,6 +21,6 @@ The observer is weak: deleting the update is what makes it count once. The page 
 
 ## Cost of the example
 
-[The tutorial](../docs/tutorial.md#what-it-costs) has the figures, of seeds 61 to 63. The same comparison with seeds 51 to 53, at a load average of 73 to 224, gave 593, 821 and 758 changes per CPU-second without the view, and 609, 632 and 565 with it. Its p99 freshness was 0.6 to 1.6 s without, and 1.5 to 3.0 s with. The one steady figure of both series is 20% more network bytes; the CPU cost needs a quiet machine.
+[earlier-measurements.md](earlier-measurements.md#the-tutorials-view) has the figures, of seeds 61 to 63. The same comparison with seeds 51 to 53, at a load average of 73 to 224, gave 593, 821 and 758 changes per CPU-second without the view, and 609, 632 and 565 with it. Its p99 freshness was 0.6 to 1.6 s without, and 1.5 to 3.0 s with. The one steady figure of both series is 20% more network bytes; the CPU cost needs a quiet machine.
 
 The view reads each changed page a second time, and writes an ack, its own record and the pairs. It was not tuned. In one profile of a store, the largest addition was the seeks of its gets.

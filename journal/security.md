@@ -54,7 +54,7 @@ Go writes each TLS record of 16 KiB with a system call of its own, while gRPC wr
 | | Segments per change | 2.02, 1.16, 0.97 | 2.45, 1.43, 1.36 | 1.83, 1.03, 1.05 |
 | `BenchmarkCall`, 1 MiB | CPU µs per call | 2,221 to 3,262 | 4,286, 3,324, 3,958 | 3,851, 3,974, 4,152 |
 
-Batching removed the extra segments, but used less CPU in only two of six runs, and it adds a copy and a mutex. It may still pay on a network where a packet costs more than on loopback. [docs/security.md](../docs/security.md#what-tls-costs) has the current figures.
+Batching removed the extra segments, but used less CPU in only two of six runs, and it adds a copy and a mutex. It may still pay on a network where a packet costs more than on loopback. [earlier-measurements.md](earlier-measurements.md#tls) has the final figures.
 
 ## What was missed at first
 
