@@ -40,6 +40,8 @@ func TestNodesRestartWhileOthersAreDown(t *testing.T) {
 // all have remedy.
 func (p *process) requireReportedWait(remedy string) {
 	t := p.deployment.t
+	// The log can have remedy from an earlier run, so it does not show that this one listens.
+	waitUntil(t, p.name+" listens", func() bool { return isAnswering(t.Context(), "http://"+p.monitorAddress+"/metrics") })
 	for _, path := range []string{"/readyz", "/metrics"} {
 		waitUntil(t, path+" of "+p.name+" has "+remedy, func() bool {
 			log, err := os.ReadFile(p.getLogPath())
