@@ -153,7 +153,7 @@ func newSchemaVersionError(version string) error {
 }
 
 // splitTables gives each busy table its own shards, so that a new cluster uses
-// several leaders from the start. Later splits follow size and load. The redirect
+// several leaders from the start. Later splits balance the stores. The redirect
 // table has few writes, and starts in the last shard of the page table.
 func splitTables(ctx context.Context, cluster *client.Client) error {
 	// "com" is by far the largest top-level domain, so one boundary is inside it.

@@ -163,7 +163,7 @@ func addCoordinatorTuningFlags(command *cobra.Command, retention, deadStoreTimeo
 }
 
 func addStoreTuningFlags(command *cobra.Command, splitBytes, logRetentionBytes *int64, maxBacklog *int) {
-	addSizeFlag(command, splitBytes, "split-bytes", "uncompressed size at which a partition of a shard splits (default 2GiB, less on a small disk)")
+	addSizeFlag(command, splitBytes, "split-bytes", "uncompressed size of a partition of a shard, within a factor of two (default 2GiB, less on a small disk)")
 	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas (default a quarter of --memory, less on a small disk)")
 	addIntegerFlag(command, maxBacklog, 1, "max-backlog", "unindexed pages in a shard at which ingest is slowed (default 20000)")
 }
