@@ -108,3 +108,9 @@ The first run on 32 idle cores, after the engine was tuned, was on Pebble. Cutwa
 With [sorted runs](storage-engine.md), and a clean shutdown that now flushes and is counted, it made 2,193, 2,148 and 2,102 against PostgreSQL's 1,756, 1,688 and 1,518.
 
 At `3343774`, on a faster VM, it made 2,613 (2,039 to 2,944) against 1,789 (1,743 to 1,871). Its worst run was the first on that VM, whose memory had not been touched.
+
+## Counting Cutwater's collection
+
+The runs above ended before the retention had passed, so Cutwater collected nothing while PostgreSQL's vacuum counted. The harness now waits for the safe point, and counts the idle CPU of that wait too. One run of 500,000 changes at `a031656` on an idle 32-core EPYC VM made 2,472 changes per CPU-second, with 18% of the CPU after the load.
+
+A search over PostgreSQL batch sizes from 1,000 to 16,000 on that VM gave no figure: each run, with its export and check, exceeded the 100 s allowed for it. The default of 1,000 is probably not the best, so a ratio needs runs with a larger `--postgresql-batch-size`.
