@@ -31,3 +31,13 @@ One run on a default `cutwater up`, on a 32-core machine with a load average abo
 | `unblock`, 34,800 hidden links | 4.6 s |
 
 `verify` passed after each. A sweep scans one shard at a time, so more stores do not make it faster.
+
+## Cost without a block
+
+CPU seconds of all processes for `up`, `ingest` of 60,000 synthetic changes, `wait` and `verify`, without PGO, alternately on the same busy machine. The old binary lacks redirects, declarations, blocks and expiry. The runs vary by more than the difference.
+
+| Seed | Old | New |
+|---|---|---|
+| 71 | 35.5 | 35.7 |
+| 72 | 39.4 | 36.6 |
+| 73 | 37.3 | 36.3 |
