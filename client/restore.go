@@ -60,10 +60,24 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 			timestamp, err = c.router.AllocateTimestamp(ctx)
 		}
 	}
+	if err == nil {
+		err = c.checkImportHistory(ctx, timestamp)
+	}
 	if err != nil {
 		return err
 	}
 	return c.sendRestoreStep(ctx, &pb.RestoreState{Phase: pb.RestoreState_IMPORTING, BackupId: step.BackupId, MetadataPrefix: step.MetadataPrefix, Timestamp: timestamp})
+}
+
+// checkImportHistory refuses a restore that began in an earlier history. Chunks that it
+// has imported may be lost, and a resumed restore would not send them again.
+func (c *Client) checkImportHistory(ctx context.Context, importTimestamp uint64) error {
+	// The response carries the start of the current history.
+	_, err := c.router.AllocateTimestamp(ctx)
+	if err == nil && c.router.GetHistoryStart() > importTimestamp {
+		return fmt.Errorf("%w: the cluster lost a quorum during this restore; start from empty data directories", ErrRestoreRefused)
+	}
+	return err
 }
 
 // inspectShards returns the timestamp at which the backup of step is being imported.
@@ -136,7 +150,10 @@ func (c *Client) startRestoredHistory(ctx context.Context, backupID string) erro
 	if errors.Is(err, ErrRestoreRefused) {
 		return nil
 	}
-	if err == nil && timestamp != 0 {
+	if err != nil || timestamp == 0 {
+		return err
+	}
+	if err = c.checkImportHistory(ctx, timestamp); err == nil {
 		_, err = routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: timestamp})
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -123,5 +124,18 @@ func TestBackupWaitsForATransactionThatCommittedBeforeItsSnapshot(t *testing.T) 
 		chunk, _, err := reader.ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: mvcc.MaxRow}), timestamp, timestamp)
 		require.NoError(t, err)
 		require.Contains(t, string(chunk), "t:secondary")
+	})
+}
+
+// A recovered shard may lack chunks that the restore has recorded as imported.
+func TestRestoreNeitherResumesNorFinishesInNewHistory(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: f.allocateTimestamp()})
+		require.NoError(t, err)
+		require.ErrorIs(t, f.client.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
+		require.ErrorContains(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil), "start from empty data directories")
+		f.requireClosed("t:a")
 	})
 }
