@@ -40,7 +40,7 @@ func startIndex(t *testing.T, intercept interceptor) Options {
 	t.Helper()
 	cluster, logger := clustertest.Start(t, clustertest.Options{Retention: testRetention}), slog.New(slog.DiscardHandler)
 	storage := cluster.NewClient()
-	index, err := linkindex.Open(t.Context(), storage)
+	index, err := linkindex.OpenWhenAvailable(t.Context(), storage, logger)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -149,6 +149,8 @@ func TestAlteredWriteFailsRun(t *testing.T) {
 				return false
 			})
 			options.Workload = "first-crawl" // No later change replaces the altered one.
+			// Whether a background query meets a link of the altered page depends on timing.
+			options.QueryRate = 0
 			report, err := Run(t.Context(), options)
 			require.NoError(t, err)
 			require.True(t, isAltered.Load())
