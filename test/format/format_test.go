@@ -34,11 +34,11 @@ var (
 	currentBackupPath  = fmt.Sprintf("testdata/backup-%d", backup.FormatVersion)
 )
 
-// forEachFixture runs test on the fixtures that match pattern, which include currentPath.
-func forEachFixture(t *testing.T, pattern, currentPath string, test func(t *testing.T, path string)) {
+// forEachFixture runs test on the fixtures that match pattern, which include requiredPaths.
+func forEachFixture(t *testing.T, pattern string, requiredPaths []string, test func(t *testing.T, path string)) {
 	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
-	require.Contains(t, paths, currentPath, `run "make format-fixtures"`)
+	require.Subset(t, paths, requiredPaths, `run "make format-fixtures"`)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
@@ -58,7 +58,7 @@ func extractArchive(t *testing.T, path string) (directory string) {
 
 func TestEveryStoredClusterOpens(t *testing.T) {
 	t.Parallel()
-	forEachFixture(t, "testdata/cluster-*.zip", releasedClusterPath, func(t *testing.T, path string) {
+	forEachFixture(t, "testdata/cluster-*.zip", []string{releasedClusterPath, currentClusterPath}, func(t *testing.T, path string) {
 		directory := extractArchive(t, path)
 		s := startSystem(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: storeCount, GetDisk: func(nodeName string) *vfs.MemFS {
 			disk := vfs.NewCrashableMem()
@@ -74,7 +74,7 @@ func TestEveryStoredClusterOpens(t *testing.T) {
 
 func TestEveryStoredBackupRestores(t *testing.T) {
 	t.Parallel()
-	forEachFixture(t, "testdata/backup-*", currentBackupPath, func(t *testing.T, path string) {
+	forEachFixture(t, "testdata/backup-*", []string{currentBackupPath}, func(t *testing.T, path string) {
 		s := startSystem(t, clustertest.Options{})
 		s.startGateway()
 		s.runCommand("", "restore", "--input-dir", path)
@@ -109,7 +109,7 @@ func requireRefusal(t *testing.T, expectedError string, arguments ...string) {
 
 func TestNewerDataDirectoryIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
-	directory := extractArchive(t, releasedClusterPath)
+	directory := extractArchive(t, currentClusterPath)
 	for _, nodeName := range []string{"coordinator-2", "store-2"} {
 		path := filepath.Join(directory, nodeName, "IDENTITY")
 		identity, err := os.ReadFile(path)
