@@ -66,7 +66,7 @@ func (s *Snapshot) ScanChangePages(ctx context.Context, rows Range, since Timest
 		switch {
 		case err != nil:
 		case uint(rows.ChangePartition.Index) >= uint(rows.ChangePartition.GetCount()):
-			err = fmt.Errorf("ChangePartition is %s, expected an index below the count", rows.ChangePartition)
+			err = fmt.Errorf("ChangePartition.Index is %d, expected 0 to %d", rows.ChangePartition.Index, rows.ChangePartition.GetCount()-1)
 		case since == 0:
 			err = fmt.Errorf("%w: timestamp 0 precedes the cluster", ErrSnapshotTooOld)
 		case since > s.Timestamp():

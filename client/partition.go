@@ -1,30 +1,33 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 )
 
-// MaxPartitionCount bounds Partition.Count.
+// MaxPartitionCount bounds Partition.Count in an export, backup, restore or change feed.
 const MaxPartitionCount = 1024
 
-// Partition is the share of one of Count processes in some work. Index starts at zero.
-// The zero value is all of the work.
+// Partition is the share of one of Count processes in some work. Index starts at 0,
+// whereas I in the text form "I/N" starts at 1. The zero value is all of the work.
 type Partition struct{ Index, Count int }
 
-// ParsePartition inverts String.
-func ParsePartition(text string) (Partition, error) {
-	indexText, countText, _ := strings.Cut(text, "/")
-	index, indexErr := strconv.Atoi(indexText)
+// ParsePartition inverts String. It rejects a count above maxCount.
+func ParsePartition(text string, maxCount int) (Partition, error) {
+	numberText, countText, _ := strings.Cut(text, "/")
+	number, numberErr := strconv.Atoi(numberText)
 	count, countErr := strconv.Atoi(countText)
 	switch {
-	case indexErr != nil || countErr != nil || index < 0 || index >= count || count > MaxPartitionCount:
-		return Partition{}, fmt.Errorf("expected I/N with I from 0 to N-1, and N at most %d", MaxPartitionCount)
+	case numberErr != nil || countErr != nil || number < 1 || number > count:
+		return Partition{}, errors.New("expected I/N with I from 1 to N, such as 3/16")
+	case count > maxCount:
+		return Partition{}, fmt.Errorf("expected I/N with N at most %d", maxCount)
 	case count == 1:
 		return Partition{}, nil
 	default:
-		return Partition{index, count}, nil
+		return Partition{number - 1, count}, nil
 	}
 }
 
@@ -34,14 +37,14 @@ func (p Partition) GetCount() int { return max(p.Count, 1) }
 // IsWhole reports whether there is no other partition.
 func (p Partition) IsWhole() bool { return p.Count <= 1 }
 
-// String returns "Index/Count".
-func (p Partition) String() string { return fmt.Sprintf("%d/%d", p.Index, p.GetCount()) }
+// String returns "I/N", where I is Index+1 and N is GetCount.
+func (p Partition) String() string { return fmt.Sprintf("%d/%d", p.Index+1, p.GetCount()) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (p Partition) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (p *Partition) UnmarshalText(text []byte) (err error) {
-	*p, err = ParsePartition(string(text))
+	*p, err = ParsePartition(string(text), MaxPartitionCount)
 	return err
 }

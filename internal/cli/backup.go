@@ -58,7 +58,7 @@ func newBackupCommand() *cobra.Command {
 The command works under load. D must be empty, or hold a backup that was interrupted.
 
 To use N machines, run one command on each, with its own D and gateway, the same new
---min-snapshot, and --partition 0/N, 1/N and so on. The backup is all N directories.`,
+--min-snapshot, and --partition 1/N, 2/N and so on. The backup is all N directories.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		if !run.share.Partition.IsWhole() && run.share.Minimum == 0 {
@@ -73,7 +73,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 	})
 	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
 	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read at once")
-	addPartitionFlag(command, &run.share.Partition, "write only share I, from 0, of N; requires --min-snapshot")
+	addPartitionFlag(command, &run.share.Partition, client.MaxPartitionCount, "write only share I, from 1, of N; requires --min-snapshot")
 	addTimestampFlag(command, &run.share.Minimum, "min-snapshot", "read at this snapshot or a later one, which all partitions with this value share")
 	command.Flags().BoolVar(&run.resumes, "resume", false, "continue the interrupted backup in D, at its snapshot, if there is one")
 	return command
@@ -135,7 +135,7 @@ func (r *backupRun) resumeBackup(ctx context.Context, directory *os.File) (*back
 	return r.runSecondPass(ctx, checkpoint)
 }
 
-// runFirstPass copies the notifications of all rows in partition 0, and only waits for
+// runFirstPass copies the notifications of all rows in partition 1/N, and only waits for
 // that in the others.
 func (r *backupRun) runFirstPass(ctx context.Context) (_ *backup.Checkpoint, err error) {
 	first, second := &api.BackupResponse{}, &api.BackupResponse{}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -38,7 +39,7 @@ files. They appear in D, replacing those of an earlier export in that format, on
 after all five are complete.
 
 To use N machines, run one command on each, with its own D and gateway, the same
---snapshot, and --partition 0/N, 1/N and so on.`,
+--snapshot, and --partition 1/N, 2/N and so on.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		if !exportOptions.Partition.IsWhole() && exportOptions.Exact == 0 {
@@ -63,7 +64,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 	addSnapshotFlags(command, &exportOptions.ReadOptions)
 	addFilterFlags(command, &exportOptions.Filter.Domain, &exportOptions.Filter.URLPrefix)
 	command.MarkFlagsMutuallyExclusive("domain", "url-prefix")
-	addPartitionFlag(command, &exportOptions.Partition, "write only share I, from 0, of N; requires --snapshot")
+	addPartitionFlag(command, &exportOptions.Partition, client.MaxPartitionCount, "write only share I, from 1, of N; requires --snapshot")
 	command.Flags().BoolVar(&resumes, "resume", false, "continue the interrupted export in D, at its snapshot, if there is one")
 	return command
 }

@@ -56,8 +56,9 @@ func addTimestampFlag(command *cobra.Command, target *client.Timestamp, name, us
 	command.Flags().Var(parsedValue[client.Timestamp]{target, "timestamp", client.ParseTimestamp}, name, usage)
 }
 
-func addPartitionFlag(command *cobra.Command, target *client.Partition, usage string) {
-	command.Flags().Var(parsedValue[client.Partition]{target, "I/N", client.ParsePartition}, "partition", usage)
+func addPartitionFlag(command *cobra.Command, target *client.Partition, maxCount int, usage string) {
+	parsePartition := func(text string) (client.Partition, error) { return client.ParsePartition(text, maxCount) }
+	command.Flags().Var(parsedValue[client.Partition]{target, "I/N", parsePartition}, "partition", usage)
 }
 
 func addFilterFlags(command *cobra.Command, domain, urlPrefix *string) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ const (
 type ingestOptions struct {
 	concurrency    int
 	priority       api.Priority
-	partition      loader.Partition
+	partition      client.Partition
 	checkpointPath string
 }
 
@@ -54,7 +55,7 @@ ingest is always safe to repeat.`,
 			}
 			if index := slices.Index(arguments, loader.StdinPath); index >= 0 && slices.Contains(arguments[index+1:], loader.StdinPath) {
 				return errors.New(`"-" is given twice`)
-			} else if index >= 0 && (options.partition != loader.Partition{} || options.checkpointPath != "") {
+			} else if index >= 0 && (!options.partition.IsWhole() || options.checkpointPath != "") {
 				return errors.New("--partition and --checkpoint apply to files, not to stdin")
 			}
 			return nil
@@ -65,7 +66,8 @@ ingest is always safe to repeat.`,
 	})
 	addIntegerFlag(command, &options.concurrency, 1, "concurrency", "requests in flight, each of about 1 MiB")
 	addChoiceFlag(command, &options.priority, "priority", "bulk sends only as fast as pages are indexed, so that live ones stay fresh", api.PriorityLive, api.PriorityBulk)
-	command.Flags().Var(parsedValue[loader.Partition]{&options.partition, "I/N", loader.ParsePartition}, "partition", "ingest only part I of N, chosen by a hash of each file's base name")
+	// The cluster stores no plan for these partitions, so client.MaxPartitionCount does not apply.
+	addPartitionFlag(command, &options.partition, math.MaxInt, "ingest only share I, from 1, of N, chosen by a hash of each file's base name")
 	command.Flags().StringVar(&options.checkpointPath, "checkpoint", "", "record progress in `FILE`, and resume from it")
 	return command
 }

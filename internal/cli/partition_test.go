@@ -42,7 +42,7 @@ func (g testGateway) waitForSnapshot(t *testing.T) string {
 	return decodeResult[api.WaitResponse](t, g.requireSuccess(t, "wait", "--json")).Timestamp.String()
 }
 
-func formatPartition(index int) string { return fmt.Sprintf("%d/%d", index, testPartitionCount) }
+func formatPartition(index int) string { return fmt.Sprintf("%d/%d", index+1, testPartitionCount) }
 
 // readSortedLines returns the lines of each file name, over all directories.
 func readSortedLines(t *testing.T, directories ...string) map[string][]string {
@@ -54,6 +54,25 @@ func readSortedLines(t *testing.T, directories ...string) map[string][]string {
 		}
 	}
 	return linesByFile
+}
+
+func TestPartitionFlagCountsFromOneInEveryCommand(t *testing.T) {
+	t.Parallel()
+	system := startIndex(t)
+	for _, command := range []string{"ingest", "export", "backup", "restore", "watch"} {
+		result := system.runCommand(t, command, "--partition", "0/4")
+		result.requireExitCode(t, exitUsage)
+		require.Contains(t, result.stderr, "expected I/N with I from 1 to N", command)
+	}
+}
+
+func TestIngestAcceptsMoreThanMaxPartitionCount(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "empty.jsonl")
+	require.NoError(t, os.WriteFile(path, nil, 0o644))
+	system := startIndex(t)
+	system.requireSuccess(t, "ingest", path, "--partition", "5000/5000")
+	require.Contains(t, system.runCommand(t, "export", "--partition", "5000/5000").stderr, "N at most 1024")
 }
 
 func TestExportPartitionsHaveEachRowOnceWhileShardsSplit(t *testing.T) {
@@ -73,7 +92,7 @@ func TestExportPartitionsHaveEachRowOnceWhileShardsSplit(t *testing.T) {
 		require.NoError(t, system.client.Split(t.Context(), "pg", fmt.Sprintf("com.a/s/%d", index+1)))
 	}
 	require.Equal(t, system.exportSortedLines(t), readSortedLines(t, directories...))
-	system.runCommand(t, "export", "--partition", "0/2", "--output-dir", t.TempDir()).requireExitCode(t, exitUsage)
+	system.runCommand(t, "export", "--partition", "1/2", "--output-dir", t.TempDir()).requireExitCode(t, exitUsage)
 }
 
 func TestFilteredExportReplacesAllFilesByThoseOfTheFilter(t *testing.T) {
@@ -142,7 +161,7 @@ func TestFeedPartitionsHaveEachEventOnceAndKeepATargetTogether(t *testing.T) {
 		}
 		events = append(events, partitionEvents...)
 	}
-	require.ElementsMatch(t, listEvents("0/1"), events)
+	require.ElementsMatch(t, listEvents("1/1"), events)
 }
 
 func TestVerifyResumesFromItsCheckpointFile(t *testing.T) {

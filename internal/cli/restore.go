@@ -31,7 +31,7 @@ of any size. The cluster answers no query and accepts no write until the restore
 is complete. If the command is interrupted, run it again, and it continues.
 
 To use N machines, run one command on each: with one of the N directories of a
-partitioned backup, or with a whole backup and --partition 0/N, 1/N and so on.`,
+partitioned backup, or with a whole backup and --partition 1/N, 2/N and so on.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		reader, err := backup.Open(inputDirectory)
@@ -49,7 +49,7 @@ partitioned backup, or with a whole backup and --partition 0/N, 1/N and so on.`,
 	})
 	addDirectoryFlag(command, &inputDirectory, "input-dir", "the directory of the backup")
 	addIntegerFlag(command, &parallelism, 1, "parallelism", "chunks to load at once")
-	addPartitionFlag(command, &partition, "load only share I, from 0, of N of a whole backup")
+	addPartitionFlag(command, &partition, client.MaxPartitionCount, "load only share I, from 1, of N of a whole backup")
 	command.Flags().BoolVar(&acceptsInconsistency, "accept-inconsistent", false, "restore a backup whose views and pages disagree")
 	return command
 }

@@ -36,7 +36,7 @@ func (r *restoreRun) getProgress(ctx context.Context) (*api.RestoreProgress, err
 	})
 }
 
-// beginRestore leaves the request to partition 0, since concurrent ones could give the
+// beginRestore leaves the request to partition 1/N, since concurrent ones could give the
 // shards different timestamps.
 func (r *restoreRun) beginRestore(ctx context.Context) (*api.RestoreProgress, error) {
 	if manifest := r.reader.Manifest; manifest.Partition.Index == 0 {
@@ -51,7 +51,7 @@ func (r *restoreRun) beginRestore(ctx context.Context) (*api.RestoreProgress, er
 		}
 		return r.getProgress(ctx)
 	}
-	defer r.connection.stderr.showProgress(func() string { return "waiting for partition 0 to begin the restore" })()
+	defer r.connection.stderr.showProgress(func() string { return "waiting for partition 1 to begin the restore" })()
 	for {
 		if progress, err := r.getProgress(ctx); err != nil || len(progress.Receipts) > 0 {
 			return progress, err

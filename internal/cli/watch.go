@@ -43,7 +43,7 @@ checkpoint. A lost connection is resumed without losing or repeating a line.`,
 	}}, "until", `print one batch that ends at this timestamp or at "now", and exit`)
 	flags.StringSliceVar(&options.Views, "views", nil, "any of "+strings.Join(api.ListFeedViews(), ", ")+" (default: all but pages)")
 	addFilterFlags(command, &options.Domain, &options.URLPrefix)
-	addPartitionFlag(command, &options.Partition, "only share I, from 0, of N; a row always belongs to the same share")
+	addPartitionFlag(command, &options.Partition, client.MaxPartitionCount, "only share I, from 1, of N; a row always belongs to the same share")
 	flags.BoolVar(&options.HasTotals, "totals", false, "add the new totals to the deltas of counts and domains; costs the stores one read each")
 	addDurationFlag(command, &options.Interval, "interval", "time between batches")
 	return command

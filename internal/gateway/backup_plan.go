@@ -38,7 +38,7 @@ func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any,
 	if !partition.IsWhole() {
 		shared, err = plan.LoadOrStore(ctx, s.cluster, fmt.Sprintf("backup/%s/%d", minimum, partition.Count), func() (sharedBackupPlan, error) {
 			if partition.Index > 0 {
-				return shared, newError(api.CodeOverloaded, "partition 0/%d with min_snapshot %s has not chosen its snapshot yet", partition.Count, minimum)
+				return shared, newError(api.CodeOverloaded, "partition 1/%d with min_snapshot %s has not chosen its snapshot yet", partition.Count, minimum)
 			}
 			pieces, err := s.cluster.CutBackupRange(ctx, client.Range{}, backupFilesPerShard)
 			return sharedBackupPlan{since, snapshot, plan.JoinPieces(pieces, partition.Count)}, err

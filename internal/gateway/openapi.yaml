@@ -473,7 +473,7 @@ paths:
       tags: [operations]
       security: [{token: [admin]}]
       summary: Cut the second pass, or a partition of it, into ranges of bounded size
-      description: Partition 0 gives `since` and `snapshot`. The others get 429 until it has.
+      description: Partition 1 gives `since` and `snapshot`. The others get 429 until it has.
       parameters:
         - {name: since, in: query, description: The snapshot of the first pass., schema: {$ref: "#/components/schemas/Timestamp"}}
         - {name: snapshot, in: query, description: The snapshot of the second pass., schema: {$ref: "#/components/schemas/Timestamp"}}
@@ -903,8 +903,8 @@ components:
     partition:
       name: partition
       in: query
-      description: "`I/N` selects share I, from 0, of N disjoint shares that together have every row. N is at most 1,024."
-      schema: {type: string, default: 0/1}
+      description: "`I/N` selects share I, from 1, of N disjoint shares that together have every row. N is at most 1,024."
+      schema: {type: string, default: 1/1}
     backup:
       name: backup
       in: query

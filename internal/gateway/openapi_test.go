@@ -133,7 +133,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	var begun api.BackupResponse
 	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/backup/begin", "", "")), &begun))
 	snapshot := begun.Snapshot.String()
-	send(http.MethodPost, "/v1/backup/plan?partition=0/2&min_snapshot=1&since="+snapshot+"&snapshot="+snapshot, "", "")
+	send(http.MethodPost, "/v1/backup/plan?partition=1/2&min_snapshot=1&since="+snapshot+"&snapshot="+snapshot, "", "")
 	var chunks []string
 	for _, cursor := range begun.Cursors {
 		chunks = append(chunks, send(http.MethodGet, "/v1/backup/chunk?since="+snapshot+"&snapshot="+snapshot+"&cursor="+cursor, "", ""))
@@ -158,7 +158,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 		"/v1/ready",
 		"/v1/status",
 		"/v1/observers",
-		"/v1/export?format=parquet&domain=a.com&partition=1/2&snapshot=" + timestamp,
+		"/v1/export?format=parquet&domain=a.com&partition=2/2&snapshot=" + timestamp,
 		"/v1/scan?table=pg&limit=1",
 		"/v1/scan?table=dm&kind=counters",
 		"/v1/scan?table=pg&kind=locks",

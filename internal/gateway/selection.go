@@ -29,7 +29,7 @@ func (s *service) getFilter(ctx context.Context, incoming *request) (filter link
 
 func (r *request) getPartition() (partition client.Partition, err error) {
 	if text := r.parameters.Get("partition"); r.parameters.Has("partition") {
-		if partition, err = client.ParsePartition(text); err != nil {
+		if partition, err = client.ParsePartition(text, client.MaxPartitionCount); err != nil {
 			err = newInvalidRequestError("parameter partition is %.100q, %v", text, err)
 		}
 	}

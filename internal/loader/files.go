@@ -1,17 +1,17 @@
 package loader
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/cutwater/cutwater/client"
 )
 
 // StdinPath stands for Config.Stdin in Config.Paths.
@@ -119,26 +119,8 @@ func sumInputBytes(files []*inputFile) (totalBytes int64) {
 	return totalBytes
 }
 
-// Partition is the part number of count into which input files are divided, from 1.
-// The zero value holds every file.
-type Partition struct{ number, count uint64 }
-
-// String returns "3/16".
-func (p Partition) String() string { return fmt.Sprintf("%d/%d", p.number, p.count) }
-
-// ParsePartition is the inverse of Partition.String.
-func ParsePartition(text string) (Partition, error) {
-	numberText, countText, _ := strings.Cut(text, "/")
-	number, numberErr := strconv.ParseUint(numberText, 10, 32)
-	count, countErr := strconv.ParseUint(countText, 10, 32)
-	if numberErr != nil || countErr != nil || number < 1 || number > count {
-		return Partition{}, errors.New("expected I/N with I from 1 to N, such as 3/16")
-	}
-	return Partition{number, count}, nil
-}
-
-// containsPath depends on the base name alone, so that machines agree whatever their
+// isInPartition depends on the base name alone, so that machines agree whatever their
 // mount points and whichever other files they see.
-func (p Partition) containsPath(path string) bool {
-	return p.count == 0 || xxh3.HashString(filepath.Base(path))%p.count == p.number-1
+func isInPartition(path string, partition client.Partition) bool {
+	return xxh3.HashString(filepath.Base(path))%uint64(partition.GetCount()) == uint64(partition.Index)
 }

@@ -21,7 +21,7 @@ type Config struct {
 	Paths []string
 	Stdin io.Reader
 	// Partition selects among the files of Paths.
-	Partition Partition
+	Partition client.Partition
 	// Concurrency is the number of requests in flight. It must be positive.
 	Concurrency int
 	// CheckpointPath is empty if no progress is recorded.
@@ -112,7 +112,7 @@ func (l *Loader) selectFiles() {
 		file.index = index
 	}
 	l.allFiles = slices.Clone(files)
-	l.files = slices.DeleteFunc(files, func(file *inputFile) bool { return file.err == nil && !l.config.Partition.containsPath(file.path) })
+	l.files = slices.DeleteFunc(files, func(file *inputFile) bool { return file.err == nil && !isInPartition(file.path, l.config.Partition) })
 }
 
 func (l *Loader) resumeFromCheckpoint(ctx context.Context) (err error) {

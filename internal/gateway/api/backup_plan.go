@@ -26,7 +26,7 @@ type BackupPlan struct {
 	Segments []Segment `json:"segments"`
 }
 
-// PlanBackup takes the snapshots of the two passes from partition 0. For another partition
+// PlanBackup takes the snapshots of the two passes from partition 1/N. For another partition
 // it ignores them, and fails with CodeOverloaded until that one has called.
 func (c *Client) PlanBackup(ctx context.Context, share BackupShare, since, snapshot client.Timestamp) (*BackupPlan, error) {
 	query := ReadOptions{Minimum: share.Minimum, Exact: snapshot}.encodeQuery(url.Values{"partition": {share.Partition.String()}})
