@@ -68,3 +68,9 @@ The first version required every check to be evaluated in every seed. Some seeds
 ## Results
 
 Seeds 1 to 300 passed, and then 341 seeds from 1001 on with a full disk among the sustained faults. No defect of the product was found. One of `clustertest` was: a killed node could report its closed listener as a failure.
+
+## What 10,000 seeds found
+
+Seeds 7520, 9246 and 9450 of `0be59ac` ended with a shard that elected no leader, and each failed again on another machine. A candidate had raised its term just before a power loss. Two replicas then recovered with that term as their bound, or one did and the candidate was wiped. The only replica that could campaign was one term behind. Its pre-votes were dropped like votes, so it never learned of the later term.
+
+A pre-vote promises nothing, and is now answered in any term. The pre-candidate then either learns the term from a rejection, or campaigns in it without success and wins the next.

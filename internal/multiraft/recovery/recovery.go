@@ -127,7 +127,10 @@ func (t *Tracker) AdmitMessage(message *pb.RaftMessage) (isAdmitted bool, minTer
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := raftlog.Position{Term: message.LogTerm, Index: message.Index}
-		return message.Term > t.bounds.Term && (t.isCaughtUp || candidate.IsAtLeast(t.bounds.Position)), 0
+		// A pre-vote promises nothing. If it got no answer, the only replica that may campaign
+		// could stay below the bound's term for ever.
+		isTermAllowed := message.Term > t.bounds.Term || message.Type == int32(raftpb.MsgPreVote)
+		return isTermAllowed && (t.isCaughtUp || candidate.IsAtLeast(t.bounds.Position)), 0
 	case raftpb.MsgTimeoutNow:
 		return t.IsCaughtUp(), 0
 	case raftpb.MsgHeartbeat:

@@ -126,11 +126,18 @@ func TestRecoveredReplicaVotesOnlyInLaterTermForNewestLog(t *testing.T) {
 	for _, vote := range []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgVote} {
 		s.receiveMessage(vote, &pb.RaftMessage{Term: 6, LogTerm: 4, Index: 10}, "admitted")
 		s.receiveMessage(vote, &pb.RaftMessage{Term: 6, LogTerm: 5, Index: 2}, "admitted")
-		s.receiveMessage(vote, &pb.RaftMessage{Term: 5, LogTerm: 4, Index: 10}, "dropped") // It may have voted in term 5.
-		s.receiveMessage(vote, &pb.RaftMessage{Term: 6, LogTerm: 4, Index: 9}, "dropped")  // It may have acknowledged index 10.
+		s.receiveMessage(vote, &pb.RaftMessage{Term: 6, LogTerm: 4, Index: 9}, "dropped") // It may have acknowledged index 10.
 		s.receiveMessage(vote, &pb.RaftMessage{Term: 6, LogTerm: 3, Index: 11}, "dropped")
 	}
+	s.receiveMessage(raftpb.MsgVote, &pb.RaftMessage{Term: 5, LogTerm: 4, Index: 10}, "dropped") // It may have voted in term 5.
 	s.receiveMessage(raftpb.MsgTimeoutNow, &pb.RaftMessage{Term: 5}, "dropped")
+}
+
+// Failure: the replica with the longest log is in term 4, and the others do not campaign.
+// They drop its pre-votes for term 5, so it never reaches a term in which they may vote.
+func TestPreVoteIsAnsweredInTermOfForgottenVote(t *testing.T) {
+	s := newTranscript(t, newPosition(4, 9), &Bounds{Term: 5, Position: newPosition(4, 10)})
+	s.receiveMessage(raftpb.MsgPreVote, &pb.RaftMessage{Term: 5, LogTerm: 4, Index: 10}, "admitted")
 }
 
 // Failure: a rolled-back log ends with entries of an older term that were since
