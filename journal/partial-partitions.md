@@ -56,3 +56,11 @@ The client now repeats such a commit in the background.
 | p99 freshness stays under 2 s | Over 4 in 11 runs | 0 in 11 runs, and 3.2 |
 
 The 4.1 s was seen at 20,000 changes a second, which was not repeated.
+
+## An export on a slow link
+
+Fault seed 1185 made no progress while a store had 64 KiB/s. That store led one shard of pages, its appends still arrived in time, and so it was never found slow. An export was reading that shard through the gateway's one stream to the store, so the answers to ingest probably waited behind its pages. That is inferred from the logs, which show only the export's timeouts on that shard. Bulk scans now have a connection of their own.
+
+## A queue of seconds
+
+Six stores in network namespaces on one busy machine, with `bench burst --rate 2500 --query-rate 200 --preload 20000 --duration 30s`, and one store at 20 Mbit/s each way for 25 s. With a queue of 50 or 500 ms, p99 freshness peaked at 3.1 and 4.1 s, and was under 2 s after 4 and 3 s. With a queue of 2 s it peaked at 10.3 and 5.8 s in two runs, and did not stay under 2 s.

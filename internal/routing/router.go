@@ -48,7 +48,7 @@ type Router struct {
 
 	mutex  sync.RWMutex
 	shards shardmap.Map[*route]
-	stores map[string]*storeClient
+	stores map[storeClientKey]*storeClient
 }
 
 // Directory is an immutable version of the list of stores.
@@ -66,7 +66,7 @@ func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router,
 		cancel(err)
 		return nil, err
 	}
-	r := &Router{ctx: ctx, cancel: cancel, links: links, dialOptions: links.GetDialOptions(), coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[string]*storeClient{}}
+	r := &Router{ctx: ctx, cancel: cancel, links: links, dialOptions: links.GetDialOptions(), coordinators: coordinators, timestampWaiters: queue.New[timestampWaiter](), stores: map[storeClientKey]*storeClient{}}
 	r.timestampResults.New = func() any { return make(chan uint64, 1) }
 	r.timestampRetrySemaphore = make(chan struct{}, 1)
 	r.setDirectory(&Directory{})
@@ -138,20 +138,28 @@ func (r *Router) PollStore(ctx context.Context, nodeID uint64, request *pb.Reque
 }
 
 func (r *Router) startExchange(request *pb.Request, e *exchange) {
-	if store, err := r.getStoreClient(e.nodeID); err != nil {
+	if store, err := r.getStoreClient(e.nodeID, request.GetBulkScan() != nil || request.GetBackup() != nil); err != nil {
 		e.finish(nil, err)
 	} else {
 		store.send(request, e)
 	}
 }
 
-func (r *Router) getStoreClient(nodeID uint64) (*storeClient, error) {
+// storeClientKey gives the scans of exports and backups a connection of their own. On a
+// slow link, each of their responses would otherwise delay all others for seconds.
+type storeClientKey struct {
+	address string
+	isBulk  bool
+}
+
+func (r *Router) getStoreClient(nodeID uint64, isBulk bool) (*storeClient, error) {
 	address := r.GetDirectory().Stores[nodeID].GetAddress()
 	if address == "" {
 		return nil, fmt.Errorf("store %x has no known address", nodeID)
 	}
+	key := storeClientKey{address, isBulk}
 	r.mutex.RLock()
-	store := r.stores[address]
+	store := r.stores[key]
 	r.mutex.RUnlock()
 	if store != nil {
 		return store, nil
@@ -161,14 +169,14 @@ func (r *Router) getStoreClient(nodeID uint64) (*storeClient, error) {
 	if r.ctx.Err() != nil {
 		return nil, context.Cause(r.ctx)
 	}
-	if r.stores[address] == nil {
+	if r.stores[key] == nil {
 		connection, err := rpc.Dial(address, r.dialOptions)
 		if err != nil {
 			return nil, err
 		}
-		r.stores[address] = &storeClient{router: r, connection: connection}
+		r.stores[key] = &storeClient{router: r, connection: connection}
 	}
-	return r.stores[address], nil
+	return r.stores[key], nil
 }
 
 func newBackoff() rpc.Backoff {
