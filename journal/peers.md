@@ -113,4 +113,15 @@ At `3343774`, on a faster VM, it made 2,613 (2,039 to 2,944) against 1,789 (1,74
 
 The runs above ended before the retention had passed, so Cutwater collected nothing while PostgreSQL's vacuum counted. The harness now waits for the safe point, and counts the idle CPU of that wait too. One run of 500,000 changes at `a031656` on an idle 32-core EPYC VM made 2,472 changes per CPU-second, with 18% of the CPU after the load.
 
-A search over PostgreSQL batch sizes from 1,000 to 16,000 on that VM gave no figure: each run, with its export and check, exceeded the 100 s allowed for it. The default of 1,000 is probably not the best, so a ratio needs runs with a larger `--postgresql-batch-size`.
+A search over PostgreSQL batch sizes from 1,000 to 16,000 on that VM gave no figure: each run, with its export and check, exceeded the 100 s allowed for it.
+
+A second search used 300,000 changes at `38dbd31`, three times each in turn. All checks passed; the files are `bench/results/peers-*.json`.
+
+| System | Batch size | changes/CPU-s | changes/s |
+|---|---|---|---|
+| Cutwater, three replicas | | 2,431 (1,925 to 2,586) | 39,053 (25,321 to 42,083) |
+| PostgreSQL, deltas | 2,000 | 1,953 (1,738 to 2,130) | 28,270 (24,408 to 28,292) |
+| PostgreSQL, deltas | 10,000 | 2,843 (2,668 to 3,297) | 27,592 (26,780 to 31,554) |
+| PostgreSQL, in place | 10,000 | 3,435 (3,197 to 3,455) | 21,157 (20,143 to 21,238) |
+
+Per CPU-second Cutwater makes 0.71 times the best PostgreSQL, and 1.24 times the one with batches of 2,000, so the target of 2 is missed either way. At 10,000, now the default, each of 32 connections commits about once. That makes the run a bulk load, which skips nearly every superseded version and shows nothing until near its end. In place with 2,000 was not run.

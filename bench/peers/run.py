@@ -112,7 +112,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="seed of the generated file")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS), help="in the order to run")
     parser.add_argument("--fluo-changes", type=int, default=50_000, help="length of the prefix that Fluo reads")
-    parser.add_argument("--postgresql-batch-size", type=int, default=1000, help="changes in a transaction")
+    parser.add_argument("--postgresql-batch-size", type=int, default=10_000, help="changes in a transaction")
     parser.add_argument("--work-dir", type=Path, default=tempfile.gettempdir(), help="parent of the temporary data")
     parser.add_argument(
         "--output", type=Path, default=ROOT_DIRECTORY / "results/peers.json", help="JSON file; logs go beside it"

@@ -17,7 +17,7 @@ func main() {
 	var config options
 	flag.StringVar(&config.databaseURL, "database", "", "connection string")
 	flag.IntVar(&config.connectionCount, "connections", runtime.NumCPU(), "connections that write pages")
-	flag.IntVar(&config.batchSize, "batch-size", 1000, "changes in a transaction")
+	flag.IntVar(&config.batchSize, "batch-size", 10_000, "changes in a transaction")
 	flag.IntVar(&config.rollupPartitionCount, "rollup-partitions", 0, "concurrent rollups of the delta tables; 0 updates counters in place")
 	flag.Parse()
 	var err error
