@@ -35,7 +35,7 @@ The guess that shards were the whole cost was wrong. After probes, a store's pro
 
 A saturated machine sleeps less and delays rounds, so these CPU figures may be low, and the times high: polling changed nothing (2.5%). With 48 stores the restarts took 1.9 s and 1.4 s, at 1.07 terms per shard. No garbage collection round fell into these runs. With one every 1.9 s, 40 times the default rate, 24 stores took 5.6% each.
 
-On 16 separate machines ([figures](../docs/scaling.md#idle-shards)) the scenario never got past its splits: 341 shards stayed without a leader in the coordinator's status, although they served requests. The balancer lists the shards and then deletes the reports of unlisted ones, and a shard that entered the map in between lost its report. An idle leader reports only once. `6c3f710` fixes that, with a unit test. The figures were taken with separate scripts on the cluster that the scenario left, and the scenario was not run there again.
+On 16 separate machines ([figures](figures-of-5ddd1e8.md#idle-shards)) the scenario never got past its splits: 341 shards stayed without a leader in the coordinator's status, although they served requests. The balancer lists the shards and then deletes the reports of unlisted ones, and a shard that entered the map in between lost its report. An idle leader reports only once. `6c3f710` fixes that, with a unit test. The figures were taken with separate scripts on the cluster that the scenario left, and the scenario was not run there again.
 
 ## Messages of a write
 
