@@ -74,3 +74,5 @@ Seeds 1 to 300 passed, and then 341 seeds from 1001 on with a full disk among th
 Seeds 7520, 9246 and 9450 of `0be59ac` ended with a shard that elected no leader, and each failed again on another machine. A candidate had raised its term just before a power loss. Two replicas then recovered with that term as their bound, or one did and the candidate was wiped. The only replica that could campaign was one term behind. Its pre-votes were dropped like votes, so it never learned of the later term.
 
 A pre-vote promises nothing, and is now answered in any term. The pre-candidate then either learns the term from a rejection, or campaigns in it without success and wins the next.
+
+Seed 42 of `b2b92e8` ran until its timeout at one instant of virtual time. A gRPC connection's writer had failed, and a call retried on it without blocking, while the reader that would close it was runnable. Go's own scheduler would have run the reader, so the defect was the simulation's. A goroutine that creates 10,000 channels in a row inside that retry now sleeps for 1 ms. The first version did so in any function, and a review showed that it would hide busy loops of the product.

@@ -6,7 +6,8 @@
 //
 //   - Map iteration, select, the order of ready goroutines and of simultaneous timers,
 //     math/rand and hash/maphash all draw from one generator, which Seed seeds.
-//   - A goroutine runs until it blocks: neither time nor a system call preempts it.
+//   - A goroutine runs until it blocks: neither time nor a system call preempts it. The
+//     exception is the retry loop of gRPC.
 //   - A goroutine that waits for a mutex counts as blocked, so the clock advances.
 //   - The garbage collector runs only in CollectGarbage, and leaves each sync.Pool alone.
 package simruntime
@@ -42,6 +43,7 @@ var patches = []struct{ fileName, original, replacement string }{
 		"if t.TFlag&abi.TFlagRegularMemory != 0 && !t.Pointers() {"},
 	{"runtime/alg.go", "key[i] = bootstrapRand()", "key[i] = drawSimulationRandom(&outerRandomState)"},
 	{"runtime/alg.go", "uintptr(bootstrapRand())", "uintptr(drawSimulationRandom(&outerRandomState))"},
+	{"runtime/chan.go", "func makechan(t *chantype, size int) *hchan {", "func makechan(t *chantype, size int) *hchan { preemptBusyLoop();"},
 	{"runtime/mem_linux.go", "if debug.disablethp != 0 {", "if sysHugePageOS(v, n); debug.disablethp != 0 {"},
 	{"runtime/mgc.go", "if poolcleanup != nil {", "if false {"},
 	{"runtime/proc.go", "func ready(gp *g, traceskip int, next bool) {", "func readyOriginal(gp *g, traceskip int, next bool) {"},
