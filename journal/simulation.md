@@ -76,3 +76,5 @@ Seeds 7520, 9246 and 9450 of `0be59ac` ended with a shard that elected no leader
 A pre-vote promises nothing, and is now answered in any term. The pre-candidate then either learns the term from a rejection, or campaigns in it without success and wins the next.
 
 Seed 42 of `b2b92e8` ran until its timeout at one instant of virtual time. A gRPC connection's writer had failed, and a call retried on it without blocking, while the reader that would close it was runnable. Go's own scheduler would have run the reader, so the defect was the simulation's. A goroutine that creates 10,000 channels in a row inside that retry now sleeps for 1 ms. The first version did so in any function, and a review showed that it would hide busy loops of the product.
+
+The second version matched only `retryLocked`. It passed 9,785 of seeds 1 to 10,094, and the machines of the other 309 ran out of memory. Seed 2014 showed the same loop in `withRetry`, at the creation of a stream. With that frame matched, the 309 passed too.
