@@ -60,7 +60,7 @@ check-links: $(VENV)/installed ## Compare link extraction with Python libraries 
 	$(VENV)/bin/python test/linkcheck/compare.py "$${CUTWATER_CORPUS_DIR:?set it to a directory of WARC files}"
 
 check-parquet: build $(CLIENTS_VENV)/installed ## Compare a Parquet export, read with DuckDB, with the JSON Lines export.
-	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_parquet
+	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_local_cluster test_parquet
 
 check-crawlers: build $(CLIENTS_VENV)/installed ## Crawl and recrawl a local site with wget and Scrapy, and check the views.
 	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_crawlers

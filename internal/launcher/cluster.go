@@ -18,6 +18,7 @@ import (
 type Cluster struct {
 	config      Config
 	directory   *dataDirectory
+	ports       portLocks
 	nodes       []*node
 	credentials api.Credentials
 	// abortStart makes Start fail with the given cause. It has no effect after
@@ -42,17 +43,19 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	var credentials api.Credentials
-	if err = prepareLayout(ctx, &config, directory); err == nil {
+	ports, err := prepareLayout(ctx, &config, directory)
+	if err == nil {
 		credentials, err = prepareTLS(&config)
 	}
 	if err != nil {
+		ports.unlock()
 		directory.unlock()
 		return nil, err
 	}
 
 	ctx, abortStart := context.WithCancelCause(ctx)
 	defer abortStart(nil)
-	cluster := &Cluster{config: config, directory: directory, nodes: planNodes(&config), credentials: credentials, abortStart: abortStart}
+	cluster := &Cluster{config: config, directory: directory, ports: ports, nodes: planNodes(&config), credentials: credentials, abortStart: abortStart}
 	cluster.stopOnce = sync.OnceValue(cluster.stopNodes)
 	for _, supervised := range cluster.nodes {
 		nodeContext, stop := context.WithCancel(context.Background())
@@ -68,25 +71,29 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return cluster, nil
 }
 
-// prepareLayout completes and checks config, and records its layout in directory.
-func prepareLayout(ctx context.Context, config *Config, directory *dataDirectory) error {
+// prepareLayout completes and checks config, locks its ports, and records its layout in directory.
+// The caller unlocks the ports, also after an error.
+func prepareLayout(ctx context.Context, config *Config, directory *dataDirectory) (ports portLocks, err error) {
 	previous, err := directory.readLayout()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	config.applyDefaults(previous)
 	if err := config.validate(); err != nil {
-		return err
+		return nil, err
 	}
 	if config.StoreCount < previous.StoreCount {
 		config.Logger.Warn("starting fewer stores than the last run; replicas on the others are unavailable unless those were drained",
 			"stores", config.StoreCount, "previous_stores", previous.StoreCount)
 	}
-	err = retryUntilTimeout(ctx, releaseTimeout, func() error { return checkPortsFree(config.BasePort, config.countPorts()) })
-	if err != nil {
+	err = retryUntilTimeout(ctx, releaseTimeout, func() (err error) {
+		ports, err = lockPorts(config.BasePort, config.countPorts())
 		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return directory.writeJSON(layoutFileName, layout{BasePort: config.BasePort, StoreCount: config.StoreCount, ReplicaCount: config.ReplicaCount})
+	return ports, directory.writeJSON(layoutFileName, layout{BasePort: config.BasePort, StoreCount: config.StoreCount, ReplicaCount: config.ReplicaCount})
 }
 
 // waitUntilServing returns once every node has started and the gateway is ready.
@@ -188,6 +195,7 @@ func (c *Cluster) stopNodes() error {
 			c.updateNode(func() { supervised.process.Running = false })
 		}
 	}
+	c.ports.unlock()
 	c.directory.unlock()
 	return err
 }

@@ -213,6 +213,34 @@ func TestStartFailsIfAPortIsBusy(t *testing.T) {
 	require.ErrorContains(t, err, fmt.Sprintf("port %d is not available", config.BasePort+5))
 }
 
+// Failure: a cluster whose nodes have not bound their ports yet loses them to a second one.
+func TestStartFailsIfAStartingClusterHasAPort(t *testing.T) {
+	first := newConfig(t, launcher.Config{Executable: filepath.Join(t.TempDir(), "cutwater")})
+	startedPath := first.Executable + ".started"
+	require.NoError(t, os.WriteFile(first.Executable, []byte("#!/bin/sh\ntouch \"$0.started\"\nexec cat\n"), 0o755))
+	ctx, cancel := context.WithCancel(t.Context())
+	firstResult := make(chan error, 1)
+	go func() {
+		_, err := launcher.Start(ctx, first)
+		firstResult <- err
+	}()
+	defer func() {
+		cancel()
+		require.ErrorIs(t, <-firstResult, context.Canceled)
+	}()
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(startedPath)
+		return err == nil
+	}, conditionTimeout, pollInterval)
+
+	second, err := launcher.Start(t.Context(), launcher.Config{DataDirectory: t.TempDir(), BasePort: first.BasePort})
+	if err == nil {
+		require.NoError(t, second.Stop())
+	}
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
+	require.ErrorContains(t, err, "another local cluster uses it")
+}
+
 func TestStartReportsWhyNodesFail(t *testing.T) {
 	writeScript := func(body string) string {
 		path := filepath.Join(t.TempDir(), "cutwater")

@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -42,6 +43,7 @@ func FindFreeBasePort(config Config) (int, error) {
 }
 
 // reservePorts binds the UDP ports of the same numbers, which leaves the TCP ports to the nodes.
+// test/clients/local_cluster.py reserves its ports in the same way.
 func reservePorts(basePort, portCount int) (err error) {
 	var sockets []net.PacketConn
 	for port := basePort; port < basePort+portCount && err == nil; port++ {
@@ -69,11 +71,43 @@ func checkPortsFree(basePort, portCount int) error {
 	for port := basePort; port < basePort+portCount; port++ {
 		listener, err := net.Listen("tcp", formatAddress(port))
 		if err != nil {
-			return fmt.Errorf("the cluster needs ports %d to %d, but port %d is not available: %w", basePort, basePort+portCount-1, port, err)
+			return newPortError(basePort, portCount, port, err)
 		}
 		listener.Close()
 	}
 	return nil
+}
+
+// portLocks excludes other launchers from the ports of a cluster. The TCP ports cannot:
+// they are free until the nodes bind them, and again whenever a node restarts.
+type portLocks []io.Closer
+
+// lockPorts locks the ports in ascending order, and checks that no other program listens on them.
+func lockPorts(basePort, portCount int) (portLocks, error) {
+	var locks portLocks
+	for port := basePort; port < basePort+portCount; port++ {
+		lock, err := lockPort(port)
+		if err != nil {
+			locks.unlock()
+			return nil, newPortError(basePort, portCount, port, fmt.Errorf("another local cluster uses it: %w", err))
+		}
+		locks = append(locks, lock)
+	}
+	if err := checkPortsFree(basePort, portCount); err != nil {
+		locks.unlock()
+		return nil, err
+	}
+	return locks, nil
+}
+
+func (l portLocks) unlock() {
+	for _, lock := range l {
+		lock.Close()
+	}
+}
+
+func newPortError(basePort, portCount, port int, cause error) error {
+	return fmt.Errorf("the cluster needs ports %d to %d, but port %d is not available: %w", basePort, basePort+portCount-1, port, cause)
 }
 
 func formatAddress(port int) string {

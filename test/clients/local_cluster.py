@@ -15,6 +15,8 @@ BINARY_PATH = REPOSITORY_ROOT / "bin" / "cutwater"
 COMMAND_TIMEOUT_SECONDS = 180
 # A gateway, three coordinators and three stores.
 CLUSTER_PORT_COUNT = 16
+# Below the ephemeral ports, so that no outgoing connection takes one.
+RESERVABLE_BASE_PORTS = range(25500, 32000, CLUSTER_PORT_COUNT)
 
 # The caller's shell may point commands and crawlers at another cluster.
 for variable_name in list(os.environ):
@@ -46,19 +48,29 @@ class Cluster:
         return json.loads(process.stdout)
 
 
-def find_free_base_port() -> int:
-    for base_port in range(25500, 26000, CLUSTER_PORT_COUNT):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as listeners:
-            for port in range(base_port, base_port + CLUSTER_PORT_COUNT):
-                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-    raise RuntimeError(f"ports 25500 to 25999 have no {CLUSTER_PORT_COUNT} consecutive free ones")
+@contextlib.contextmanager
+def reserve_base_port() -> Iterator[int]:
+    """Yield the first of CLUSTER_PORT_COUNT free ports, which no other test is given meanwhile.
+
+    As in internal/launcher/ports.go, the UDP port of the same number is the reservation.
+    """
+    for base_port in RESERVABLE_BASE_PORTS:
+        with contextlib.ExitStack() as reservations:
+            try:
+                for port in range(base_port, base_port + CLUSTER_PORT_COUNT):
+                    reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError:
+                continue
+            yield base_port
+            return
+    raise RuntimeError(f"no base port in {RESERVABLE_BASE_PORTS} has {CLUSTER_PORT_COUNT} consecutive free ports")
 
 
 @contextlib.contextmanager
 def run_cluster(*flags: str) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory() as data_directory:
-        command = [BINARY_PATH, "up", "--data-dir", data_directory, "--base-port", str(find_free_base_port()), "--json", *flags]
+    with tempfile.TemporaryDirectory() as data_directory, reserve_base_port() as base_port:
+        command = [BINARY_PATH, "up", "--data-dir", data_directory, "--base-port", str(base_port), "--json", *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as launcher:
             try:
                 # The launcher prints one line once the cluster serves.

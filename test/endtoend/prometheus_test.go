@@ -5,7 +5,6 @@ package endtoend
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -39,14 +38,14 @@ func (c *cluster) startPrometheus(t *testing.T, executable string) prometheusSer
 	})
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "prometheus.yml"), []byte(configuration), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "alerts.yml"), []byte(readDeployFile(t, "prometheus/alerts.yml")), 0o600))
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := launcher.FindFreeBasePort(launcher.Config{})
 	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	command := exec.CommandContext(t.Context(), executable, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--log.level=warn", "--web.listen-address="+listener.Addr().String())
+	address := fmt.Sprint("127.0.0.1:", port)
+	command := exec.CommandContext(t.Context(), executable, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--log.level=warn", "--web.listen-address="+address)
 	command.Dir, command.Stderr = directory, t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.
-	server := prometheusServer{"http://" + listener.Addr().String()}
+	server := prometheusServer{"http://" + address}
 	waitUntil(t, "Prometheus is ready", func() bool {
 		response, err := http.Get(server.endpoint + "/-/ready")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
