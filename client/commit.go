@@ -83,7 +83,10 @@ func (c *commit) prewrite(ctx context.Context) error {
 		}
 	}
 	call.Build = func(low, high int) *pb.Request {
-		request := &pb.PrewriteRequest{StartTimestamp: c.startTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high), UsesDiskReserve: usesDiskReserve(ctx)}
+		request := &pb.PrewriteRequest{
+			StartTimestamp: c.startTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
+			UsesDiskReserve: usesDiskReserve(ctx), DrainedObservers: getDrainedObservers(ctx),
+		}
 		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}
 	}
 	return c.client.router.CallRows(ctx, call)

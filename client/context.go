@@ -9,8 +9,9 @@ import (
 )
 
 type (
-	diskReserveKey struct{}
-	pinPurposeKey  struct{}
+	diskReserveKey      struct{}
+	drainedObserversKey struct{}
+	pinPurposeKey       struct{}
 )
 
 // WithDiskReserve returns a context whose commits may use the stores' disk reserve, and so
@@ -21,6 +22,18 @@ func WithDiskReserve(ctx context.Context) context.Context {
 }
 
 func usesDiskReserve(ctx context.Context) bool { return ctx.Value(diskReserveKey{}) != nil }
+
+// WithDrainedObservers returns a context whose transactions are exempt from the backlog
+// limits of the observers with names. It is for transactions without which those backlogs
+// cannot shrink. The runs of an observer have it implicitly.
+func WithDrainedObservers(ctx context.Context, names ...string) context.Context {
+	return context.WithValue(ctx, drainedObserversKey{}, names)
+}
+
+func getDrainedObservers(ctx context.Context) []string {
+	names, _ := ctx.Value(drainedObserversKey{}).([]string)
+	return names
+}
 
 // WithPinPurpose returns a context whose pins appear in Status.Pins under purpose.
 func WithPinPurpose(ctx context.Context, purpose string) context.Context {

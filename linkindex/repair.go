@@ -46,6 +46,8 @@ func (x *Index) Repair(ctx context.Context) (*RepairReport, error) {
 }
 
 func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*RepairReport, error) {
+	// Quarantined pages can fill the backlog, and only a repair releases them.
+	ctx = client.WithDrainedObservers(ctx, ObserverName)
 	result := &RepairReport{}
 	for roundCount := 0; roundCount < maxRepairRounds; {
 		verification, err := x.BeginVerification(ctx)

@@ -1,20 +1,23 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // admitWrite is the admission of every client write: it returns an OVERLOADED failure if
 // rows must not be written now. usesReserve is the client's statement that the write finishes
-// accepted work or frees space. The caller does not hold the mutex.
-func (l *leader) admitWrite(rows mvcc.Batch, usesReserve bool) error {
+// accepted work or frees space. The backlog limits of drainedObservers do not apply. The
+// caller does not hold the mutex.
+func (l *leader) admitWrite(rows mvcc.Batch, usesReserve bool, drainedObservers ...string) error {
 	err := l.store.checkDisks(pb.DiskStatus_FULL)
 	if err != nil && (usesReserve || !hasMutation(rows, addsData)) {
 		err = l.store.checkDisks(pb.DiskStatus_EXHAUSTED)
 	}
 	if err == nil {
-		err = l.checkBacklogs(rows)
+		err = l.checkBacklogs(rows, drainedObservers)
 	}
 	if err != nil {
 		l.store.events.record(eventOverload, 1)
@@ -23,11 +26,12 @@ func (l *leader) admitWrite(rows mvcc.Batch, usesReserve bool) error {
 }
 
 // checkBacklogs refuses writes that make work for observers while the engine's compactions
-// lag, or an observer that throttles writes does. The observers' own writes end the lag.
-func (l *leader) checkBacklogs(rows mvcc.Batch) error {
+// lag, or an observer that throttles writes does. An observer's own writes end its lag, so
+// its backlog never refuses them, even if they notify it.
+func (l *leader) checkBacklogs(rows mvcc.Batch, drainedObservers []string) error {
 	for _, column := range l.replica.state.Load().ObservedColumns {
 		l.mutex.Lock()
-		isFull := column.ThrottlesWrites && l.notifications.IsFull(column.Observer)
+		isFull := column.ThrottlesWrites && !slices.Contains(drainedObservers, column.Observer) && l.notifications.IsFull(column.Observer)
 		l.mutex.Unlock()
 		if (!isFull && !l.store.isCompactionLagging.Load()) || !notifiesObserver(rows, column) {
 			continue

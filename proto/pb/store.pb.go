@@ -1747,8 +1747,10 @@ type PrewriteRequest struct {
 	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	// The transaction finishes accepted work or frees space.
 	UsesDiskReserve bool `protobuf:"varint,14,opt,name=uses_disk_reserve,json=usesDiskReserve,proto3" json:"uses_disk_reserve,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The backlog limits of these observers do not apply, since the transaction drains them.
+	DrainedObservers []string `protobuf:"bytes,15,rep,name=drained_observers,json=drainedObservers,proto3" json:"drained_observers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1807,6 +1809,13 @@ func (x *PrewriteRequest) GetUsesDiskReserve() bool {
 		return x.UsesDiskReserve
 	}
 	return false
+}
+
+func (x *PrewriteRequest) GetDrainedObservers() []string {
+	if x != nil {
+		return x.DrainedObservers
+	}
+	return nil
 }
 
 // ConditionalWriteRequest commits, without a transaction, each value whose version number
@@ -4021,13 +4030,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
-	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\x9b\x01\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xc8\x01\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\fR\x04rows\x12*\n" +
-	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\"\xbe\x01\n" +
+	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\x12+\n" +
+	"\x11drained_observers\x18\x0f \x03(\tR\x10drainedObservers\"\xbe\x01\n" +
 	"\x17ConditionalWriteRequest\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
 	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +
