@@ -164,8 +164,12 @@ type RaftBatch struct {
 	HasReceived bool `protobuf:"varint,5,opt,name=has_received,json=hasReceived,proto3" json:"has_received,omitempty"`
 	// The last flush_id that it has received from it.
 	ReceivedFlushId uint64 `protobuf:"varint,6,opt,name=received_flush_id,json=receivedFlushId,proto3" json:"received_flush_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A batch that exceeds the message limit is sent as consecutive parts of its encoding,
+	// in batches that have only these two fields.
+	Fragment       []byte `protobuf:"bytes,20,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,21,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftBatch) Reset() {
@@ -238,6 +242,20 @@ func (x *RaftBatch) GetReceivedFlushId() uint64 {
 		return x.ReceivedFlushId
 	}
 	return 0
+}
+
+func (x *RaftBatch) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
+	}
+	return false
 }
 
 type RaftReceipt struct {
@@ -1024,7 +1042,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.cutwater.MemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xec\x01\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xb2\x02\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -1034,7 +1052,9 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"to_node_id\x18\x03 \x01(\x06R\btoNodeId\x121\n" +
 	"\bmessages\x18\x04 \x03(\v2\x15.cutwater.RaftMessageR\bmessages\x12!\n" +
 	"\fhas_received\x18\x05 \x01(\bR\vhasReceived\x12*\n" +
-	"\x11received_flush_id\x18\x06 \x01(\x04R\x0freceivedFlushId\"0\n" +
+	"\x11received_flush_id\x18\x06 \x01(\x04R\x0freceivedFlushId\x12\x1a\n" +
+	"\bfragment\x18\x14 \x01(\fR\bfragment\x12(\n" +
+	"\x10is_last_fragment\x18\x15 \x01(\bR\x0eisLastFragment\"0\n" +
 	"\vRaftReceipt\x12!\n" +
 	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\"\x81\x04\n" +
 	"\vRaftMessage\x12\x19\n" +

@@ -232,7 +232,7 @@ type ObservedColumn struct {
 	TablePrefix []byte `protobuf:"bytes,2,opt,name=table_prefix,json=tablePrefix,proto3" json:"table_prefix,omitempty"`
 	Column      []byte `protobuf:"bytes,3,opt,name=column,proto3" json:"column,omitempty"`
 	// If not zero, each row that had the cell at registration gets a notification
-	// with this timestamp.
+	// with a timestamp of at most this.
 	BackfillTimestamp uint64 `protobuf:"varint,4,opt,name=backfill_timestamp,json=backfillTimestamp,proto3" json:"backfill_timestamp,omitempty"`
 	// The row key from which the shard has yet to write those, or empty.
 	BackfillRow []byte `protobuf:"bytes,5,opt,name=backfill_row,json=backfillRow,proto3" json:"backfill_row,omitempty"`
@@ -240,8 +240,14 @@ type ObservedColumn struct {
 	BackfillColumn []byte `protobuf:"bytes,6,opt,name=backfill_column,json=backfillColumn,proto3" json:"backfill_column,omitempty"`
 	// At the backlog limit, writes to the column are refused. Otherwise notifications spill.
 	ThrottlesWrites bool `protobuf:"varint,7,opt,name=throttles_writes,json=throttlesWrites,proto3" json:"throttles_writes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The earliest timestamp of a call that has registered the observer since its last
+	// removal. It is below each ack since then, and is that of a backfill's notifications.
+	// It is zero in a column from data directory version 4, where backfill_timestamp serves.
+	RegistrationTimestamp uint64 `protobuf:"varint,8,opt,name=registration_timestamp,json=registrationTimestamp,proto3" json:"registration_timestamp,omitempty"`
+	// Only in a request or a command: the observer's last known removal, which applies first.
+	RemovalTimestamp uint64 `protobuf:"varint,9,opt,name=removal_timestamp,json=removalTimestamp,proto3" json:"removal_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ObservedColumn) Reset() {
@@ -321,6 +327,20 @@ func (x *ObservedColumn) GetThrottlesWrites() bool {
 		return x.ThrottlesWrites
 	}
 	return false
+}
+
+func (x *ObservedColumn) GetRegistrationTimestamp() uint64 {
+	if x != nil {
+		return x.RegistrationTimestamp
+	}
+	return 0
+}
+
+func (x *ObservedColumn) GetRemovalTimestamp() uint64 {
+	if x != nil {
+		return x.RemovalTimestamp
+	}
+	return 0
 }
 
 // SpillState locates the notifications that a shard keeps in its runs, not in memory.
@@ -535,9 +555,11 @@ type ShardState struct {
 	// Set from the start of a restore on.
 	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Hints for scans, which are right without them.
-	Gaps          []*Gap `protobuf:"bytes,31,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*Gap `protobuf:"bytes,31,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// By observer, the timestamp of its last removal, which ends each earlier registration.
+	ObserverRemovals []*RemoveObserverCommand `protobuf:"bytes,32,rep,name=observer_removals,json=observerRemovals,proto3" json:"observer_removals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -657,6 +679,13 @@ func (x *ShardState) GetRestore() *RestoreState {
 func (x *ShardState) GetGaps() []*Gap {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ShardState) GetObserverRemovals() []*RemoveObserverCommand {
+	if x != nil {
+		return x.ObserverRemovals
 	}
 	return nil
 }
@@ -1677,8 +1706,10 @@ func (x *MaintenanceCommand) GetGaps() []*Gap {
 
 // RemoveObserverCommand drops an observer's columns and notifications.
 type RemoveObserverCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Observer      string                 `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Observer string                 `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
+	// A later registration stays. Zero, as in data directory version 4, removes any.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1720,6 +1751,13 @@ func (x *RemoveObserverCommand) GetObserver() string {
 	return ""
 }
 
+func (x *RemoveObserverCommand) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // BackfillCommand notifies an observer of existing rows.
 type BackfillCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1727,9 +1765,11 @@ type BackfillCommand struct {
 	Column *ObservedColumn `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
 	Rows   [][]byte        `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The next backfill_row of the column.
-	NextRow       []byte `protobuf:"bytes,3,opt,name=next_row,json=nextRow,proto3" json:"next_row,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextRow []byte `protobuf:"bytes,3,opt,name=next_row,json=nextRow,proto3" json:"next_row,omitempty"`
+	// Empty, or for each of rows the timestamp of a second notification, or zero.
+	ChangeTimestamps []uint64 `protobuf:"varint,4,rep,packed,name=change_timestamps,json=changeTimestamps,proto3" json:"change_timestamps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackfillCommand) Reset() {
@@ -1779,6 +1819,13 @@ func (x *BackfillCommand) GetRows() [][]byte {
 func (x *BackfillCommand) GetNextRow() []byte {
 	if x != nil {
 		return x.NextRow
+	}
+	return nil
+}
+
+func (x *BackfillCommand) GetChangeTimestamps() []uint64 {
+	if x != nil {
+		return x.ChangeTimestamps
 	}
 	return nil
 }
@@ -2477,7 +2524,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x14.cutwater.MembershipR\n" +
 	"membership\x12&\n" +
-	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\x8d\x02\n" +
+	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\xf1\x02\n" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +
@@ -2485,7 +2532,9 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x12backfill_timestamp\x18\x04 \x01(\x04R\x11backfillTimestamp\x12!\n" +
 	"\fbackfill_row\x18\x05 \x01(\fR\vbackfillRow\x12'\n" +
 	"\x0fbackfill_column\x18\x06 \x01(\fR\x0ebackfillColumn\x12)\n" +
-	"\x10throttles_writes\x18\a \x01(\bR\x0fthrottlesWrites\"\xbd\x01\n" +
+	"\x10throttles_writes\x18\a \x01(\bR\x0fthrottlesWrites\x125\n" +
+	"\x16registration_timestamp\x18\b \x01(\x04R\x15registrationTimestamp\x12+\n" +
+	"\x11removal_timestamp\x18\t \x01(\x04R\x10removalTimestamp\"\xbd\x01\n" +
 	"\n" +
 	"SpillState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
@@ -2502,7 +2551,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10oldest_timestamp\x18\x03 \x01(\x04R\x0foldestTimestamp\x12#\n" +
-	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xba\x04\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\x88\x05\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -2518,7 +2567,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x12,\n" +
 	"\x06spills\x18\x1e \x01(\v2\x14.cutwater.SpillStateR\x06spills\x120\n" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\x12!\n" +
-	"\x04gaps\x18\x1f \x03(\v2\r.cutwater.GapR\x04gaps\"\x9d\x01\n" +
+	"\x04gaps\x18\x1f \x03(\v2\r.cutwater.GapR\x04gaps\x12L\n" +
+	"\x11observer_removals\x18  \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"\x9d\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bselector\x18\x01 \x01(\fR\bselector\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
@@ -2595,13 +2645,15 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x19cleared_notification_keys\x18\x02 \x03(\fR\x17clearedNotificationKeys\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x04R\rreadTimestamp\x12+\n" +
 	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\x12!\n" +
-	"\x04gaps\x18\x05 \x03(\v2\r.cutwater.GapR\x04gaps\"3\n" +
+	"\x04gaps\x18\x05 \x03(\v2\r.cutwater.GapR\x04gaps\"Q\n" +
 	"\x15RemoveObserverCommand\x12\x1a\n" +
-	"\bobserver\x18\x01 \x01(\tR\bobserver\"r\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x9f\x01\n" +
 	"\x0fBackfillCommand\x120\n" +
 	"\x06column\x18\x01 \x01(\v2\x18.cutwater.ObservedColumnR\x06column\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x19\n" +
-	"\bnext_row\x18\x03 \x01(\fR\anextRow\"\xb7\x01\n" +
+	"\bnext_row\x18\x03 \x01(\fR\anextRow\x12+\n" +
+	"\x11change_timestamps\x18\x04 \x03(\x04R\x10changeTimestamps\"\xb7\x01\n" +
 	"\fSpillCommand\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12)\n" +
 	"\x10previous_version\x18\x02 \x01(\x04R\x0fpreviousVersion\x12(\n" +
@@ -2730,44 +2782,45 @@ var file_cutwater_shard_proto_depIdxs = []int32{
 	4,  // 8: cutwater.ShardState.spills:type_name -> cutwater.SpillState
 	29, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
 	8,  // 10: cutwater.ShardState.gaps:type_name -> cutwater.Gap
-	7,  // 11: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
-	14, // 12: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
-	11, // 13: cutwater.RunList.runs:type_name -> cutwater.Run
-	34, // 14: cutwater.Tombstone.removal:type_name -> cutwater.Membership
-	2,  // 15: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
-	2,  // 16: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	16, // 17: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	19, // 18: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	3,  // 19: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	25, // 20: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	26, // 21: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	27, // 22: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	28, // 23: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	20, // 24: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	21, // 25: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	29, // 26: cutwater.Command.restore:type_name -> cutwater.RestoreState
-	32, // 27: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	22, // 28: cutwater.Command.spill:type_name -> cutwater.SpillCommand
-	14, // 29: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	18, // 30: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	17, // 31: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
-	19, // 32: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
-	24, // 33: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	8,  // 34: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
-	3,  // 35: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	23, // 36: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 37: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	13, // 38: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 39: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 40: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	31, // 41: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	30, // 42: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 43: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	20, // 11: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	7,  // 12: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
+	14, // 13: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
+	11, // 14: cutwater.RunList.runs:type_name -> cutwater.Run
+	34, // 15: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	2,  // 16: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
+	2,  // 17: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
+	16, // 18: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	19, // 19: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	3,  // 20: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	25, // 21: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	26, // 22: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	27, // 23: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	28, // 24: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	20, // 25: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	21, // 26: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	29, // 27: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	32, // 28: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	22, // 29: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	14, // 30: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	18, // 31: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	17, // 32: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
+	19, // 33: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
+	24, // 34: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	8,  // 35: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
+	3,  // 36: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	23, // 37: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 38: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	13, // 39: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 40: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 41: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	31, // 42: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	30, // 43: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 44: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
