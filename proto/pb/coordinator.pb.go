@@ -73,7 +73,7 @@ func (x DiskStatus_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskStatus_Level.Descriptor instead.
 func (DiskStatus_Level) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9, 0}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Empty struct {
@@ -125,8 +125,12 @@ type IdentifyResponse struct {
 	IsRebuilt bool `protobuf:"varint,41,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
 	// Those of the node and, if it leads, of the live stores.
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of addresses in the node's list of coordinators.
+	PeerCount uint32 `protobuf:"varint,120,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	// As History.cluster_id. Zero if the node does not know it yet.
+	StoreClusterId uint64 `protobuf:"fixed64,121,opt,name=store_cluster_id,json=storeClusterId,proto3" json:"store_cluster_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -206,6 +210,20 @@ func (x *IdentifyResponse) GetRecoveryWaits() []*RecoveryWait {
 		return x.RecoveryWaits
 	}
 	return nil
+}
+
+func (x *IdentifyResponse) GetPeerCount() uint32 {
+	if x != nil {
+		return x.PeerCount
+	}
+	return 0
+}
+
+func (x *IdentifyResponse) GetStoreClusterId() uint64 {
+	if x != nil {
+		return x.StoreClusterId
+	}
+	return 0
 }
 
 // ProcessUsage has the totals of a process since it started.
@@ -323,9 +341,11 @@ type StoreRecord struct {
 	// The store's disk is gone: its replicas are rebuilt, and not waited for.
 	IsLost bool `protobuf:"varint,6,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// Shards were recovered without the store, so its disk must not return.
-	IsFenced      bool `protobuf:"varint,40,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFenced bool `protobuf:"varint,40,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// Every move that AdmitMove has admitted to the store has added its learner, or never will.
+	HasNoPendingMove bool `protobuf:"varint,120,opt,name=has_no_pending_move,json=hasNoPendingMove,proto3" json:"has_no_pending_move,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -407,6 +427,68 @@ func (x *StoreRecord) GetIsFenced() bool {
 	return false
 }
 
+func (x *StoreRecord) GetHasNoPendingMove() bool {
+	if x != nil {
+		return x.HasNoPendingMove
+	}
+	return false
+}
+
+// Barriers is what a store keeps on disk for a rebuild of the coordinators.
+type Barriers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The oracle allocates only up to a limit that a majority of some shard has stored.
+	TimestampLimit uint64 `protobuf:"varint,1,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	// The stores with StoreRecord.is_fenced, in ascending order.
+	FencedNodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Barriers) Reset() {
+	*x = Barriers{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Barriers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Barriers) ProtoMessage() {}
+
+func (x *Barriers) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Barriers.ProtoReflect.Descriptor instead.
+func (*Barriers) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Barriers) GetTimestampLimit() uint64 {
+	if x != nil {
+		return x.TimestampLimit
+	}
+	return 0
+}
+
+func (x *Barriers) GetFencedNodeIds() []uint64 {
+	if x != nil {
+		return x.FencedNodeIds
+	}
+	return nil
+}
+
 type Directory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -417,7 +499,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[4]
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +511,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[4]
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +524,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Directory) GetVersion() uint64 {
@@ -471,7 +553,7 @@ type LocateShardsRequest struct {
 
 func (x *LocateShardsRequest) Reset() {
 	*x = LocateShardsRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +565,7 @@ func (x *LocateShardsRequest) String() string {
 func (*LocateShardsRequest) ProtoMessage() {}
 
 func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +578,7 @@ func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsRequest.ProtoReflect.Descriptor instead.
 func (*LocateShardsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LocateShardsRequest) GetStart() []byte {
@@ -532,7 +614,7 @@ type LocateShardsResponse struct {
 
 func (x *LocateShardsResponse) Reset() {
 	*x = LocateShardsResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +626,7 @@ func (x *LocateShardsResponse) String() string {
 func (*LocateShardsResponse) ProtoMessage() {}
 
 func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +639,7 @@ func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsResponse.ProtoReflect.Descriptor instead.
 func (*LocateShardsResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateShardsResponse) GetLocations() []*ShardLocation {
@@ -590,7 +672,7 @@ type AllocateShardIDResponse struct {
 
 func (x *AllocateShardIDResponse) Reset() {
 	*x = AllocateShardIDResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +684,7 @@ func (x *AllocateShardIDResponse) String() string {
 func (*AllocateShardIDResponse) ProtoMessage() {}
 
 func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +697,7 @@ func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateShardIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateShardIDResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AllocateShardIDResponse) GetShardId() uint64 {
@@ -644,7 +726,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +738,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +751,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardReport) GetShard() *ShardDescriptor {
@@ -740,7 +822,7 @@ type DiskStatus struct {
 
 func (x *DiskStatus) Reset() {
 	*x = DiskStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +834,7 @@ func (x *DiskStatus) String() string {
 func (*DiskStatus) ProtoMessage() {}
 
 func (x *DiskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +847,7 @@ func (x *DiskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
 func (*DiskStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiskStatus) GetLevel() DiskStatus_Level {
@@ -852,13 +934,17 @@ type HeartbeatRequest struct {
 	LastTimestamp uint64          `protobuf:"varint,41,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	Disk          *DiskStatus     `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those that are durable.
+	Barriers *Barriers `protobuf:"bytes,120,opt,name=barriers,proto3" json:"barriers,omitempty"`
+	// This process was admitted by a group of an earlier generation.
+	HasFollowedFormerGroup bool `protobuf:"varint,121,opt,name=has_followed_former_group,json=hasFollowedFormerGroup,proto3" json:"has_followed_former_group,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +956,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +969,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -991,6 +1077,20 @@ func (x *HeartbeatRequest) GetDisk() *DiskStatus {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetBarriers() *Barriers {
+	if x != nil {
+		return x.Barriers
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetHasFollowedFormerGroup() bool {
+	if x != nil {
+		return x.HasFollowedFormerGroup
+	}
+	return false
+}
+
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1010,13 +1110,15 @@ type HeartbeatResponse struct {
 	// If there are any, the stores that cannot help in that.
 	UnavailableNodeIds []uint64 `protobuf:"fixed64,72,rep,packed,name=unavailable_node_ids,json=unavailableNodeIds,proto3" json:"unavailable_node_ids,omitempty"`
 	Generation         uint64   `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The value to which the store is to raise Barriers.timestamp_limit.
+	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1130,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1143,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1114,6 +1216,13 @@ func (x *HeartbeatResponse) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetTimestampLimit() uint64 {
+	if x != nil {
+		return x.TimestampLimit
+	}
+	return 0
+}
+
 // AssignmentRequest asks from which stores a worker is to claim the rows of one
 // observer, and renews its lease on them.
 type AssignmentRequest struct {
@@ -1137,7 +1246,7 @@ type AssignmentRequest struct {
 
 func (x *AssignmentRequest) Reset() {
 	*x = AssignmentRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1258,7 @@ func (x *AssignmentRequest) String() string {
 func (*AssignmentRequest) ProtoMessage() {}
 
 func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1271,7 @@ func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentRequest.ProtoReflect.Descriptor instead.
 func (*AssignmentRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssignmentRequest) GetWorkerId() uint64 {
@@ -1241,7 +1350,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1362,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1375,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreLoad) GetNodeId() uint64 {
@@ -1305,7 +1414,7 @@ type AssignmentResponse struct {
 
 func (x *AssignmentResponse) Reset() {
 	*x = AssignmentResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1426,7 @@ func (x *AssignmentResponse) String() string {
 func (*AssignmentResponse) ProtoMessage() {}
 
 func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1439,7 @@ func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentResponse.ProtoReflect.Descriptor instead.
 func (*AssignmentResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AssignmentResponse) GetStoreNodeIds() []uint64 {
@@ -1374,7 +1483,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1495,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1508,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PinRequest) GetPinId() uint64 {
@@ -1432,7 +1541,7 @@ type AdvanceOracleRequest struct {
 
 func (x *AdvanceOracleRequest) Reset() {
 	*x = AdvanceOracleRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1553,7 @@ func (x *AdvanceOracleRequest) String() string {
 func (*AdvanceOracleRequest) ProtoMessage() {}
 
 func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1566,7 @@ func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceOracleRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceOracleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdvanceOracleRequest) GetTimestamp() uint64 {
@@ -1476,7 +1585,7 @@ type StartHistoryRequest struct {
 
 func (x *StartHistoryRequest) Reset() {
 	*x = StartHistoryRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1597,7 @@ func (x *StartHistoryRequest) String() string {
 func (*StartHistoryRequest) ProtoMessage() {}
 
 func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1610,7 @@ func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartHistoryRequest.ProtoReflect.Descriptor instead.
 func (*StartHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartHistoryRequest) GetTimestamp() uint64 {
@@ -1522,7 +1631,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1643,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1656,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -1564,6 +1673,50 @@ func (x *RetireStoreRequest) GetIsLost() bool {
 	return false
 }
 
+type AdmitMoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ToNodeId      uint64                 `protobuf:"fixed64,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitMoveRequest) Reset() {
+	*x = AdmitMoveRequest{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitMoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitMoveRequest) ProtoMessage() {}
+
+func (x *AdmitMoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitMoveRequest.ProtoReflect.Descriptor instead.
+func (*AdmitMoveRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AdmitMoveRequest) GetToNodeId() uint64 {
+	if x != nil {
+		return x.ToNodeId
+	}
+	return 0
+}
+
 // FenceStoresRequest bars stores that are lost from ever returning.
 type FenceStoresRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1574,7 +1727,7 @@ type FenceStoresRequest struct {
 
 func (x *FenceStoresRequest) Reset() {
 	*x = FenceStoresRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1739,7 @@ func (x *FenceStoresRequest) String() string {
 func (*FenceStoresRequest) ProtoMessage() {}
 
 func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1752,7 @@ func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
 func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FenceStoresRequest) GetNodeIds() []uint64 {
@@ -1619,7 +1772,7 @@ type FenceStoresResponse struct {
 
 func (x *FenceStoresResponse) Reset() {
 	*x = FenceStoresResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1784,7 @@ func (x *FenceStoresResponse) String() string {
 func (*FenceStoresResponse) ProtoMessage() {}
 
 func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1797,7 @@ func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresResponse.ProtoReflect.Descriptor instead.
 func (*FenceStoresResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FenceStoresResponse) GetTimestamp() uint64 {
@@ -1664,7 +1817,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1829,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1842,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardTerms) GetTerms() map[uint64]uint64 {
@@ -1712,7 +1865,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1877,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1890,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IncarnationRequest) GetNodeId() uint64 {
@@ -1771,7 +1924,7 @@ type IncarnationResponse struct {
 
 func (x *IncarnationResponse) Reset() {
 	*x = IncarnationResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1936,7 @@ func (x *IncarnationResponse) String() string {
 func (*IncarnationResponse) ProtoMessage() {}
 
 func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1949,7 @@ func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationResponse.ProtoReflect.Descriptor instead.
 func (*IncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IncarnationResponse) GetIncarnation() uint64 {
@@ -1817,7 +1970,7 @@ type PeerIncarnations struct {
 
 func (x *PeerIncarnations) Reset() {
 	*x = PeerIncarnations{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1982,7 @@ func (x *PeerIncarnations) String() string {
 func (*PeerIncarnations) ProtoMessage() {}
 
 func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1995,7 @@ func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIncarnations.ProtoReflect.Descriptor instead.
 func (*PeerIncarnations) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerIncarnations) GetIncarnations() map[uint64]uint64 {
@@ -1868,7 +2021,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2033,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2046,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoveryWait) GetWaitingNode() string {
@@ -1943,7 +2096,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2108,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2121,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -2048,7 +2201,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2213,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2226,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -2130,7 +2283,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2295,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2308,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -2202,7 +2355,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2367,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2380,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -2289,7 +2442,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2454,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2467,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -2352,13 +2505,15 @@ type CoordinatorState struct {
 	StoreIncarnations map[uint64]uint64 `protobuf:"bytes,90,rep,name=store_incarnations,json=storeIncarnations,proto3" json:"store_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in History.
 	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
+	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2525,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2538,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -2477,6 +2632,13 @@ func (x *CoordinatorState) GetHistoryStartTimestamp() uint64 {
 	return 0
 }
 
+func (x *CoordinatorState) GetTimestampLimit() uint64 {
+	if x != nil {
+		return x.TimestampLimit
+	}
+	return 0
+}
+
 // Rebuild describes a group that replaces one that lost its quorum. It is stored on disk.
 type Rebuild struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2492,7 +2654,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2666,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2679,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -2552,6 +2714,7 @@ type CoordinatorCommand struct {
 	ShardTerms            map[uint64]uint64      `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Rebuild               *Rebuild               `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	StoreIncarnation      *IncarnationRequest    `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
+	TimestampLimit        uint64                 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	HistoryStartTimestamp uint64                 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -2559,7 +2722,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2734,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2747,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -2643,6 +2806,13 @@ func (x *CoordinatorCommand) GetStoreIncarnation() *IncarnationRequest {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetTimestampLimit() uint64 {
+	if x != nil {
+		return x.TimestampLimit
+	}
+	return 0
+}
+
 func (x *CoordinatorCommand) GetHistoryStartTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryStartTimestamp
@@ -2655,7 +2825,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\x9b\x02\n" +
+	"\x05Empty\"\xe4\x02\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -2666,7 +2836,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\bis_ready\x18( \x01(\bR\aisReady\x12\x1d\n" +
 	"\n" +
 	"is_rebuilt\x18) \x01(\bR\tisRebuilt\x12=\n" +
-	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\"\xd3\x02\n" +
+	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12\x1d\n" +
+	"\n" +
+	"peer_count\x18x \x01(\rR\tpeerCount\x12(\n" +
+	"\x10store_cluster_id\x18y \x01(\x06R\x0estoreClusterId\"\xd3\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -2677,7 +2850,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
 	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\x12&\n" +
 	"\x0ffile_read_count\x18\a \x01(\x03R\rfileReadCount\x12&\n" +
-	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\"\xd2\x01\n" +
+	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\"\x81\x02\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2686,7 +2859,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vis_draining\x18\x05 \x01(\bR\n" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12\x1b\n" +
-	"\tis_fenced\x18( \x01(\bR\bisFenced\"T\n" +
+	"\tis_fenced\x18( \x01(\bR\bisFenced\x12-\n" +
+	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\"[\n" +
+	"\bBarriers\x12'\n" +
+	"\x0ftimestamp_limit\x18\x01 \x01(\x04R\x0etimestampLimit\x12&\n" +
+	"\x0ffenced_node_ids\x18\x02 \x03(\x06R\rfencedNodeIds\"T\n" +
 	"\tDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\"n\n" +
@@ -2727,7 +2904,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +
 	"\x04FULL\x10\x02\x12\r\n" +
-	"\tEXHAUSTED\x10\x03\"\xb9\x06\n" +
+	"\tEXHAUSTED\x10\x03\"\xa4\a\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -2746,13 +2923,15 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12%\n" +
 	"\x0elast_timestamp\x18) \x01(\x04R\rlastTimestamp\x12=\n" +
 	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12(\n" +
-	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x1a9\n" +
+	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x12.\n" +
+	"\bbarriers\x18x \x01(\v2\x12.cutwater.BarriersR\bbarriers\x129\n" +
+	"\x19has_followed_former_group\x18y \x01(\bR\x16hasFollowedFormerGroup\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc7\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf0\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2768,7 +2947,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x14unavailable_node_ids\x18H \x03(\x06R\x12unavailableNodeIds\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
-	"generation\"\xf7\x02\n" +
+	"generation\x12'\n" +
+	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\"\xf7\x02\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -2802,7 +2982,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"A\n" +
 	"\x12RetireStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"/\n" +
+	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"0\n" +
+	"\x10AdmitMoveRequest\x12\x1c\n" +
+	"\n" +
+	"to_node_id\x18\x01 \x01(\x06R\btoNodeId\"/\n" +
 	"\x12FenceStoresRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"3\n" +
 	"\x13FenceStoresResponse\x12\x1c\n" +
@@ -2872,7 +3055,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xc6\x06\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xef\x06\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -2890,7 +3073,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"shardTerms\x12+\n" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12`\n" +
 	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
-	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x1a=\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12'\n" +
+	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
@@ -2904,7 +3088,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\xcb\x04\n" +
+	"isComplete\"\xf4\x04\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -2915,11 +3099,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vshard_terms\x18( \x03(\v2,.cutwater.CoordinatorCommand.ShardTermsEntryR\n" +
 	"shardTerms\x12+\n" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12I\n" +
-	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x126\n" +
+	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x12'\n" +
+	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xdd\b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x97\t\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -2931,7 +3116,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12>\n" +
 	"\fStartHistory\x12\x1d.cutwater.StartHistoryRequest\x1a\x0f.cutwater.Empty\x12<\n" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
-	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x12;\n" +
+	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x128\n" +
+	"\tAdmitMove\x12\x1a.cutwater.AdmitMoveRequest\x1a\x0f.cutwater.Empty\x12;\n" +
 	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x124\n" +
 	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x12W\n" +
 	"\x18RegisterStoreIncarnation\x12\x1c.cutwater.IncarnationRequest\x1a\x1d.cutwater.IncarnationResponse\x12V\n" +
@@ -2951,150 +3137,155 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),           // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                   // 1: cutwater.Empty
 	(*IdentifyResponse)(nil),        // 2: cutwater.IdentifyResponse
 	(*ProcessUsage)(nil),            // 3: cutwater.ProcessUsage
 	(*StoreRecord)(nil),             // 4: cutwater.StoreRecord
-	(*Directory)(nil),               // 5: cutwater.Directory
-	(*LocateShardsRequest)(nil),     // 6: cutwater.LocateShardsRequest
-	(*LocateShardsResponse)(nil),    // 7: cutwater.LocateShardsResponse
-	(*AllocateShardIDResponse)(nil), // 8: cutwater.AllocateShardIDResponse
-	(*ShardReport)(nil),             // 9: cutwater.ShardReport
-	(*DiskStatus)(nil),              // 10: cutwater.DiskStatus
-	(*HeartbeatRequest)(nil),        // 11: cutwater.HeartbeatRequest
-	(*HeartbeatResponse)(nil),       // 12: cutwater.HeartbeatResponse
-	(*AssignmentRequest)(nil),       // 13: cutwater.AssignmentRequest
-	(*StoreLoad)(nil),               // 14: cutwater.StoreLoad
-	(*AssignmentResponse)(nil),      // 15: cutwater.AssignmentResponse
-	(*PinRequest)(nil),              // 16: cutwater.PinRequest
-	(*AdvanceOracleRequest)(nil),    // 17: cutwater.AdvanceOracleRequest
-	(*StartHistoryRequest)(nil),     // 18: cutwater.StartHistoryRequest
-	(*RetireStoreRequest)(nil),      // 19: cutwater.RetireStoreRequest
-	(*FenceStoresRequest)(nil),      // 20: cutwater.FenceStoresRequest
-	(*FenceStoresResponse)(nil),     // 21: cutwater.FenceStoresResponse
-	(*ShardTerms)(nil),              // 22: cutwater.ShardTerms
-	(*IncarnationRequest)(nil),      // 23: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),     // 24: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),        // 25: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),            // 26: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),           // 27: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 28: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 29: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 30: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 31: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 32: cutwater.CoordinatorState
-	(*Rebuild)(nil),                 // 33: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 34: cutwater.CoordinatorCommand
-	nil,                             // 35: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 36: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                             // 37: cutwater.ShardTerms.TermsEntry
-	nil,                             // 38: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                             // 39: cutwater.StoreStatus.EventsEntry
-	nil,                             // 40: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 41: cutwater.CoordinatorState.StoreIncarnationsEntry
-	nil,                             // 42: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 43: cutwater.ShardLocation
-	(*History)(nil),                 // 44: cutwater.History
-	(*ShardDescriptor)(nil),         // 45: cutwater.ShardDescriptor
-	(*LinkFault)(nil),               // 46: cutwater.LinkFault
-	(*Membership)(nil),              // 47: cutwater.Membership
-	(*TimestampRequest)(nil),        // 48: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 49: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 50: cutwater.TimestampResponse
+	(*Barriers)(nil),                // 5: cutwater.Barriers
+	(*Directory)(nil),               // 6: cutwater.Directory
+	(*LocateShardsRequest)(nil),     // 7: cutwater.LocateShardsRequest
+	(*LocateShardsResponse)(nil),    // 8: cutwater.LocateShardsResponse
+	(*AllocateShardIDResponse)(nil), // 9: cutwater.AllocateShardIDResponse
+	(*ShardReport)(nil),             // 10: cutwater.ShardReport
+	(*DiskStatus)(nil),              // 11: cutwater.DiskStatus
+	(*HeartbeatRequest)(nil),        // 12: cutwater.HeartbeatRequest
+	(*HeartbeatResponse)(nil),       // 13: cutwater.HeartbeatResponse
+	(*AssignmentRequest)(nil),       // 14: cutwater.AssignmentRequest
+	(*StoreLoad)(nil),               // 15: cutwater.StoreLoad
+	(*AssignmentResponse)(nil),      // 16: cutwater.AssignmentResponse
+	(*PinRequest)(nil),              // 17: cutwater.PinRequest
+	(*AdvanceOracleRequest)(nil),    // 18: cutwater.AdvanceOracleRequest
+	(*StartHistoryRequest)(nil),     // 19: cutwater.StartHistoryRequest
+	(*RetireStoreRequest)(nil),      // 20: cutwater.RetireStoreRequest
+	(*AdmitMoveRequest)(nil),        // 21: cutwater.AdmitMoveRequest
+	(*FenceStoresRequest)(nil),      // 22: cutwater.FenceStoresRequest
+	(*FenceStoresResponse)(nil),     // 23: cutwater.FenceStoresResponse
+	(*ShardTerms)(nil),              // 24: cutwater.ShardTerms
+	(*IncarnationRequest)(nil),      // 25: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),     // 26: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),        // 27: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),            // 28: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),           // 29: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 30: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 31: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 32: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 33: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 34: cutwater.CoordinatorState
+	(*Rebuild)(nil),                 // 35: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 36: cutwater.CoordinatorCommand
+	nil,                             // 37: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 38: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                             // 39: cutwater.ShardTerms.TermsEntry
+	nil,                             // 40: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                             // 41: cutwater.StoreStatus.EventsEntry
+	nil,                             // 42: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 43: cutwater.CoordinatorState.StoreIncarnationsEntry
+	nil,                             // 44: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 45: cutwater.ShardLocation
+	(*History)(nil),                 // 46: cutwater.History
+	(*ShardDescriptor)(nil),         // 47: cutwater.ShardDescriptor
+	(*LinkFault)(nil),               // 48: cutwater.LinkFault
+	(*Membership)(nil),              // 49: cutwater.Membership
+	(*TimestampRequest)(nil),        // 50: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 51: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 52: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	26, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	28, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	4,  // 2: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	43, // 3: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	5,  // 4: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	44, // 5: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	45, // 6: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	45, // 3: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	6,  // 4: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	46, // 5: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	47, // 6: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,  // 7: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
 	4,  // 8: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	9,  // 9: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	35, // 10: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	36, // 11: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	10, // 9: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	37, // 10: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	38, // 11: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
 	3,  // 12: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	26, // 13: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	10, // 14: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,  // 15: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	45, // 16: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	45, // 17: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	10, // 18: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
-	14, // 19: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,  // 20: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	5,  // 21: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	44, // 22: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	37, // 23: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	38, // 24: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	29, // 25: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	30, // 26: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	31, // 27: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	28, // 28: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	16, // 29: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	46, // 30: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	44, // 31: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,  // 32: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 33: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 34: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	39, // 35: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	10, // 36: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 37: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	9,  // 38: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	47, // 39: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	5,  // 40: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	45, // 41: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	45, // 42: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	40, // 43: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	33, // 44: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	41, // 45: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	4,  // 46: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	45, // 47: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	45, // 48: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	42, // 49: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	33, // 50: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	23, // 51: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	1,  // 52: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	48, // 53: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 54: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 55: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	11, // 56: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	13, // 57: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	16, // 58: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	17, // 59: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	18, // 60: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	19, // 61: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	20, // 62: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	22, // 63: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	49, // 64: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	23, // 65: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	23, // 66: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 67: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 68: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	50, // 69: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	7,  // 70: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	8,  // 71: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	12, // 72: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	15, // 73: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 74: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 75: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 76: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 77: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	21, // 78: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	22, // 79: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	1,  // 80: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	24, // 81: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	24, // 82: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	27, // 83: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	68, // [68:84] is the sub-list for method output_type
-	52, // [52:68] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	28, // 13: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	11, // 14: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,  // 15: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	6,  // 16: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	47, // 17: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	47, // 18: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	11, // 19: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
+	15, // 20: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,  // 21: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	6,  // 22: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	46, // 23: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	39, // 24: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	40, // 25: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	31, // 26: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	32, // 27: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	33, // 28: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	30, // 29: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	17, // 30: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	48, // 31: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	46, // 32: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,  // 33: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 34: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 35: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	41, // 36: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	11, // 37: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 38: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	10, // 39: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	49, // 40: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	6,  // 41: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	47, // 42: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	47, // 43: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	42, // 44: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	35, // 45: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	43, // 46: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	4,  // 47: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	47, // 48: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	47, // 49: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	44, // 50: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	35, // 51: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	25, // 52: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	1,  // 53: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	50, // 54: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	7,  // 55: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 56: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	12, // 57: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	14, // 58: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	17, // 59: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	18, // 60: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	19, // 61: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	20, // 62: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	22, // 63: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	21, // 64: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	24, // 65: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	51, // 66: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	25, // 67: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	25, // 68: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 69: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 70: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	52, // 71: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	8,  // 72: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	9,  // 73: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	13, // 74: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	16, // 75: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 76: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 77: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 78: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 79: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	23, // 80: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 81: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	24, // 82: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	1,  // 83: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	26, // 84: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	26, // 85: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	29, // 86: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	70, // [70:87] is the sub-list for method output_type
+	53, // [53:70] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -3113,7 +3304,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Coordinator_StartHistory_FullMethodName             = "/cutwater.Coordinator/StartHistory"
 	Coordinator_RetireStore_FullMethodName              = "/cutwater.Coordinator/RetireStore"
 	Coordinator_FenceStores_FullMethodName              = "/cutwater.Coordinator/FenceStores"
+	Coordinator_AdmitMove_FullMethodName                = "/cutwater.Coordinator/AdmitMove"
 	Coordinator_RegisterTerms_FullMethodName            = "/cutwater.Coordinator/RegisterTerms"
 	Coordinator_ReportLinks_FullMethodName              = "/cutwater.Coordinator/ReportLinks"
 	Coordinator_RegisterStoreIncarnation_FullMethodName = "/cutwater.Coordinator/RegisterStoreIncarnation"
@@ -58,6 +59,8 @@ type CoordinatorClient interface {
 	StartHistory(ctx context.Context, in *StartHistoryRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*FenceStoresResponse, error)
+	// A shard's leader calls it before it adds a learner. It fails for a draining store.
+	AdmitMove(ctx context.Context, in *AdmitMoveRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error)
 	// A process repeats it while it has faults, which ClusterStatus then lists.
@@ -191,6 +194,16 @@ func (c *coordinatorClient) FenceStores(ctx context.Context, in *FenceStoresRequ
 	return out, nil
 }
 
+func (c *coordinatorClient) AdmitMove(ctx context.Context, in *AdmitMoveRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_AdmitMove_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ShardTerms)
@@ -262,6 +275,8 @@ type CoordinatorServer interface {
 	StartHistory(context.Context, *StartHistoryRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
 	FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error)
+	// A shard's leader calls it before it adds a learner. It fails for a draining store.
+	AdmitMove(context.Context, *AdmitMoveRequest) (*Empty, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error)
 	// A process repeats it while it has faults, which ClusterStatus then lists.
@@ -314,6 +329,9 @@ func (UnimplementedCoordinatorServer) RetireStore(context.Context, *RetireStoreR
 }
 func (UnimplementedCoordinatorServer) FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FenceStores not implemented")
+}
+func (UnimplementedCoordinatorServer) AdmitMove(context.Context, *AdmitMoveRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdmitMove not implemented")
 }
 func (UnimplementedCoordinatorServer) RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterTerms not implemented")
@@ -538,6 +556,24 @@ func _Coordinator_FenceStores_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_AdmitMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdmitMoveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).AdmitMove(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_AdmitMove_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).AdmitMove(ctx, req.(*AdmitMoveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_RegisterTerms_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ShardTerms)
 	if err := dec(in); err != nil {
@@ -674,6 +710,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FenceStores",
 			Handler:    _Coordinator_FenceStores_Handler,
+		},
+		{
+			MethodName: "AdmitMove",
+			Handler:    _Coordinator_AdmitMove_Handler,
 		},
 		{
 			MethodName: "RegisterTerms",

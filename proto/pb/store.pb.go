@@ -311,9 +311,11 @@ type RequestBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Unless it is zero, a store of another cluster ends the stream.
-	ClusterId     uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The greatest History.start_timestamp that the sender knows.
+	HistoryStartTimestamp uint64 `protobuf:"varint,120,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -356,6 +358,13 @@ func (x *RequestBatch) GetRequests() []*Request {
 func (x *RequestBatch) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RequestBatch) GetHistoryStartTimestamp() uint64 {
+	if x != nil {
+		return x.HistoryStartTimestamp
 	}
 	return 0
 }
@@ -457,6 +466,7 @@ type Request struct {
 	//	*Request_BulkScan
 	//	*Request_CutRange
 	//	*Request_Sample
+	//	*Request_AwaitMoves
 	//	*Request_Claim
 	//	*Request_RenewClaim
 	//	*Request_AwaitFreeze
@@ -760,6 +770,15 @@ func (x *Request) GetSample() *SampleRequest {
 	return nil
 }
 
+func (x *Request) GetAwaitMoves() *AwaitMovesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AwaitMoves); ok {
+			return x.AwaitMoves
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetClaim() *ClaimRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Claim); ok {
@@ -937,6 +956,10 @@ type Request_Sample struct {
 	Sample *SampleRequest `protobuf:"bytes,100,opt,name=sample,proto3,oneof"`
 }
 
+type Request_AwaitMoves struct {
+	AwaitMoves *AwaitMovesRequest `protobuf:"bytes,120,opt,name=await_moves,json=awaitMoves,proto3,oneof"`
+}
+
 type Request_Claim struct {
 	// Served by the addressed store; start and end are unset.
 	Claim *ClaimRequest `protobuf:"bytes,18,opt,name=claim,proto3,oneof"`
@@ -1021,6 +1044,8 @@ func (*Request_CutRange) isRequest_Body() {}
 
 func (*Request_Sample) isRequest_Body() {}
 
+func (*Request_AwaitMoves) isRequest_Body() {}
+
 func (*Request_Claim) isRequest_Body() {}
 
 func (*Request_RenewClaim) isRequest_Body() {}
@@ -1046,7 +1071,7 @@ type Response struct {
 	Decide           *DecideResponse           `protobuf:"bytes,4,opt,name=decide,proto3" json:"decide,omitempty"`
 	Progress         *ProgressResponse         `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	Claim            *ClaimResponse            `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
-	// The shard whose replicas compute the checksum, for start_checksum.
+	// The shard whose replicas compute the checksum, for start_checksum. Also set for await_moves.
 	Shard    *ShardDescriptor `protobuf:"bytes,7,opt,name=shard,proto3" json:"shard,omitempty"`
 	Checksum []byte           `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The log index at which the checksum was computed. A repeated start_checksum
@@ -2504,9 +2529,12 @@ func (x *DescribeRequest) GetListsReplicas() bool {
 type StoreDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both are as in NodeIdentity.
-	ClusterId     uint64                `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Generation    uint64                `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Replicas      []*ReplicaDescription `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	ClusterId  uint64                `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation uint64                `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Replicas   []*ReplicaDescription `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	NodeId     uint64                `protobuf:"fixed64,120,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in Barriers.
+	FencedNodeIds []uint64 `protobuf:"fixed64,121,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2558,6 +2586,20 @@ func (x *StoreDescription) GetGeneration() uint64 {
 func (x *StoreDescription) GetReplicas() []*ReplicaDescription {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *StoreDescription) GetFencedNodeIds() []uint64 {
+	if x != nil {
+		return x.FencedNodeIds
 	}
 	return nil
 }
@@ -3512,6 +3554,8 @@ type MoveRequest struct {
 	ToNodeId   uint64                 `protobuf:"fixed64,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// The removal of a voter is refused if fewer voters would remain.
 	MinVoterCount uint32 `protobuf:"varint,4,opt,name=min_voter_count,json=minVoterCount,proto3" json:"min_voter_count,omitempty"`
+	// The store from_node_id is not expected to return, so its voter goes before the promotion.
+	IsFromDead    bool `protobuf:"varint,120,opt,name=is_from_dead,json=isFromDead,proto3" json:"is_from_dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3574,6 +3618,51 @@ func (x *MoveRequest) GetMinVoterCount() uint32 {
 	return 0
 }
 
+func (x *MoveRequest) GetIsFromDead() bool {
+	if x != nil {
+		return x.IsFromDead
+	}
+	return false
+}
+
+// AwaitMovesRequest is answered with a membership that reflects every move that the
+// coordinators admitted before the request was sent.
+type AwaitMovesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitMovesRequest) Reset() {
+	*x = AwaitMovesRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitMovesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitMovesRequest) ProtoMessage() {}
+
+func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitMovesRequest.ProtoReflect.Descriptor instead.
+func (*AwaitMovesRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+}
+
 type TransferLeaderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ToNodeId      uint64                 `protobuf:"fixed64,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
@@ -3583,7 +3672,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3684,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3697,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -3632,7 +3721,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3733,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3746,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -3697,7 +3786,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3798,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3811,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -3757,7 +3846,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3858,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3871,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -3810,7 +3899,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3911,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3924,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -3856,7 +3945,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3957,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3970,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -3902,15 +3991,16 @@ var File_cutwater_store_proto protoreflect.FileDescriptor
 
 const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14cutwater/store.proto\x12\bcutwater\x1a\x13cutwater/scan.proto\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\\\n" +
+	"\x14cutwater/store.proto\x12\bcutwater\x1a\x13cutwater/scan.proto\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\x94\x01\n" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\"\xa3\x01\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x126\n" +
+	"\x17history_start_timestamp\x18x \x01(\x04R\x15historyStartTimestamp\"\xa3\x01\n" +
 	"\rResponseBatch\x12(\n" +
 	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
-	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xea\x0f\n" +
+	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xaa\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3943,7 +4033,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06import\x18I \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x128\n" +
 	"\tbulk_scan\x18P \x01(\v2\x19.cutwater.BulkScanRequestH\x00R\bbulkScan\x128\n" +
 	"\tcut_range\x18Q \x01(\v2\x19.cutwater.CutRangeRequestH\x00R\bcutRange\x121\n" +
-	"\x06sample\x18d \x01(\v2\x17.cutwater.SampleRequestH\x00R\x06sample\x12.\n" +
+	"\x06sample\x18d \x01(\v2\x17.cutwater.SampleRequestH\x00R\x06sample\x12>\n" +
+	"\vawait_moves\x18x \x01(\v2\x1b.cutwater.AwaitMovesRequestH\x00R\n" +
+	"awaitMoves\x12.\n" +
 	"\x05claim\x18\x12 \x01(\v2\x16.cutwater.ClaimRequestH\x00R\x05claim\x12>\n" +
 	"\vrenew_claim\x18\x13 \x01(\v2\x1b.cutwater.RenewClaimRequestH\x00R\n" +
 	"renewClaim\x12:\n" +
@@ -4103,14 +4195,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
 	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"8\n" +
 	"\x0fDescribeRequest\x12%\n" +
-	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\"\x8b\x01\n" +
+	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\"\xcc\x01\n" +
 	"\x10StoreDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x128\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1c.cutwater.ReplicaDescriptionR\breplicas\"|\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1c.cutwater.ReplicaDescriptionR\breplicas\x12\x17\n" +
+	"\anode_id\x18x \x01(\x06R\x06nodeId\x12&\n" +
+	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\"|\n" +
 	"\x12ReplicaDescription\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -4186,14 +4280,17 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fSplitRequest\x12\x1b\n" +
 	"\tis_pinned\x18\x01 \x01(\bR\bisPinned\"?\n" +
 	"\fMergeRequest\x12/\n" +
-	"\x05right\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05right\"\x90\x01\n" +
+	"\x05right\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05right\"\xb2\x01\n" +
 	"\vMoveRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\ffrom_node_id\x18\x02 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x03 \x01(\x06R\btoNodeId\x12&\n" +
-	"\x0fmin_voter_count\x18\x04 \x01(\rR\rminVoterCount\"5\n" +
+	"\x0fmin_voter_count\x18\x04 \x01(\rR\rminVoterCount\x12 \n" +
+	"\fis_from_dead\x18x \x01(\bR\n" +
+	"isFromDead\"\x13\n" +
+	"\x11AwaitMovesRequest\"5\n" +
 	"\x15TransferLeaderRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x06R\btoNodeId\"U\n" +
@@ -4232,7 +4329,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
 	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
@@ -4277,29 +4374,30 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*SplitRequest)(nil),                  // 40: cutwater.SplitRequest
 	(*MergeRequest)(nil),                  // 41: cutwater.MergeRequest
 	(*MoveRequest)(nil),                   // 42: cutwater.MoveRequest
-	(*TransferLeaderRequest)(nil),         // 43: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),                  // 44: cutwater.BackupCursor
-	(*BackupRequest)(nil),                 // 45: cutwater.BackupRequest
-	(*BackupResponse)(nil),                // 46: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),              // 47: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),             // 48: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),                // 49: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),              // 50: cutwater.SafePointCommand
-	(*MergeCommand)(nil),                  // 51: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),               // 52: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil),         // 53: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),                  // 54: cutwater.RestoreState
-	(*ImportCommand)(nil),                 // 55: cutwater.ImportCommand
-	(*BulkScanRequest)(nil),               // 56: cutwater.BulkScanRequest
-	(*CutRangeRequest)(nil),               // 57: cutwater.CutRangeRequest
-	(*MergeIntent)(nil),                   // 58: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),               // 59: cutwater.ShardDescriptor
-	(*BulkScanResponse)(nil),              // 60: cutwater.BulkScanResponse
-	(*CutRangeResponse)(nil),              // 61: cutwater.CutRangeResponse
-	(*ShardState)(nil),                    // 62: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 63: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 64: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 65: cutwater.TimestampResponse
+	(*AwaitMovesRequest)(nil),             // 43: cutwater.AwaitMovesRequest
+	(*TransferLeaderRequest)(nil),         // 44: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 45: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 46: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 47: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 48: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 49: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 50: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 51: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 52: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 53: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 54: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 55: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 56: cutwater.ImportCommand
+	(*BulkScanRequest)(nil),               // 57: cutwater.BulkScanRequest
+	(*CutRangeRequest)(nil),               // 58: cutwater.CutRangeRequest
+	(*MergeIntent)(nil),                   // 59: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),               // 60: cutwater.ShardDescriptor
+	(*BulkScanResponse)(nil),              // 61: cutwater.BulkScanResponse
+	(*CutRangeResponse)(nil),              // 62: cutwater.CutRangeResponse
+	(*ShardState)(nil),                    // 63: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 64: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 65: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 66: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -4311,86 +4409,87 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	20, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
 	25, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
 	32, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	49, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	50, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	50, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	51, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
 	40, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
 	41, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	51, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	52, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
 	42, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	43, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	52, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	44, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	53, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
 	31, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	53, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	54, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
 	34, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	45, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	47, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	54, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	55, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	56, // 24: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
-	57, // 25: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	46, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	48, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	55, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	56, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	57, // 24: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	58, // 25: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
 	38, // 26: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	21, // 27: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	24, // 28: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	58, // 29: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	52, // 30: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	30, // 31: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	26, // 32: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	59, // 33: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	29, // 34: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
-	9,  // 35: cutwater.Response.failure:type_name -> cutwater.Failure
-	14, // 36: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	17, // 37: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
-	19, // 38: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	33, // 39: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	22, // 40: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	59, // 41: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	35, // 42: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	46, // 43: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	48, // 44: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	60, // 45: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
-	61, // 46: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
-	27, // 47: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	39, // 48: cutwater.Response.sample:type_name -> cutwater.SampleResponse
-	0,  // 49: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	10, // 50: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	11, // 51: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	59, // 52: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	11, // 53: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	12, // 54: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
-	11, // 55: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	12, // 56: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
-	11, // 57: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 58: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
-	2,  // 59: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	3,  // 60: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	23, // 61: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	11, // 62: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	23, // 63: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	28, // 64: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	62, // 65: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	59, // 66: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	59, // 67: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	49, // 68: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	25, // 69: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	37, // 70: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 71: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	36, // 72: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	49, // 73: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	36, // 74: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	36, // 75: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	59, // 76: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	63, // 77: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	44, // 78: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	54, // 79: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 80: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	64, // 81: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 82: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	65, // 83: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	82, // [82:84] is the sub-list for method output_type
-	80, // [80:82] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	43, // 27: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
+	21, // 28: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	24, // 29: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	59, // 30: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	53, // 31: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	30, // 32: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	26, // 33: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	60, // 34: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	29, // 35: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	9,  // 36: cutwater.Response.failure:type_name -> cutwater.Failure
+	14, // 37: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	17, // 38: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
+	19, // 39: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	33, // 40: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	22, // 41: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	60, // 42: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	35, // 43: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	47, // 44: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	49, // 45: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	61, // 46: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
+	62, // 47: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
+	27, // 48: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	39, // 49: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	0,  // 50: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	10, // 51: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	11, // 52: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	60, // 53: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	11, // 54: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	12, // 55: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
+	11, // 56: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	12, // 57: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
+	11, // 58: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 59: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
+	2,  // 60: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 61: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	23, // 62: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	11, // 63: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	23, // 64: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	28, // 65: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	63, // 66: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	60, // 67: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	60, // 68: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	50, // 69: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	25, // 70: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	37, // 71: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 72: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	36, // 73: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	50, // 74: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	36, // 75: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	36, // 76: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	60, // 77: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	64, // 78: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	45, // 79: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	55, // 80: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 81: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	65, // 82: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 83: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	66, // 84: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	83, // [83:85] is the sub-list for method output_type
+	81, // [81:83] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -4427,6 +4526,7 @@ func file_cutwater_store_proto_init() {
 		(*Request_BulkScan)(nil),
 		(*Request_CutRange)(nil),
 		(*Request_Sample)(nil),
+		(*Request_AwaitMoves)(nil),
 		(*Request_Claim)(nil),
 		(*Request_RenewClaim)(nil),
 		(*Request_AwaitFreeze)(nil),
@@ -4442,7 +4542,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
