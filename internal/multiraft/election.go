@@ -30,6 +30,10 @@ func (g *Group) tickElection() {
 		}
 		g.forgetLeader(status.Lead)
 	}
+	if status.RaftState == raft.StateCandidate && g.heldBatchCount > 0 {
+		// The election timeout starts once the term is durable and the vote requests can leave.
+		return
+	}
 	g.node.Tick()
 	if g.campaignTicks == 0 {
 		return

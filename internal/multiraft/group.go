@@ -86,6 +86,8 @@ type Group struct {
 	leaderCommitIndex, keepUpIndex uint64
 	// positionQuery is nil unless the replica has restarted without recovery.
 	positionQuery *positionQuery
+	// heldBatchCount is the number of batches of messages that process holds for a log write.
+	heldBatchCount int
 	// wonTerm is the last term that the replica has led since it started.
 	wonTerm uint64
 	// heldVoteRequests have a term above registeredTerm, and wait for the TermRegistry.
@@ -300,6 +302,10 @@ func (g *Group) process() {
 				g.enqueueApply(message)
 			case raftpb.MsgSnap:
 				g.startSnapshot(message.GetTo())
+			case raftpb.MsgVote:
+				// The votes of the peers can elect a candidate without its own. If its term
+				// were not durable, it could restart and win that term again with another log.
+				heldMessages = append(heldMessages, message)
 			default:
 				if isCommitSynced {
 					heldMessages = append(heldMessages, message)
@@ -309,7 +315,11 @@ func (g *Group) process() {
 			}
 		}
 		if len(heldMessages) > 0 {
-			g.writeLog(logWrite{onDone: func() { g.deliver(heldMessages) }})
+			g.heldBatchCount++
+			g.writeLog(logWrite{onDone: func() {
+				g.heldBatchCount--
+				g.deliver(heldMessages)
+			}})
 		}
 		if g.leadership != nil && len(ready.ReadStates) > 0 {
 			g.leadership.confirmReads(ready.ReadStates, g.appliedIndex)

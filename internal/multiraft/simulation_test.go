@@ -116,8 +116,8 @@ type simulation struct {
 	listeners  map[string]*bufconn.Listener
 	membership *pb.Membership
 	nodes      []*simulatedNode
-	// registryDelay and requestInterval are values of time.Duration.
-	registryDelay, requestInterval atomic.Int64
+	// registryDelay, requestInterval and minSyncDelay are values of time.Duration.
+	registryDelay, requestInterval, minSyncDelay atomic.Int64
 
 	// testCluster.mutex guards the remaining fields.
 	isCut             map[[2]uint64]bool
@@ -151,6 +151,8 @@ type simulatedNode struct {
 	// not running. witnessedIncarnation stands for the coordinators.
 	memory, otherMemory  *vfs.MemFS
 	witnessedIncarnation uint64
+	// stallEnd, unless nil, blocks each fsync until the process has ended.
+	stallEnd atomic.Pointer[chan struct{}]
 }
 
 func startSimulation(t *testing.T, seed uint64, nodeCount int) *simulation {
@@ -281,9 +283,12 @@ func (d simulatedDisk) copyDisk(unsyncedPercent int) simulatedDisk {
 	return simulatedDisk{d.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))}), d.applied}
 }
 
-func delaySync(operation errorfs.Op) error {
+func (n *simulatedNode) delaySync(operation errorfs.Op) error {
 	if operation.Kind == errorfs.OpFileSyncData {
-		time.Sleep(time.Duration(rand.ExpFloat64() * float64(20*time.Millisecond)))
+		if end := n.stallEnd.Load(); end != nil {
+			<-*end
+		}
+		time.Sleep(time.Duration(n.simulation.minSyncDelay.Load()) + time.Duration(rand.ExpFloat64()*float64(20*time.Millisecond)))
 	}
 	return nil
 }
@@ -296,7 +301,7 @@ func (n *simulatedNode) start() {
 	s := n.simulation
 	record, err := restart.Open(n.memory, "record", slog.New(slog.DiscardHandler))
 	require.NoError(s.t, err)
-	log, err := raftlog.Open(errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(delaySync)), "log", raftlog.WithTailRecorder(record.TrackLog(restart.RaftLog)))
+	log, err := raftlog.Open(errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(n.delaySync)), "log", raftlog.WithTailRecorder(record.TrackLog(restart.RaftLog)))
 	require.NoError(s.t, err)
 	require.NoError(s.t, record.ResolveClaim(n.witnessedIncarnation))
 	require.NoError(s.t, record.Register(func(incarnation uint64) (uint64, error) {
@@ -344,14 +349,22 @@ func (n *simulatedNode) startReplica(host *Host) {
 // halt ends the process, unless the node is down. captureState runs when the node has
 // sent its last message, and returns the state that the next process finds.
 func (n *simulatedNode) halt(captureState func() (disk simulatedDisk, memory *vfs.MemFS)) {
-	n.lifecycle <- struct{}{}
-	defer func() { <-n.lifecycle }()
+	// The installation of a snapshot holds the lifecycle lock while it waits for a stalled write.
+	if n.stallEnd.Load() == nil {
+		n.lifecycle <- struct{}{}
+	}
 	if n.host.Swap(nil) == nil {
+		<-n.lifecycle
 		return
 	}
+	defer func() { <-n.lifecycle }()
 	n.service.Attach(nil)
 	var disk simulatedDisk
 	n.simulation.withMutex(func() { disk, n.memory = captureState() })
+	if end := n.stallEnd.Swap(nil); end != nil {
+		close(*end)
+		n.lifecycle <- struct{}{}
+	}
 	n.stop()
 	synctest.Wait()
 	n.simulation.withMutex(func() { n.disk = disk })
