@@ -129,8 +129,10 @@ type IdentifyResponse struct {
 	PeerCount uint32 `protobuf:"varint,120,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
 	// As History.cluster_id. Zero if the node does not know it yet.
 	StoreClusterId uint64 `protobuf:"fixed64,121,opt,name=store_cluster_id,json=storeClusterId,proto3" json:"store_cluster_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's list of coordinators.
+	PeerAddresses []string `protobuf:"bytes,130,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -224,6 +226,13 @@ func (x *IdentifyResponse) GetStoreClusterId() uint64 {
 		return x.StoreClusterId
 	}
 	return 0
+}
+
+func (x *IdentifyResponse) GetPeerAddresses() []string {
+	if x != nil {
+		return x.PeerAddresses
+	}
+	return nil
 }
 
 // ProcessUsage has the totals of a process since it started.
@@ -1852,6 +1861,112 @@ func (x *ShardTerms) GetTerms() map[uint64]uint64 {
 	return nil
 }
 
+type RegisteredShards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*ShardDescriptor     `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisteredShards) Reset() {
+	*x = RegisteredShards{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisteredShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisteredShards) ProtoMessage() {}
+
+func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisteredShards.ProtoReflect.Descriptor instead.
+func (*RegisteredShards) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RegisteredShards) GetShards() []*ShardDescriptor {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type PeerMembership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest that the coordinator knows to be committed. Unset if it has no replica.
+	Membership *Membership `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The coordinator leads, and a quorum has confirmed that since the request.
+	IsConfirmed   bool   `protobuf:"varint,2,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerMembership) Reset() {
+	*x = PeerMembership{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerMembership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerMembership) ProtoMessage() {}
+
+func (x *PeerMembership) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
+func (*PeerMembership) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PeerMembership) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *PeerMembership) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *PeerMembership) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 type IncarnationRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1865,7 +1980,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1992,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2005,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IncarnationRequest) GetNodeId() uint64 {
@@ -1924,7 +2039,7 @@ type IncarnationResponse struct {
 
 func (x *IncarnationResponse) Reset() {
 	*x = IncarnationResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2051,7 @@ func (x *IncarnationResponse) String() string {
 func (*IncarnationResponse) ProtoMessage() {}
 
 func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2064,7 @@ func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationResponse.ProtoReflect.Descriptor instead.
 func (*IncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IncarnationResponse) GetIncarnation() uint64 {
@@ -1970,7 +2085,7 @@ type PeerIncarnations struct {
 
 func (x *PeerIncarnations) Reset() {
 	*x = PeerIncarnations{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2097,7 @@ func (x *PeerIncarnations) String() string {
 func (*PeerIncarnations) ProtoMessage() {}
 
 func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2110,7 @@ func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIncarnations.ProtoReflect.Descriptor instead.
 func (*PeerIncarnations) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PeerIncarnations) GetIncarnations() map[uint64]uint64 {
@@ -2021,7 +2136,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2148,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2161,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoveryWait) GetWaitingNode() string {
@@ -2096,7 +2211,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2223,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2236,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -2201,7 +2316,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2328,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2341,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -2283,7 +2398,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2410,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2423,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -2355,7 +2470,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2482,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2495,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -2442,7 +2557,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2569,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2582,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -2507,13 +2622,16 @@ type CoordinatorState struct {
 	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
 	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For each row, the newest descriptor that was reported or registered. One that later
+	// descriptors have replaced in part has the remaining range.
+	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2643,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2656,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -2639,6 +2757,13 @@ func (x *CoordinatorState) GetTimestampLimit() uint64 {
 	return 0
 }
 
+func (x *CoordinatorState) GetRegisteredShards() []*ShardDescriptor {
+	if x != nil {
+		return x.RegisteredShards
+	}
+	return nil
+}
+
 // Rebuild describes a group that replaces one that lost its quorum. It is stored on disk.
 type Rebuild struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2654,7 +2779,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2791,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2804,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -2716,13 +2841,14 @@ type CoordinatorCommand struct {
 	StoreIncarnation      *IncarnationRequest    `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
 	TimestampLimit        uint64                 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	HistoryStartTimestamp uint64                 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	RegisteredShards      []*ShardDescriptor     `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2860,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2873,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -2820,12 +2946,19 @@ func (x *CoordinatorCommand) GetHistoryStartTimestamp() uint64 {
 	return 0
 }
 
+func (x *CoordinatorCommand) GetRegisteredShards() []*ShardDescriptor {
+	if x != nil {
+		return x.RegisteredShards
+	}
+	return nil
+}
+
 var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xe4\x02\n" +
+	"\x05Empty\"\x8c\x03\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -2839,7 +2972,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12\x1d\n" +
 	"\n" +
 	"peer_count\x18x \x01(\rR\tpeerCount\x12(\n" +
-	"\x10store_cluster_id\x18y \x01(\x06R\x0estoreClusterId\"\xd3\x02\n" +
+	"\x10store_cluster_id\x18y \x01(\x06R\x0estoreClusterId\x12&\n" +
+	"\x0epeer_addresses\x18\x82\x01 \x03(\tR\rpeerAddresses\"\xd3\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -2996,7 +3130,16 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"E\n" +
+	"\x10RegisteredShards\x121\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\"\x88\x01\n" +
+	"\x0ePeerMembership\x124\n" +
+	"\n" +
+	"membership\x18\x01 \x01(\v2\x14.cutwater.MembershipR\n" +
+	"membership\x12!\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"w\n" +
 	"\x12IncarnationRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12&\n" +
@@ -3055,7 +3198,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xef\x06\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xb8\a\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -3074,7 +3217,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12`\n" +
 	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12'\n" +
-	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x1a=\n" +
+	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
+	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
@@ -3088,7 +3232,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\xf4\x04\n" +
+	"isComplete\"\xbd\x05\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3101,10 +3245,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12I\n" +
 	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
-	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x1a=\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12G\n" +
+	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x97\t\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa1\n" +
+	"\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -3118,7 +3264,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
 	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x128\n" +
 	"\tAdmitMove\x12\x1a.cutwater.AdmitMoveRequest\x1a\x0f.cutwater.Empty\x12;\n" +
-	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x124\n" +
+	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x12H\n" +
+	"\x0eRegisterShards\x12\x1a.cutwater.RegisteredShards\x1a\x1a.cutwater.RegisteredShards\x12>\n" +
+	"\x11GetPeerMembership\x12\x0f.cutwater.Empty\x1a\x18.cutwater.PeerMembership\x124\n" +
 	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x12W\n" +
 	"\x18RegisterStoreIncarnation\x12\x1c.cutwater.IncarnationRequest\x1a\x1d.cutwater.IncarnationResponse\x12V\n" +
 	"\x17RegisterPeerIncarnation\x12\x1c.cutwater.IncarnationRequest\x1a\x1d.cutwater.IncarnationResponse\x125\n" +
@@ -3137,7 +3285,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),           // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                   // 1: cutwater.Empty
@@ -3164,128 +3312,138 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*FenceStoresRequest)(nil),      // 22: cutwater.FenceStoresRequest
 	(*FenceStoresResponse)(nil),     // 23: cutwater.FenceStoresResponse
 	(*ShardTerms)(nil),              // 24: cutwater.ShardTerms
-	(*IncarnationRequest)(nil),      // 25: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),     // 26: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),        // 27: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),            // 28: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),           // 29: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 30: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 31: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 32: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 33: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 34: cutwater.CoordinatorState
-	(*Rebuild)(nil),                 // 35: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 36: cutwater.CoordinatorCommand
-	nil,                             // 37: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 38: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                             // 39: cutwater.ShardTerms.TermsEntry
-	nil,                             // 40: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                             // 41: cutwater.StoreStatus.EventsEntry
-	nil,                             // 42: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 43: cutwater.CoordinatorState.StoreIncarnationsEntry
-	nil,                             // 44: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 45: cutwater.ShardLocation
-	(*History)(nil),                 // 46: cutwater.History
-	(*ShardDescriptor)(nil),         // 47: cutwater.ShardDescriptor
-	(*LinkFault)(nil),               // 48: cutwater.LinkFault
-	(*Membership)(nil),              // 49: cutwater.Membership
-	(*TimestampRequest)(nil),        // 50: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 51: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 52: cutwater.TimestampResponse
+	(*RegisteredShards)(nil),        // 25: cutwater.RegisteredShards
+	(*PeerMembership)(nil),          // 26: cutwater.PeerMembership
+	(*IncarnationRequest)(nil),      // 27: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),     // 28: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),        // 29: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),            // 30: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),           // 31: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 32: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 33: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 34: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 35: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 36: cutwater.CoordinatorState
+	(*Rebuild)(nil),                 // 37: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 38: cutwater.CoordinatorCommand
+	nil,                             // 39: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 40: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                             // 41: cutwater.ShardTerms.TermsEntry
+	nil,                             // 42: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                             // 43: cutwater.StoreStatus.EventsEntry
+	nil,                             // 44: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 45: cutwater.CoordinatorState.StoreIncarnationsEntry
+	nil,                             // 46: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 47: cutwater.ShardLocation
+	(*History)(nil),                 // 48: cutwater.History
+	(*ShardDescriptor)(nil),         // 49: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 50: cutwater.Membership
+	(*LinkFault)(nil),               // 51: cutwater.LinkFault
+	(*TimestampRequest)(nil),        // 52: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 53: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 54: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	28, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	30, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	4,  // 2: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	45, // 3: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	47, // 3: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	6,  // 4: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	46, // 5: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	47, // 6: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	48, // 5: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	49, // 6: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,  // 7: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
 	4,  // 8: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	10, // 9: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	37, // 10: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	38, // 11: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	39, // 10: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	40, // 11: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
 	3,  // 12: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	28, // 13: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	30, // 13: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
 	11, // 14: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
 	5,  // 15: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
 	6,  // 16: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	47, // 17: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	47, // 18: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	49, // 17: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	49, // 18: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
 	11, // 19: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
 	15, // 20: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
 	3,  // 21: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
 	6,  // 22: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	46, // 23: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	39, // 24: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	40, // 25: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	31, // 26: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	32, // 27: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	33, // 28: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	30, // 29: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	17, // 30: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	48, // 31: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	46, // 32: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,  // 33: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 34: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 35: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	41, // 36: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	11, // 37: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 38: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	10, // 39: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	49, // 40: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	6,  // 41: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	47, // 42: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	47, // 43: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	42, // 44: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	35, // 45: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	43, // 46: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	4,  // 47: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	47, // 48: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	47, // 49: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	44, // 50: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	35, // 51: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	25, // 52: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	1,  // 53: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	50, // 54: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	7,  // 55: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 56: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	12, // 57: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	14, // 58: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	17, // 59: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	18, // 60: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	19, // 61: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	20, // 62: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	22, // 63: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	21, // 64: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	24, // 65: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	51, // 66: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	25, // 67: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	25, // 68: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 69: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 70: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	52, // 71: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	8,  // 72: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	9,  // 73: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	13, // 74: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	16, // 75: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 76: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 77: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 78: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 79: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	23, // 80: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 81: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	24, // 82: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	1,  // 83: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	26, // 84: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	26, // 85: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	29, // 86: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	70, // [70:87] is the sub-list for method output_type
-	53, // [53:70] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	48, // 23: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	41, // 24: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	49, // 25: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	50, // 26: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	42, // 27: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	33, // 28: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	34, // 29: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	35, // 30: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	32, // 31: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	17, // 32: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	51, // 33: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	48, // 34: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,  // 35: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 36: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 37: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	43, // 38: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	11, // 39: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 40: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	10, // 41: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	50, // 42: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	6,  // 43: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	49, // 44: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	49, // 45: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	44, // 46: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	37, // 47: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	45, // 48: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	49, // 49: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	4,  // 50: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	49, // 51: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	49, // 52: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	46, // 53: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	37, // 54: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	27, // 55: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	49, // 56: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	1,  // 57: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	52, // 58: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	7,  // 59: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 60: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	12, // 61: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	14, // 62: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	17, // 63: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	18, // 64: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	19, // 65: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	20, // 66: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	22, // 67: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	21, // 68: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	24, // 69: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	25, // 70: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 71: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	53, // 72: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	27, // 73: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	27, // 74: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 75: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 76: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	54, // 77: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	8,  // 78: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	9,  // 79: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	13, // 80: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	16, // 81: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 82: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 83: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 84: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 85: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	23, // 86: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 87: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	24, // 88: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	25, // 89: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	26, // 90: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 91: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	28, // 92: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	28, // 93: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	31, // 94: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	76, // [76:95] is the sub-list for method output_type
+	57, // [57:76] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -3304,7 +3462,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

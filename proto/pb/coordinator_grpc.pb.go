@@ -32,6 +32,8 @@ const (
 	Coordinator_FenceStores_FullMethodName              = "/cutwater.Coordinator/FenceStores"
 	Coordinator_AdmitMove_FullMethodName                = "/cutwater.Coordinator/AdmitMove"
 	Coordinator_RegisterTerms_FullMethodName            = "/cutwater.Coordinator/RegisterTerms"
+	Coordinator_RegisterShards_FullMethodName           = "/cutwater.Coordinator/RegisterShards"
+	Coordinator_GetPeerMembership_FullMethodName        = "/cutwater.Coordinator/GetPeerMembership"
 	Coordinator_ReportLinks_FullMethodName              = "/cutwater.Coordinator/ReportLinks"
 	Coordinator_RegisterStoreIncarnation_FullMethodName = "/cutwater.Coordinator/RegisterStoreIncarnation"
 	Coordinator_RegisterPeerIncarnation_FullMethodName  = "/cutwater.Coordinator/RegisterPeerIncarnation"
@@ -63,6 +65,10 @@ type CoordinatorClient interface {
 	AdmitMove(ctx context.Context, in *AdmitMoveRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error)
+	// Records applied descriptors. Returns for each, in order, the newest that has held its first row.
+	RegisterShards(ctx context.Context, in *RegisteredShards, opts ...grpc.CallOption) (*RegisteredShards, error)
+	// Any coordinator answers it, for a peer that recovers.
+	GetPeerMembership(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PeerMembership, error)
 	// A process repeats it while it has faults, which ClusterStatus then lists.
 	ReportLinks(ctx context.Context, in *LinkReport, opts ...grpc.CallOption) (*Empty, error)
 	// Each raises the incarnation that is held for a node, and returns it: see
@@ -214,6 +220,26 @@ func (c *coordinatorClient) RegisterTerms(ctx context.Context, in *ShardTerms, o
 	return out, nil
 }
 
+func (c *coordinatorClient) RegisterShards(ctx context.Context, in *RegisteredShards, opts ...grpc.CallOption) (*RegisteredShards, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RegisteredShards)
+	err := c.cc.Invoke(ctx, Coordinator_RegisterShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) GetPeerMembership(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PeerMembership, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PeerMembership)
+	err := c.cc.Invoke(ctx, Coordinator_GetPeerMembership_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) ReportLinks(ctx context.Context, in *LinkReport, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -279,6 +305,10 @@ type CoordinatorServer interface {
 	AdmitMove(context.Context, *AdmitMoveRequest) (*Empty, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error)
+	// Records applied descriptors. Returns for each, in order, the newest that has held its first row.
+	RegisterShards(context.Context, *RegisteredShards) (*RegisteredShards, error)
+	// Any coordinator answers it, for a peer that recovers.
+	GetPeerMembership(context.Context, *Empty) (*PeerMembership, error)
 	// A process repeats it while it has faults, which ClusterStatus then lists.
 	ReportLinks(context.Context, *LinkReport) (*Empty, error)
 	// Each raises the incarnation that is held for a node, and returns it: see
@@ -335,6 +365,12 @@ func (UnimplementedCoordinatorServer) AdmitMove(context.Context, *AdmitMoveReque
 }
 func (UnimplementedCoordinatorServer) RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterTerms not implemented")
+}
+func (UnimplementedCoordinatorServer) RegisterShards(context.Context, *RegisteredShards) (*RegisteredShards, error) {
+	return nil, status.Error(codes.Unimplemented, "method RegisterShards not implemented")
+}
+func (UnimplementedCoordinatorServer) GetPeerMembership(context.Context, *Empty) (*PeerMembership, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetPeerMembership not implemented")
 }
 func (UnimplementedCoordinatorServer) ReportLinks(context.Context, *LinkReport) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportLinks not implemented")
@@ -592,6 +628,42 @@ func _Coordinator_RegisterTerms_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_RegisterShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RegisteredShards)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).RegisterShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_RegisterShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).RegisterShards(ctx, req.(*RegisteredShards))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_GetPeerMembership_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).GetPeerMembership(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_GetPeerMembership_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).GetPeerMembership(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_ReportLinks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LinkReport)
 	if err := dec(in); err != nil {
@@ -718,6 +790,14 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RegisterTerms",
 			Handler:    _Coordinator_RegisterTerms_Handler,
+		},
+		{
+			MethodName: "RegisterShards",
+			Handler:    _Coordinator_RegisterShards_Handler,
+		},
+		{
+			MethodName: "GetPeerMembership",
+			Handler:    _Coordinator_GetPeerMembership_Handler,
 		},
 		{
 			MethodName: "ReportLinks",
