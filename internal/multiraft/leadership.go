@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -40,7 +41,8 @@ type confirmedReads struct {
 // Propose appends a command in the given leadership term, waits until it is
 // applied, and returns its Entry.Result. It fails with ErrNotLeader only if that
 // term has ended, so a later proposal of the term never succeeds after an
-// earlier one was lost. The state machine finds attachment in the entry.
+// earlier one was lost. A command that exceeds one message is refused, and not
+// appended. The state machine finds attachment in the entry.
 func (g *Group) Propose(term uint64, command []byte, attachment any) error {
 	return g.submitProposal(term, &proposal{entry: &raftpb.Entry{Data: command}, attachment: attachment})
 }
@@ -92,6 +94,10 @@ func (h *Host) ProposeAll(proposals []Proposal) {
 func (g *Group) enqueueProposal(term uint64, p *proposal) {
 	if g.leadership == nil || g.leadership.term != term {
 		p.done(ErrNotLeader)
+		return
+	}
+	if byteCount := len(p.entry.Data); byteCount > maxCommandBytes {
+		p.done(fmt.Errorf("command has %d bytes; the limit is %d", byteCount, maxCommandBytes))
 		return
 	}
 	g.leadership.queued = append(g.leadership.queued, p)

@@ -49,7 +49,7 @@ func (s *Service) getHost(clusterID, nodeID uint64) (*Host, error) {
 // Deliver implements pb.RaftServer.
 func (s *Service) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.RaftReceipt]) error {
 	for {
-		batch, err := stream.Recv()
+		batch, err := receiveBatch(stream)
 		if err != nil {
 			return err
 		}
@@ -224,7 +224,7 @@ func (p *peerStream) send(messages []*pb.RaftMessage) (err error) {
 	}
 	batch := &pb.RaftBatch{ClusterId: config.ClusterID, FromNodeId: config.NodeID, ToNodeId: p.nodeID, Messages: messages}
 	p.transport.getDelivery(p.nodeID).addAcknowledgement(batch)
-	if err = p.stream.Send(batch); err != nil {
+	if err = sendBatch(p.stream, batch); err != nil {
 		// Reading the status releases the stream.
 		_, err = p.stream.CloseAndRecv()
 		p.stream = nil
