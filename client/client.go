@@ -26,6 +26,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -64,6 +65,8 @@ type Client struct {
 	// rows. It is not a mutex, because a wait for one stops the clock of testing/synctest.
 	cleanups *semaphore.Weighted
 	polls    sharedPolls
+	// stableTimestamp is the greatest result of GetStableTimestamp.
+	stableTimestamp atomic.Uint64
 }
 
 // Open returns a client, which connects on first use.

@@ -68,12 +68,15 @@ func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Pr
 }
 
 // GetStableTimestamp returns the least stable timestamp of all shards: nothing
-// more can commit at or below it.
+// more can commit at or below it. No later View of this client is below it.
 func (c *Client) GetStableTimestamp(ctx context.Context) (Timestamp, error) {
 	stable := Timestamp(math.MaxUint64)
 	err := c.visitProgress(ctx, nil, mvcc.MaxRow, "", func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
 	if err != nil {
 		return 0, err
+	}
+	for known := c.stableTimestamp.Load(); known < uint64(stable); known = c.stableTimestamp.Load() {
+		c.stableTimestamp.CompareAndSwap(known, uint64(stable))
 	}
 	return stable, nil
 }

@@ -121,7 +121,8 @@ func (c *Client) View(ctx context.Context, minimum Timestamp, read func(Reader) 
 	}
 	for timestamp := uint64(0); ; {
 		clock := newFixedClock(timestamp)
-		clock.minimum = max(uint64(minimum), 1)
+		// Only a deposed leader is below the client's stableTimestamp, and it then refuses the read.
+		clock.minimum = max(uint64(minimum), c.stableTimestamp.Load(), 1)
 		err := read(&reader{router: c.router, clock: clock})
 		if timestamp = clock.restartTimestamp.Load(); timestamp == 0 {
 			return max(Timestamp(clock.timestamp.Load()), minimum), err

@@ -24,8 +24,7 @@ const (
 // claimRowsWithCells serves a claim that has a timestamp. That timestamp also serves as
 // this round's stable round, whose one probe to each peer confirms all the reads.
 func (s *store) claimRowsWithCells(c call, request *pb.ClaimRequest) *pb.ClaimResponse {
-	confirmed := s.startStableRound(request.Timestamp)
-	s.hasClaimStartedStableRound.Store(true)
+	confirmed := s.startClaimStableRound(request.Timestamp)
 	response := s.takeBatch(request)
 	if response == nil || len(request.Columns) == 0 {
 		return response

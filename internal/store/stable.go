@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -19,27 +20,37 @@ func (s *store) runStableRounds() {
 		case <-s.ctx.Done():
 			return
 		}
-		if len(s.listLeaders()) == 0 {
+		leaders := s.listLeaders()
+		if len(leaders) == 0 {
 			continue
 		}
 		// If the coordinators go on refusing the store, its heartbeat stops it.
 		if timestamp, err := s.router.AllocateTimestamp(s.ctx); err == nil {
-			s.startStableRound(timestamp)
+			s.startStableRound(leaders, timestamp)
 		}
 	}
 }
 
-// startStableRound advances the stable timestamp of every shard that the store leads
-// toward timestamp, which must have been allocated, with at most one probe to each peer.
-// Leadership is confirmed first, and only then are the locks read: see
+// startClaimStableRound is startStableRound for the timestamp of a claim, which may be of any
+// age. A leader without a stable timestamp is left to runStableRounds.
+func (s *store) startClaimStableRound(timestamp uint64) <-chan struct{} {
+	leaders := s.listLeaders()
+	stableLeaders := slices.DeleteFunc(slices.Clone(leaders), func(l *leader) bool { return !l.isFrozen && !l.isReady() })
+	s.hasClaimStartedStableRound.Store(len(stableLeaders) == len(leaders))
+	return s.startStableRound(stableLeaders, timestamp)
+}
+
+// startStableRound advances the stable timestamp of leaders toward timestamp, which must have
+// been allocated, with at most one probe to each peer. For a leader's first stable timestamp
+// it must have been allocated after that leader began, or it could be below the previous
+// leader's. Leadership is confirmed first, and only then are the locks read: see
 // concurrency.Timestamps. The result is closed once all confirmations have ended.
-func (s *store) startStableRound(timestamp uint64) <-chan struct{} {
+func (s *store) startStableRound(leaders []*leader, timestamp uint64) <-chan struct{} {
 	type result struct {
 		leader *leader
 		err    error
 	}
 	s.router.RecordTimestamp(timestamp)
-	leaders := s.listLeaders()
 	// The Raft event loop must not wait for a leader's mutex.
 	results, done := make(chan result, len(leaders)), make(chan struct{})
 	confirmations := make([]multiraft.Confirmation, 0, len(leaders))

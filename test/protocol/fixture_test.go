@@ -45,12 +45,12 @@ type fixture struct {
 	interceptCheck atomic.Pointer[requestInterceptor]
 }
 
-func startFixture(t *testing.T, options clustertest.Options) *fixture {
+func startFixture(t *testing.T, options clustertest.Options, nodeDialOptions ...grpc.DialOption) *fixture {
 	t.Helper()
 	f := &fixture{t: t}
 	options.LogLevel, options.Network = slog.LevelError, &memnet.Network{}
 	options.GetDialOptions = func(string) []grpc.DialOption {
-		return []grpc.DialOption{interceptRequests(f.interceptResolver)}
+		return append([]grpc.DialOption{interceptRequests(f.interceptResolver)}, nodeDialOptions...)
 	}
 	f.cluster = clustertest.Start(t, options)
 	var cancel context.CancelFunc
