@@ -30,12 +30,20 @@ func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
 	command := &pb.BackfillCommand{Column: column}
 	if start, end := notification.GetBackfillSpan(l.shard, column.TablePrefix, column.BackfillRow); bytes.Compare(start, end) < 0 {
 		var cells []*pb.Cell
-		scannedColumn := column.Column
+		// The store has learned of its history with the timestamp of its first stable round.
+		scannedColumn, minStableTimestamp, maxChangeTimestamp := column.Column, uint64(1), uint64(math.MaxUint64)
 		if len(column.BackfillColumn) > 0 {
-			if !l.isStableAboveRegistration(column) {
+			// A cell in BackfillColumn does not notify by itself, and its transaction's notification
+			// can be in another shard, which is registered and unlocked at other times. So the engine
+			// must have every commit that may have notified nobody.
+			timestamp, err := l.store.getRegistrationTimestamp(l.ctx, column)
+			if err != nil {
 				return
 			}
-			scannedColumn = column.BackfillColumn
+			scannedColumn, minStableTimestamp, maxChangeTimestamp = column.BackfillColumn, timestamp, timestamp
+		}
+		if l.getStableTimestamp() < minStableTimestamp {
+			return
 		}
 		err := l.readEngine(start, end, 0, func(reader *mvcc.Reader) {
 			// A scan of one column never stops inside a row.
@@ -48,8 +56,15 @@ func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
 		if err != nil {
 			return
 		}
+		// A cell that is newer than the backfill's notification gets one of its own, so that its run
+		// reads a snapshot that has it. A restored cell has the timestamp of its import, not of a change.
+		coveredTimestamp := max(notification.GetNotificationTimestamp(column), l.store.router.GetHistoryStart())
 		for _, cell := range cells {
-			command.Rows = append(command.Rows, cell.Row)
+			changeTimestamp := min(cell.Timestamp, maxChangeTimestamp)
+			if changeTimestamp <= coveredTimestamp {
+				changeTimestamp = 0
+			}
+			command.Rows, command.ChangeTimestamps = append(command.Rows, cell.Row), append(command.ChangeTimestamps, changeTimestamp)
 		}
 	}
 	_ = l.propose(&pb.Command{Effect: &pb.Command_Backfill{Backfill: command}}, nil)
@@ -66,16 +81,6 @@ type registrationID struct {
 type registrationCache struct {
 	mutex      queue.LongMutex
 	timestamps map[registrationID]uint64
-}
-
-// isStableAboveRegistration reports whether the engine has every commit that may have
-// notified nobody. A cell in BackfillColumn does not notify by itself, and its transaction's
-// notification can be in another shard, which is registered and unlocked at other times.
-func (l *leader) isStableAboveRegistration(column *pb.ObservedColumn) bool {
-	timestamp, err := l.store.getRegistrationTimestamp(l.ctx, column)
-	l.readMutex.Lock()
-	defer l.readMutex.Unlock()
-	return err == nil && l.stableTimestamp >= timestamp
 }
 
 // getRegistrationTimestamp fails while a shard of the table lacks column.

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -100,20 +99,17 @@ func (l *leader) finishClaim(c call, request *pb.FinishClaimRequest) error {
 	l.mutex.Lock()
 	processed := l.notifications.ListProcessed(request, fence)
 	l.mutex.Unlock()
-	command, processedRowCount := &pb.MaintenanceCommand{}, 0
+	processedRows := make([]notification.RowNotifications, 0, len(processed))
 	for index, timestamps := range processed {
-		processedRowCount += min(len(timestamps), 1)
-		for _, timestamp := range timestamps {
-			key := mvcc.EncodeNotificationKey(mvcc.Notification{Observer: request.Observer, Row: request.Rows[index].Row, Timestamp: timestamp})
-			command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, key)
+		if len(timestamps) > 0 {
+			processedRows = append(processedRows, notification.RowNotifications{Row: request.Rows[index].Row, Timestamps: timestamps})
 		}
 	}
-	if processedRowCount > 0 {
-		if err := l.submitMaintenance(command, c.IsPaced); err != nil {
+	if len(processedRows) > 0 {
+		if err := l.deleteNotifications(request.Observer, processedRows, c.IsPaced); err != nil {
 			return err
 		}
-		l.store.events.recordForObserver(pb.EventProcessedChanges, request.Observer, len(command.ClearedNotificationKeys))
-		l.store.events.record(eventProcessedRow, processedRowCount)
+		l.store.events.record(eventProcessedRow, len(processedRows))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

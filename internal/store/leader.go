@@ -43,7 +43,7 @@ type leader struct {
 	// activeRoundsLeft counts down the maintenance rounds since the last request.
 	activeRoundsLeft atomic.Int32
 	// Each of these is set while its background job is running.
-	isAdvancingStable, isRollingUp, isSavingGaps, isReshaping, isBackfilling, isSpilling atomic.Bool
+	isAdvancingStable, isRollingUp, isSavingGaps, isReshaping, isBackfilling, isSpilling, isCoalescing atomic.Bool
 
 	// writeBatchMutex guards no data; see runWrites.
 	writeBatchMutex sync.Mutex

@@ -15,6 +15,7 @@ func (l *leader) maintain(now time.Time) {
 	l.sweepLocks(now)
 	l.notifications.Expire(now)
 	l.startSpills()
+	l.startCoalescing()
 	if !isRestoring(state) {
 		l.startBackfill()
 	}

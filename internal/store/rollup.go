@@ -19,7 +19,8 @@ func (l *leader) requestRollup(row, column []byte) {
 	}
 }
 
-// writeRollups records the sums of the requested counters at the stable timestamp.
+// writeRollups records the sums of the requested counters at the stable timestamp. Those
+// that exceed one entry wait for the next call.
 func (l *leader) writeRollups() {
 	l.readMutex.Lock()
 	var requested []*pb.Cell
@@ -35,9 +36,12 @@ func (l *leader) writeRollups() {
 	}
 	command := &pb.MaintenanceCommand{ReadTimestamp: stable}
 	err := l.readEngine(l.shard.Start, l.shard.End, stable, func(reader *mvcc.Reader) {
+		byteCount := 0
 		for _, counter := range requested {
-			if rollup := reader.ComputeRollup(counter.Row, counter.Column, stable); rollup != nil {
-				command.Rollups = append(command.Rollups, rollup)
+			if byteCount >= maxSharedEntryBytes {
+				l.requestRollup(counter.Row, counter.Column)
+			} else if rollup := reader.ComputeRollup(counter.Row, counter.Column, stable); rollup != nil {
+				command.Rollups, byteCount = append(command.Rollups, rollup), byteCount+rollup.SizeVT()
 			}
 		}
 	})

@@ -2,6 +2,7 @@ package notification
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -25,15 +26,48 @@ type BackfillStep struct {
 func (s *Queues) PlanBackfills() (steps []BackfillStep) {
 	targetCount := max(min(maxBackfillRows, s.maxBacklog/backfillBacklogDivisor), 1)
 	for _, column := range s.Columns {
-		queuedCount := 0
-		if q := s.byObserver[column.Observer]; q != nil {
-			queuedCount = len(q.rows)
+		if len(column.BackfillRow) == 0 {
+			continue
 		}
-		if len(column.BackfillRow) > 0 && queuedCount <= targetCount/2 {
-			steps = append(steps, BackfillStep{column, targetCount - queuedCount})
+		if rowCount := s.measureBackfillCapacity(column, targetCount); rowCount > 0 {
+			steps = append(steps, BackfillStep{column, rowCount})
 		}
 	}
 	return steps
+}
+
+// measureBackfillCapacity returns how many rows the backfill of column may add to its queue.
+// Rows on which the observer fails do not count, since they may never leave it.
+func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount int) int {
+	q := s.byObserver[column.Observer]
+	if q == nil {
+		return targetCount
+	}
+	// Beyond this limit, further failures would make IsFull refuse writes.
+	if column.ThrottlesWrites && len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog {
+		return 0
+	}
+	// Reloads of failing rows would otherwise keep the queue from ever being short enough.
+	if s.Spills.GetByObserver()[column.Observer] != nil && s.hasReloadCapacity(q) {
+		return targetCount
+	}
+	queuedCount := len(q.rows)
+	for row := range q.blocked {
+		queuedCount -= min(row.blockage.failureCount, 1)
+	}
+	if queuedCount > targetCount/2 {
+		return 0
+	}
+	return targetCount - queuedCount
+}
+
+// GetNotificationTimestamp returns the timestamp with which the backfill of column notifies
+// each row. It returns zero if column is nil or has no backfill.
+func GetNotificationTimestamp(column *pb.ObservedColumn) uint64 {
+	if column.GetBackfillTimestamp() == 0 {
+		return 0
+	}
+	return cmp.Or(column.RegistrationTimestamp, column.BackfillTimestamp)
 }
 
 // ApplyBackfill stores the notifications of command, and returns the next columns and the
@@ -45,10 +79,16 @@ func ApplyBackfill(columns []*pb.ObservedColumn, writer *mvcc.Writer, command *p
 	}
 	column = column.CloneVT()
 	column.BackfillRow = bytes.Clone(command.NextRow)
-	for _, row := range command.Rows {
-		if notification := (mvcc.Notification{Observer: column.Observer, Row: row, Timestamp: column.BackfillTimestamp}); writer.AddNotification(notification) {
+	addNotification := func(row []byte, timestamp uint64) {
+		if notification := (mvcc.Notification{Observer: column.Observer, Row: row, Timestamp: timestamp}); timestamp != 0 && writer.AddNotification(notification) {
 			added = append(added, notification)
 		}
+	}
+	for _, row := range command.Rows {
+		addNotification(row, GetNotificationTimestamp(column))
+	}
+	for index, timestamp := range command.ChangeTimestamps {
+		addNotification(command.Rows[index], timestamp)
 	}
 	return putColumn(columns, column), added
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	sizedqueue "github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -55,7 +56,7 @@ func (c *Claim) isExpired(now time.Time) bool { return now.After(*c.expiry.Load(
 // TakeRetries adds the blocked rows that are due to c, if that has no rows yet.
 func (s *Queues) TakeRetries(c *Claim) {
 	if q := s.byObserver[c.observer]; q != nil && len(q.due) > 0 && q.retryClaim == nil && len(c.rows) == 0 {
-		q.due, q.retryClaim = q.take(q.due, c, math.MaxUint64), c
+		q.due, q.retryClaim = q.take(q.due, c, s.getMinRunTimestamp(c.observer), math.MaxUint64), c
 		c.isRetry = len(c.rows) > 0
 	}
 }
@@ -65,10 +66,16 @@ func (s *Queues) TakeRetries(c *Claim) {
 func (s *Queues) TakeReady(c *Claim, maxTimestamp uint64) {
 	if q := s.byObserver[c.observer]; q != nil {
 		if !c.isRetry {
-			q.ready = q.take(q.ready, c, maxTimestamp)
+			q.ready = q.take(q.ready, c, s.getMinRunTimestamp(c.observer), maxTimestamp)
 		}
 		c.remainingRowCount += len(q.ready)
 	}
+}
+
+// getMinRunTimestamp returns the timestamp of the notifications of the observer's backfill, or
+// zero. After a run at an earlier snapshot, the backfill would run the row again.
+func (s *Queues) getMinRunTimestamp(observer string) uint64 {
+	return GetNotificationTimestamp(FindColumn(s.Columns, observer))
 }
 
 // GetOldestReady returns when the next row that TakeReady would take was queued.
@@ -91,13 +98,14 @@ func (s *Queues) listUnfinishedRows(c *Claim) (rows []*pb.NotifiedRow) {
 }
 
 // ExportClaims returns the unfinished part of claims, for the ClaimTable of the next leader.
+// It omits the claims that exceed one message, which costs only redundant runs.
 func (s *Queues) ExportClaims(claims []*Claim) (exported []*pb.FinishClaimRequest) {
 	for _, c := range claims {
 		if rows := s.listUnfinishedRows(c); len(rows) > 0 {
 			exported = append(exported, &pb.FinishClaimRequest{Observer: c.observer, ClaimId: c.id, Rows: rows})
 		}
 	}
-	return exported
+	return exported[:sizedqueue.CountPrefix(exported, maxClaimBytes, (*pb.FinishClaimRequest).SizeVT)]
 }
 
 // RestoreClaims gives rows back to the claims that held them before a split, a merge or a

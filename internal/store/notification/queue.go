@@ -94,8 +94,9 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 	}
 }
 
-// take adds rows from the front of list to c until it is full, and returns the rest.
-func (q *queue) take(list []*notifiedRow, c *Claim, maxTimestamp uint64) []*notifiedRow {
+// take adds rows from the front of list to c until it is full, and returns the rest. Each gets
+// a timestamp of at least minTimestamp.
+func (q *queue) take(list []*notifiedRow, c *Claim, minTimestamp, maxTimestamp uint64) []*notifiedRow {
 	count := 0
 	for ; count < len(list) && len(c.rows) < c.maxRowCount && c.byteCount < maxClaimBytes; count++ {
 		if row := list[count]; len(row.timestamps) > 0 {
@@ -104,7 +105,7 @@ func (q *queue) take(list []*notifiedRow, c *Claim, maxTimestamp uint64) []*noti
 			}
 			q.assign(row, c)
 			row.isClaimComplete, c.byteCount = true, c.byteCount+len(row.key)+maxRowResultBytes
-			c.rows = append(c.rows, &pb.NotifiedRow{Row: []byte(row.key), Timestamp: slices.Max(row.timestamps)})
+			c.rows = append(c.rows, &pb.NotifiedRow{Row: []byte(row.key), Timestamp: max(slices.Max(row.timestamps), minTimestamp)})
 		}
 	}
 	clear(list[:count])

@@ -237,7 +237,7 @@ func TestClaimOfLongRowKeysFitsOneMessage(t *testing.T) {
 	t.Parallel()
 	rows := slices.Repeat([]*notifiedRow{{key: strings.Repeat("r", 16<<10), timestamps: []uint64{1}}}, 10_000)
 	claim := NewClaim(1, testObserver, len(rows), time.Time{})
-	remaining := newQueue(nil).take(rows, claim, noTimestamp)
+	remaining := newQueue(nil).take(rows, claim, 0, noTimestamp)
 	require.Less(t, claim.GetResponse().SizeVT(), rpc.MaxItemBytes)
 	require.Equal(t, len(rows), len(claim.rows)+len(remaining))
 }

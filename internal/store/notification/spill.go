@@ -48,11 +48,15 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 		}
 	}
 	for observer := range s.Spills.GetByObserver() {
-		if q := s.byObserver[observer]; q == nil || q.notificationCount-q.countBlockedNotifications() <= limit/reloadDivisor {
+		if q := s.byObserver[observer]; q == nil || s.hasReloadCapacity(q) {
 			steps = append(steps, SpillStep{Observer: observer, ReloadRowCount: limit / reloadDivisor})
 		}
 	}
 	return steps
+}
+
+func (s *Queues) hasReloadCapacity(q *queue) bool {
+	return q.notificationCount-q.countBlockedNotifications() <= max(s.maxBacklog/reloadDivisor, 1)
 }
 
 func (q *queue) countBlockedNotifications() (count int) {
