@@ -2675,9 +2675,11 @@ type SalvageRequest struct {
 	ObservedColumns []*ObservedColumn `protobuf:"bytes,3,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
 	SafePoint       uint64            `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	// The shards' fence. An earlier transaction may have read versions that are lost.
-	Fence         uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fence uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	// With observed_columns, as in ShardState.
+	ObserverRemovals []*RemoveObserverCommand `protobuf:"bytes,20,rep,name=observer_removals,json=observerRemovals,proto3" json:"observer_removals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SalvageRequest) Reset() {
@@ -2743,6 +2745,13 @@ func (x *SalvageRequest) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *SalvageRequest) GetObserverRemovals() []*RemoveObserverCommand {
+	if x != nil {
+		return x.ObserverRemovals
+	}
+	return nil
 }
 
 // HandOverClaimsRequest precedes a transfer of leadership to the addressed store,
@@ -3110,9 +3119,11 @@ type InspectResponse struct {
 	// Sorted by row, column and timestamp.
 	Entries []*InspectedEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// If the response stopped early: the first_entry at which to continue.
-	ResumeEntry   *InspectedEntry `protobuf:"bytes,3,opt,name=resume_entry,json=resumeEntry,proto3" json:"resume_entry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResumeEntry *InspectedEntry `protobuf:"bytes,3,opt,name=resume_entry,json=resumeEntry,proto3" json:"resume_entry,omitempty"`
+	// With observed_columns, as in ShardState.
+	ObserverRemovals []*RemoveObserverCommand `protobuf:"bytes,4,rep,name=observer_removals,json=observerRemovals,proto3" json:"observer_removals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
@@ -3162,6 +3173,13 @@ func (x *InspectResponse) GetEntries() []*InspectedEntry {
 func (x *InspectResponse) GetResumeEntry() *InspectedEntry {
 	if x != nil {
 		return x.ResumeEntry
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetObserverRemovals() []*RemoveObserverCommand {
+	if x != nil {
+		return x.ObserverRemovals
 	}
 	return nil
 }
@@ -4209,14 +4227,15 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xf0\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xbe\x02\n" +
 	"\x0eSalvageRequest\x121\n" +
 	"\x06source\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x06source\x121\n" +
 	"\x06shards\x18\x02 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12C\n" +
 	"\x10observed_columns\x18\x03 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12\x14\n" +
-	"\x05fence\x18\x05 \x01(\x04R\x05fence\"n\n" +
+	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12L\n" +
+	"\x11observer_removals\x18\x14 \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"n\n" +
 	"\x15HandOverClaimsRequest\x12\x1f\n" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +
@@ -4248,11 +4267,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\aSubject\x12\r\n" +
 	"\tOBSERVERS\x10\x00\x12\t\n" +
 	"\x05LOCKS\x10\x01\x12\x11\n" +
-	"\rNOTIFICATIONS\x10\x02\"\xc7\x01\n" +
+	"\rNOTIFICATIONS\x10\x02\"\x95\x02\n" +
 	"\x0fInspectResponse\x12C\n" +
 	"\x10observed_columns\x18\x01 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x122\n" +
 	"\aentries\x18\x02 \x03(\v2\x18.cutwater.InspectedEntryR\aentries\x12;\n" +
-	"\fresume_entry\x18\x03 \x01(\v2\x18.cutwater.InspectedEntryR\vresumeEntry\"\xdf\x01\n" +
+	"\fresume_entry\x18\x03 \x01(\v2\x18.cutwater.InspectedEntryR\vresumeEntry\x12L\n" +
+	"\x11observer_removals\x18\x04 \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"\xdf\x01\n" +
 	"\x0eInspectedEntry\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x1c\n" +
@@ -4470,26 +4490,28 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	60, // 67: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
 	60, // 68: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
 	50, // 69: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	25, // 70: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	37, // 71: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 72: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	36, // 73: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	50, // 74: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	36, // 75: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	36, // 76: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	60, // 77: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	64, // 78: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	45, // 79: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	55, // 80: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 81: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	65, // 82: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 83: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	66, // 84: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	83, // [83:85] is the sub-list for method output_type
-	81, // [81:83] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	54, // 70: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	25, // 71: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	37, // 72: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 73: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	36, // 74: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	50, // 75: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	36, // 76: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	36, // 77: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	54, // 78: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	60, // 79: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	64, // 80: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	45, // 81: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	55, // 82: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 83: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	65, // 84: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 85: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	66, // 86: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	85, // [85:87] is the sub-list for method output_type
+	83, // [83:85] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }

@@ -996,6 +996,13 @@ func (m *SalvageRequest) CloneVT() *SalvageRequest {
 		}
 		r.ObservedColumns = tmpContainer
 	}
+	if rhs := m.ObserverRemovals; rhs != nil {
+		tmpContainer := make([]*RemoveObserverCommand, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ObserverRemovals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1150,6 +1157,13 @@ func (m *InspectResponse) CloneVT() *InspectResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Entries = tmpContainer
+	}
+	if rhs := m.ObserverRemovals; rhs != nil {
+		tmpContainer := make([]*RemoveObserverCommand, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ObserverRemovals = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3271,6 +3285,23 @@ func (this *SalvageRequest) EqualVT(that *SalvageRequest) bool {
 	if this.Fence != that.Fence {
 		return false
 	}
+	if len(this.ObserverRemovals) != len(that.ObserverRemovals) {
+		return false
+	}
+	for i, vx := range this.ObserverRemovals {
+		vy := that.ObserverRemovals[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RemoveObserverCommand{}
+			}
+			if q == nil {
+				q = &RemoveObserverCommand{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3491,6 +3522,23 @@ func (this *InspectResponse) EqualVT(that *InspectResponse) bool {
 	}
 	if !this.ResumeEntry.EqualVT(that.ResumeEntry) {
 		return false
+	}
+	if len(this.ObserverRemovals) != len(that.ObserverRemovals) {
+		return false
+	}
+	for i, vx := range this.ObserverRemovals {
+		vy := that.ObserverRemovals[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RemoveObserverCommand{}
+			}
+			if q == nil {
+				q = &RemoveObserverCommand{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6251,6 +6299,20 @@ func (m *SalvageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ObserverRemovals) > 0 {
+		for iNdEx := len(m.ObserverRemovals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ObserverRemovals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.Fence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
 		i--
@@ -6633,6 +6695,18 @@ func (m *InspectResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ObserverRemovals) > 0 {
+		for iNdEx := len(m.ObserverRemovals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ObserverRemovals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.ResumeEntry != nil {
 		size, err := m.ResumeEntry.MarshalToSizedBufferVT(dAtA[:i])
@@ -8473,6 +8547,12 @@ func (m *SalvageRequest) SizeVT() (n int) {
 	if m.Fence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fence))
 	}
+	if len(m.ObserverRemovals) > 0 {
+		for _, e := range m.ObserverRemovals {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8619,6 +8699,12 @@ func (m *InspectResponse) SizeVT() (n int) {
 	if m.ResumeEntry != nil {
 		l = m.ResumeEntry.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ObserverRemovals) > 0 {
+		for _, e := range m.ObserverRemovals {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14591,6 +14677,40 @@ func (m *SalvageRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObserverRemovals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObserverRemovals = append(m.ObserverRemovals, &RemoveObserverCommand{})
+			if err := m.ObserverRemovals[len(m.ObserverRemovals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15485,6 +15605,40 @@ func (m *InspectResponse) UnmarshalVT(dAtA []byte) error {
 				m.ResumeEntry = &InspectedEntry{}
 			}
 			if err := m.ResumeEntry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObserverRemovals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObserverRemovals = append(m.ObserverRemovals, &RemoveObserverCommand{})
+			if err := m.ObserverRemovals[len(m.ObserverRemovals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -22848,6 +23002,40 @@ func (m *SalvageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObserverRemovals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObserverRemovals = append(m.ObserverRemovals, &RemoveObserverCommand{})
+			if err := m.ObserverRemovals[len(m.ObserverRemovals)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23737,6 +23925,40 @@ func (m *InspectResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.ResumeEntry = &InspectedEntry{}
 			}
 			if err := m.ResumeEntry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObserverRemovals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObserverRemovals = append(m.ObserverRemovals, &RemoveObserverCommand{})
+			if err := m.ObserverRemovals[len(m.ObserverRemovals)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
