@@ -68,7 +68,8 @@ func (c *Client) listBoundaries(ctx context.Context, start, end []byte) (boundar
 	return boundaries, err
 }
 
-// Drain moves all replicas off a store, and returns once it has none. The store
+// Drain moves all replicas off a store, and returns once it has none and no move can
+// still give it one, which the leader of every shard must confirm. The store
 // takes no replica again; start it with an empty directory to reuse the machine.
 func (c *Client) Drain(ctx context.Context, storeName string) error {
 	if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: storeName}); err != nil {
@@ -79,11 +80,13 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(cluster.Stores, func(store StoreStatus) bool { return store.Name == storeName && store.ReplicaCount > 0 }) {
+		if !slices.ContainsFunc(cluster.Stores, func(store StoreStatus) bool {
+			return (store.Name == storeName || store.ID == storeName) && store.State != "drained"
+		}) {
 			return nil
 		}
 		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
-			return fmt.Errorf("store %q still has replicas: %w", storeName, err)
+			return fmt.Errorf("store %q still has replicas, or not every shard has confirmed that none is on its way: %w", storeName, err)
 		}
 	}
 }

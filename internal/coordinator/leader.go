@@ -61,6 +61,7 @@ func startLeader(r *replica, term uint64) *leader {
 		if l.hasState.Load() || l.finishRebuild() == nil {
 			l.hasState.Store(true)
 			c.tasks.Go(l.collector.run)
+			c.tasks.Go(func() { rpc.Repeat(l.ctx, drainCheckInterval, l.confirmDrains) })
 			newBalancer(l).run()
 		}
 	})

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -104,6 +103,7 @@ func (c *coordinator) IsLost(nodeID uint64) bool {
 func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
 	identity := c.identity.Load().CloneVT()
 	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.CheckReadiness() == nil && !c.IsStopping()
+	identity.PeerCount = uint32(len(c.config.Peers))
 	identity.RecoveryWaits = slices.Concat(c.ListRecoveryWaits(), c.listStoreWaits())
 	return identity, nil
 }
@@ -115,27 +115,4 @@ func (c *coordinator) publishIdentity(state *pb.CoordinatorState) {
 		identity.ClusterId, identity.IsRebuilt = deriveClusterID(state.FounderNodeIds), state.Rebuild != nil
 	}
 	c.identity.Store(identity)
-}
-
-// replaceLostPeers takes one step toward a group whose voters are the nodes that
-// answer at the peer addresses.
-func (l *leader) replaceLostPeers() {
-	membership := l.replica.getMembership()
-	move := multiraft.Move{MinVoterCount: len(l.config.Peers)}
-	for _, member := range membership.Members {
-		// A lost learner goes first, since it has no bearing on the quorum.
-		if l.IsLost(member.NodeId) && (move.FromNodeID == 0 || member.IsLearner) {
-			move.FromNodeID = member.NodeId
-		}
-	}
-	for _, p := range l.peers.listPeers() {
-		if member := membership.FindNode(p.identity.GetNodeId()); p.isUp && p.identity.ClusterId == l.GetClusterID() && (member == nil || member.IsLearner) {
-			move.ToNodeID = p.identity.NodeId
-		}
-	}
-	if move.FromNodeID != 0 || move.ToNodeID != 0 {
-		if _, err := l.replica.group.AdvanceMove(l.term, move); err != nil {
-			l.Logger.Debug("coordinator was not replaced", "error", err)
-		}
-	}
 }

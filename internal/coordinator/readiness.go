@@ -4,7 +4,8 @@ import (
 	"errors"
 )
 
-// checkCaughtUp succeeds if this coordinator is a voter that has caught up.
+// checkCaughtUp succeeds if this coordinator is a voter that has caught up, and no
+// replaced member still counts toward the quorum.
 func (c *coordinator) checkCaughtUp() error {
 	r := c.replica.Load()
 	switch {
@@ -12,6 +13,8 @@ func (c *coordinator) checkCaughtUp() error {
 		return errors.New("the coordinator is waiting to be made a voter")
 	case !r.group.HasKeptUp():
 		return errors.New("the coordinator is catching up or has no leader")
+	case r.getMembership().CountVoters() > c.getMaxPeerCount():
+		return errors.New("a replaced coordinator is still a voter")
 	default:
 		return nil
 	}

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"strconv"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,17 +17,22 @@ func (c *coordinator) RetireStore(_ context.Context, request *pb.RetireStoreRequ
 	if err != nil {
 		return nil, err
 	}
-	if time.Since(l.startTime) < suspectTimeout {
-		return nil, status.Error(codes.Unavailable, "the new leader is still hearing from the stores")
+	if err := l.checkHasHeardFromStores(); err != nil {
+		return nil, err
 	}
 	l.directoryMutex.Lock()
 	defer l.directoryMutex.Unlock()
 	var target *pb.StoreRecord
 	otherLiveCount := 0
 	for _, store := range l.replica.getDirectory().GetStores() {
-		if store.Name == request.Name && (target == nil || target.IsLost) {
+		isNamed := store.Name == request.Name || formatNodeID(store.NodeId) == request.Name
+		switch {
+		case isNamed && (target == nil || target.IsLost):
 			target = store.CloneVT()
-		} else if l.getStoreState(store) == placement.StoreLive {
+		case isNamed && !store.IsLost:
+			return nil, status.Errorf(codes.FailedPrecondition, "the stores %016x at %s and %016x at %s are both named %q; give the ID instead",
+				target.NodeId, target.Address, store.NodeId, store.Address, request.Name)
+		case l.getStoreState(store) == placement.StoreLive:
 			otherLiveCount++
 		}
 	}

@@ -2,7 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
@@ -13,7 +16,8 @@ var storeStateNames = map[placement.StoreState]string{
 	placement.StoreLive: "live", placement.StoreSuspect: "suspect", placement.StoreDead: "dead", placement.StoreDraining: "draining",
 }
 
-// describeStoreState returns the value of pb.StoreStatus.State.
+// describeStoreState returns the value of pb.StoreStatus.State. hasReplicas includes those
+// that a pending move may still add.
 func describeStoreState(store *pb.StoreRecord, state placement.StoreState, hasReplicas, isLeaderNew bool) string {
 	switch {
 	case store.IsLost:
@@ -40,17 +44,13 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Pins: l.collector.pins.listHolding(), Workers: l.workers.ListWorkers(time.Now())}
 	cluster.IsLeaderNew = time.Since(l.startTime) < suspectTimeout
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
-	hasReplicas := map[uint64]bool{}
-	for _, shard := range cluster.Shards {
-		for _, member := range shard.Report.Shard.Membership.Members {
-			hasReplicas[member.NodeId] = true
-		}
-	}
-	for _, store := range l.replica.getDirectory().GetStores() {
+	stores, hasReplicas := l.replica.getDirectory().GetStores(), collectMemberNodeIDs(cluster.Shards)
+	cluster.Stores = listUnknownStores(stores, hasReplicas)
+	for _, store := range stores {
 		if store.IsLost && !hasReplicas[store.NodeId] {
 			continue
 		}
-		status := &pb.StoreStatus{Store: store, State: describeStoreState(store, l.getStoreState(store), hasReplicas[store.NodeId], cluster.IsLeaderNew)}
+		status := &pb.StoreStatus{Store: store, State: describeStoreState(store, l.getStoreState(store), hasReplicas[store.NodeId] || !store.HasNoPendingMove, cluster.IsLeaderNew)}
 		l.mutex.Lock()
 		status.SlowCause = l.slowCauses[store.NodeId]
 		status.Events = l.heartbeats[store.NodeId].events
@@ -60,7 +60,8 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 		l.mutex.Unlock()
 		cluster.Stores = append(cluster.Stores, status)
 	}
-	for _, p := range c.peers.listPeers() {
+	peers := c.peers.listPeers()
+	for _, p := range peers {
 		status := &pb.CoordinatorStatus{NodeId: p.identity.GetNodeId(), Address: p.address, State: "follower", Usage: p.identity.GetUsage()}
 		switch member := l.replica.getMembership().FindNode(status.NodeId); {
 		case status.NodeId == c.GetID():
@@ -72,5 +73,33 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 		}
 		cluster.Coordinators = append(cluster.Coordinators, status)
 	}
+	for _, nodeID := range listSurplusVoters(l.replica.getMembership(), peers) {
+		cluster.Coordinators = append(cluster.Coordinators, &pb.CoordinatorStatus{NodeId: nodeID, State: "down"})
+	}
 	return cluster, nil
 }
+
+// collectMemberNodeIDs returns the set of the stores that have a voter or a learner.
+func collectMemberNodeIDs(shards []*pb.ShardStatus) map[uint64]bool {
+	isMember := map[uint64]bool{}
+	for _, shard := range shards {
+		for _, member := range shard.Report.Shard.Membership.Members {
+			isMember[member.NodeId] = true
+		}
+	}
+	return isMember
+}
+
+// listUnknownStores describes the members of shards that have not reported since a rebuild.
+// Placement counts them as dead.
+func listUnknownStores(stores []*pb.StoreRecord, hasReplicas map[uint64]bool) (statuses []*pb.StoreStatus) {
+	for _, nodeID := range slices.Sorted(maps.Keys(hasReplicas)) {
+		if findStore(stores, nodeID) == nil {
+			statuses = append(statuses, &pb.StoreStatus{Store: &pb.StoreRecord{NodeId: nodeID, Name: formatNodeID(nodeID)}, State: storeStateNames[placement.StoreDead]})
+		}
+	}
+	return statuses
+}
+
+// formatNodeID returns the form in which commands print and accept an ID.
+func formatNodeID(nodeID uint64) string { return fmt.Sprintf("%016x", nodeID) }

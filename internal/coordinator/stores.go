@@ -47,7 +47,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 		}
 	}
 	nodeID := request.Store.GetNodeId()
-	if err := l.registerStore(request.Store); err != nil {
+	if err := l.registerStore(request.Store, request.ClusterId == 0); err != nil {
 		return nil, err
 	}
 	if err := l.recordReports(nodeID, request); err != nil {
@@ -74,44 +74,6 @@ func (l *leader) getNewerDirectory(knownVersion uint64) *pb.Directory {
 		return directory
 	}
 	return nil
-}
-
-// registerStore records a new or changed store. A new identity at the address or
-// under the name of an older one means that the older one's disk is gone.
-func (l *leader) registerStore(store *pb.StoreRecord) error {
-	l.directoryMutex.Lock()
-	defer l.directoryMutex.Unlock()
-	stores := l.replica.getDirectory().GetStores()
-	known := findStore(stores, store.NodeId)
-	if known != nil {
-		if known.IsFenced {
-			return status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
-		}
-		store.IsDraining = known.IsDraining
-		if known.EqualVT(store) {
-			return nil
-		}
-	}
-	command := &pb.CoordinatorCommand{Stores: []*pb.StoreRecord{store}}
-	isNew := known == nil || known.IsLost
-	for _, other := range stores {
-		if !isNew || other.IsLost || (other.Address != store.Address && other.Name != store.Name) {
-			continue
-		}
-		if l.hasRecentHeartbeat(other.NodeId) {
-			if other.Address != store.Address {
-				return status.Errorf(codes.FailedPrecondition, "the store name %q is in use at %s", store.Name, other.Address)
-			}
-			// This may be a delayed heartbeat of the disk that other has replaced.
-			if known != nil {
-				return status.Errorf(codes.Unavailable, "another store at %s is still sending heartbeats", store.Address)
-			}
-		}
-		lost := other.CloneVT()
-		lost.IsLost = true
-		command.Stores = append(command.Stores, lost)
-	}
-	return l.propose(command, nil)
 }
 
 func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) error {
@@ -175,6 +137,12 @@ func (l *leader) getStoreState(store *pb.StoreRecord) placement.StoreState {
 	default:
 		return placement.StoreLive
 	}
+}
+
+// isStoreDead is also true for a store that has not reported since a rebuild.
+func (l *leader) isStoreDead(nodeID uint64) bool {
+	store := findStore(l.replica.getDirectory().GetStores(), nodeID)
+	return store == nil || l.getStoreState(store) == placement.StoreDead
 }
 
 func (l *leader) listPlacementStores() []placement.Store {

@@ -24,14 +24,17 @@ var ErrTooFewVoters = errors.New("removal would leave too few voters")
 // Move describes the replacement of one replica. Either node may be zero.
 type Move struct {
 	FromNodeID, ToNodeID uint64
-	// MinVoterCount is the least number of voters that a removal may leave.
+	// MinVoterCount is the least number of voters that the move may leave.
 	MinVoterCount int
+	// IsFromDead reports that FromNodeID is not expected to return.
+	IsFromDead bool
 	// OfferLeadership, if set, reports whether a leaving leader may transfer the leadership to nodeID.
 	OfferLeadership func(nodeID uint64) bool
 }
 
 // AdvanceMove takes the next step of a move, if it can: add a learner, promote it
 // once it has caught up, hand over leadership if the leader is leaving, remove.
+// A voter that is lost or dead is removed just before the promotion instead.
 // The step follows from the membership alone, so any leader can continue a move.
 // Call it until it reports that the move is complete.
 func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error) {
@@ -62,7 +65,28 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 	if errors.Is(err, ErrRejected) {
 		return false, nil
 	}
+	if err == nil && change.GetType() == raftpb.ConfChangeRemoveNode && move.ToNodeID != 0 {
+		// The group may lack a voter until the promotion, which therefore waits for no poll.
+		return g.AdvanceMove(term, move)
+	}
 	return false, err
+}
+
+// findDeadVoter returns the voter to remove before the promotion of a move's learner, or nil.
+// As a surplus voter it would raise the quorum, and so make the newest disk indispensable.
+func (g *Group) findDeadVoter(move Move) *pb.Member {
+	if g.membership.CountVoters() < move.MinVoterCount {
+		return nil
+	}
+	var deadVoter *pb.Member
+	for _, member := range g.membership.Members {
+		isFrom := member.NodeId == move.FromNodeID
+		isDead := (isFrom && move.IsFromDead) || g.host.config.Owner.IsLost(member.NodeId)
+		if isDead && !member.IsLearner && !g.probe.IsActive(member.ReplicaId) && (deadVoter == nil || isFrom) {
+			deadVoter = member
+		}
+	}
+	return deadVoter
 }
 
 func isVoter(member *pb.Member) bool { return member != nil && !member.IsLearner }
@@ -76,6 +100,7 @@ func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNod
 		return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: &member.ReplicaId, Context: pb.MustMarshal(next)}, 0, nil
 	}
 	caughtUp := g.listCaughtUpReplicas()
+	removedNodeID, minVoterCount := move.FromNodeID, move.MinVoterCount
 	switch added := next.FindNode(move.ToNodeID); {
 	case move.ToNodeID == 0 || isVoter(added):
 	case added == nil:
@@ -84,16 +109,20 @@ func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNod
 		next.NextReplicaId++
 		return newChange(raftpb.ConfChangeAddLearnerNode, added)
 	case slices.Contains(caughtUp, added.ReplicaId):
+		if deadVoter := g.findDeadVoter(move); deadVoter != nil {
+			removedNodeID, minVoterCount = deadVoter.NodeId, minVoterCount-1
+			break
+		}
 		added.IsLearner = false
 		return newChange(raftpb.ConfChangeAddNode, added)
 	default:
 		return nil, 0, nil
 	}
 
-	removed := next.FindNode(move.FromNodeID)
+	removed := next.FindNode(removedNodeID)
 	next.Members = slices.DeleteFunc(next.Members, func(member *pb.Member) bool { return member == removed })
-	if !removed.IsLearner && next.CountVoters() < max(move.MinVoterCount, 1) {
-		return nil, 0, fmt.Errorf("%w: %d remain of the required %d", ErrTooFewVoters, next.CountVoters(), move.MinVoterCount)
+	if !removed.IsLearner && next.CountVoters() < max(minVoterCount, 1) {
+		return nil, 0, fmt.Errorf("%w: %d remain of the required %d", ErrTooFewVoters, next.CountVoters(), minVoterCount)
 	}
 	liveVoters := slices.DeleteFunc(caughtUp, func(replicaID uint64) bool { return !isVoter(next.FindReplica(replicaID)) })
 	if len(liveVoters) <= next.CountVoters()/2 {

@@ -143,7 +143,9 @@ func (l *leader) serve(c call, response *pb.Response) error {
 	case *pb.Request_Merge:
 		err = l.merge(body.Merge)
 	case *pb.Request_Move:
-		err = l.move(body.Move)
+		err = l.move(c, body.Move)
+	case *pb.Request_AwaitMoves:
+		response.Shard, err = l.awaitMoves()
 	case *pb.Request_TransferLeader:
 		err = l.transferLeadership(body.TransferLeader.ToNodeId)
 	case *pb.Request_BulkScan:

@@ -45,7 +45,7 @@ func TestPlanForOneShard(t *testing.T) {
 		"dead voter, no replacement":   {"llx", full, nil},
 		"dead voter, suspect target":   {"llxs", full, nil},
 		"dead voter, busy":             {"llxl", busy, nil},
-		"dead voter, live learner":     {"llxll", addLearner(full, 5), newMove(0, 5)},
+		"dead voter, live learner":     {"llxll", addLearner(full, 5), newMove(3, 5)},
 		"dead before draining":         {"ldxl", full, newMove(3, 4)},
 		"unknown store":                {"lll", newShard(1, 1, 2, 9), newMove(9, 3)},
 		"no quorum":                    {"lxxll", full, nil},

@@ -83,14 +83,14 @@ func (p *round) chooseLeastUsefulVoter(s *shardView) storeIndex {
 
 // planVoterAddition adds a voter to a shard that has too few on live and
 // suspect stores. A live learner is promoted, since it may already have the
-// data; the voter that it replaces is then removed as a surplus.
+// data. It replaces a dead voter; a draining one is then removed as a surplus.
 func (p *round) planVoterAddition(s *shardView) {
+	from := p.findStore(s.voters, StoreDead)
 	if learner := p.findStore(s.learners, StoreLive); learner != noStore {
-		p.planMove(s, noStore, learner, maxUrgentMoveCost)
+		p.planMove(s, from, learner, maxUrgentMoveCost)
 		s.occupied = true // Keep the learner even if its promotion has to wait.
 		return
 	}
-	from := p.findStore(s.voters, StoreDead)
 	if from == noStore && len(s.voters) == p.replicaCount {
 		from = p.findStore(s.voters, StoreDraining)
 	}

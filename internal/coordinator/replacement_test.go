@@ -1,0 +1,19 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestStatusListsVotersWithoutAddress(t *testing.T) {
+	t.Parallel()
+	newPeer := func(nodeID uint64) peer { return peer{identity: &pb.IdentifyResponse{NodeId: nodeID}} }
+	membership := pb.NewMembership([]uint64{1, 2, 3})
+	require.Empty(t, listSurplusVoters(membership, []peer{newPeer(1), newPeer(2), newPeer(3)}))
+	require.Empty(t, listSurplusVoters(membership, []peer{newPeer(1), newPeer(2), {}}))
+	require.Equal(t, []uint64{3}, listSurplusVoters(membership, []peer{newPeer(1), newPeer(2), newPeer(4)}))
+	require.Len(t, listSurplusVoters(pb.NewMembership([]uint64{1, 2, 3, 4}), []peer{newPeer(1), newPeer(2), {}}), 1)
+}
