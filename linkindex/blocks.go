@@ -1,6 +1,7 @@
 package linkindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,8 @@ import (
 // A block acts on pages, not on queries. The observer replaces both versions of a blocked
 // page by a tombstone, and sets aside the links of other pages to it (blocks_rewrite.go).
 // So the views remain a function of the indexed versions, and no reader needs the blocks.
-// A sweep notifies the observer of the pages that were indexed earlier (blocks_sweep.go).
+// A sweep notifies the observer of the pages that were indexed earlier (blocks_sweep.go), once no
+// transaction with an older block list can commit (blocks_fence.go).
 
 // BlockKind says how a block matches URLs.
 type BlockKind string
@@ -53,6 +55,10 @@ const MaxBlocks = 10_000
 
 // ErrInvalidBlock reports a malformed block, or one past MaxBlocks.
 var ErrInvalidBlock = errors.New("invalid block")
+
+// ErrBlockSuperseded reports a call of AddBlock or RemoveBlock that a call of the other has
+// overtaken. It may have had its effect on some pages.
+var ErrBlockSuperseded = errors.New("a concurrent request has reversed the change")
 
 // blockListVersionKey is written by every transaction that changes the state of a block.
 var blockListVersionKey = client.Key{Table: blockTable, Row: "version", Column: "version"}
@@ -117,12 +123,14 @@ func (b Block) validatePattern() error {
 
 // AddBlock returns once every matching page is a tombstone, and every link to a matching
 // URL is hidden. From then on, the same happens to each new version as it is indexed. The
-// call is safe to repeat, and MaintainBlocks completes one that is interrupted.
+// call is safe to repeat, and MaintainBlocks completes one that is interrupted. It fails with
+// an *observer.BlockedError if an affected page is quarantined, and the block then stays
+// BlockApplying until that page is repaired.
 func (x *Index) AddBlock(ctx context.Context, block Block) error {
 	if err := x.beginBlockChange(ctx, block, BlockApplying); err != nil {
 		return err
 	}
-	return x.sweepBlock(ctx, block)
+	return x.sweepBlock(ctx, BlockStatus{block, BlockApplying})
 }
 
 // RemoveBlock is the inverse of AddBlock, except that pages return only when they are
@@ -131,7 +139,29 @@ func (x *Index) RemoveBlock(ctx context.Context, block Block) error {
 	if err := x.beginBlockChange(ctx, block, BlockRemoving); err != nil {
 		return err
 	}
-	return x.sweepBlock(ctx, block)
+	return x.sweepBlock(ctx, BlockStatus{block, BlockRemoving})
+}
+
+// CheckBlockState fails with ErrBlockSuperseded unless block has expectedState at the snapshot
+// of reader. The state of a block that does not exist is empty.
+func CheckBlockState(ctx context.Context, reader client.Reader, block Block, expectedState BlockState) error {
+	stored, err := readBlock(ctx, reader, block)
+	if err == nil && stored.State != expectedState {
+		err = stored.newSupersededError()
+	}
+	return err
+}
+
+func (b *storedBlock) newSupersededError() error {
+	return fmt.Errorf("%w: the block is now %s", ErrBlockSuperseded, cmp.Or(b.State, "absent"))
+}
+
+// getFinalState returns the state in which the sweep of s, BlockApplying or BlockRemoving, ends.
+func (s BlockState) getFinalState() BlockState {
+	if s == BlockApplying {
+		return BlockActive
+	}
+	return ""
 }
 
 func (x *Index) beginBlockChange(ctx context.Context, block Block, state BlockState) error {
@@ -150,19 +180,18 @@ func (x *Index) beginBlockChange(ctx context.Context, block Block, state BlockSt
 				previousState = stored.State
 			}
 		}
-		next, finalState := storedBlock{BlockStatus: BlockStatus{block, state}, sweepTable: pageTable}, BlockActive
+		next := storedBlock{BlockStatus: BlockStatus{block, state}, sweepTable: pageTable}
 		if state == BlockRemoving {
-			next.sweepTable, finalState = hiddenLinkTable, ""
+			next.sweepTable = hiddenLinkTable
 		}
-		if err != nil || previousState == state || previousState == finalState {
+		if err != nil || previousState == state || previousState == state.getFinalState() {
 			return err
 		}
 		if previousState == "" && len(blocks) >= MaxBlocks {
 			return fmt.Errorf("%w: the index is at its limit of %d blocks", ErrInvalidBlock, MaxBlocks)
 		}
 		next.writeCell(transaction)
-		transaction.Set(blockListVersionKey, nil)
-		return nil
+		return supersedeBlockList(ctx, transaction)
 	})
 	return err
 }

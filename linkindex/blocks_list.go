@@ -4,17 +4,11 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
-
-// blockListLease is how far the snapshot of an observer's transaction may be past that of
-// the block list that it uses. So each process reads the list's shard once per lease, and
-// a sweep starts one lease after its change. Both times are the oracle's.
-const blockListLease = 2 * time.Second
 
 // blockSet is an immutable set of blocks, indexed for matching.
 type blockSet struct {
@@ -51,6 +45,10 @@ type blockMatcher struct {
 	originBlocks    []Block
 }
 
+func (x *Index) newBlockMatcher(blocks blockSet) blockMatcher {
+	return blockMatcher{blockSet: blocks, resolver: x.metadata.Load().domains}
+}
+
 func (m *blockMatcher) matchesURL(url string) bool {
 	if m.isEmpty() {
 		return false
@@ -71,41 +69,63 @@ type blockList struct {
 	enforced blockSet
 	// version is the timestamp of blockListVersionKey at snapshot.
 	version, snapshot client.Timestamp
-	// readTime is when this process began to read the list.
-	readTime time.Time
+	// historyStart is what the client knew of the history before the read.
+	historyStart client.Timestamp
 }
 
-// getBlockList returns the list of a snapshot that is at most maxAge before snapshot,
-// which is that of reader.
-func (x *Index) getBlockList(ctx context.Context, reader client.Reader, snapshot client.Timestamp, maxAge time.Duration) (*blockList, error) {
-	cached, list := x.blockList.Load(), blockList{}
-	if cached != nil && cached.snapshot >= x.cluster.GetHistoryStart() {
-		if snapshot <= cached.snapshot || snapshot.Time().Sub(cached.snapshot.Time()) < maxAge {
-			return cached, nil
-		}
-		list = *cached
-	}
-	list.snapshot, list.readTime = snapshot, time.Now()
+// getBlockList returns the list at snapshot, which is that of reader. If the cached list has
+// the same version, it reads only that.
+func (x *Index) getBlockList(ctx context.Context, reader client.Reader, snapshot client.Timestamp) (*blockList, error) {
+	historyStart := x.cluster.GetHistoryStart()
 	version, err := reader.Get(ctx, blockListVersionKey)
-	if err == nil && version.Timestamp != list.version {
-		list.blocks, err = ListBlocks(ctx, reader)
-		list.version, list.enforced = version.Timestamp, newBlockSet(list.blocks, BlockApplying, BlockActive)
-	}
 	if err != nil {
 		return nil, err
 	}
-	x.blockList.CompareAndSwap(cached, &list)
-	return &list, nil
+	cached := x.blockList.Load()
+	if cached != nil && cached.version == version.Timestamp && cached.historyStart == x.cluster.GetHistoryStart() {
+		return cached, nil
+	}
+	blocks, err := ListBlocks(ctx, reader)
+	if err != nil {
+		return nil, err
+	}
+	list := &blockList{blocks, newBlockSet(blocks, BlockApplying, BlockActive), version.Timestamp, snapshot, historyStart}
+	if cached == nil || cached.snapshot <= snapshot {
+		x.blockList.CompareAndSwap(cached, list)
+	}
+	return list, nil
 }
 
-// IsBlocked reports whether a block that MaintainBlocks has recently read matches url, a
-// normalized URL. It sends no request. It lets ingest refuse a version early; the observer
-// removes any that passes.
+func (x *Index) readCurrentBlockList(ctx context.Context) (*blockList, error) {
+	snapshot, err := x.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return x.getBlockList(ctx, snapshot, snapshot.Timestamp())
+}
+
+// IsBlocked reports whether a block that this Index has last read matches url, a normalized
+// URL. It sends no request, and the block may have been removed since: confirm a match with
+// ReadBlockFilter before dropping a version. The observer removes any version that passes.
 func (x *Index) IsBlocked(url string) bool {
 	list := x.blockList.Load()
 	if list == nil {
 		return false
 	}
-	matcher := blockMatcher{blockSet: list.enforced, resolver: x.metadata.Load().domains}
-	return matcher.matchesURL(url) && time.Since(list.readTime) < blockListLease
+	matcher := x.newBlockMatcher(list.enforced)
+	return matcher.matchesURL(url)
+}
+
+// ReadBlockFilter returns a function that reports whether a normalized URL was blocked at one
+// instant during the call. That function is not safe for concurrent use.
+func (x *Index) ReadBlockFilter(ctx context.Context) (isBlocked func(url string) bool, err error) {
+	list, err := x.readCurrentBlockList(ctx)
+	if err == nil {
+		err = x.Refresh(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	matcher := x.newBlockMatcher(list.enforced)
+	return matcher.matchesURL, nil
 }

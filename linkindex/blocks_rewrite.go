@@ -30,16 +30,11 @@ func buildHiddenLinkKey(url string) client.Key {
 // applyBlocks rewrites the source versions among cells, a result of readVersions, both
 // there and in transaction.
 func (x *Index) applyBlocks(ctx context.Context, transaction client.ReadWriter, cells []client.Cell) error {
-	maxAge := blockListLease
-	// An older list than the one that rewrote a page would undo that.
-	if slices.ContainsFunc(cells, isRewritten) {
-		maxAge = 0
-	}
-	list, err := x.getBlockList(ctx, transaction, transaction.StartTimestamp(), maxAge)
+	list, err := x.lockBlockList(ctx, transaction)
 	if err != nil {
 		return err
 	}
-	rewriter := pageRewriter{blockMatcher: blockMatcher{blockSet: list.enforced, resolver: x.metadata.Load().domains}}
+	rewriter := pageRewriter{blockMatcher: x.newBlockMatcher(list.enforced)}
 	for pair := range slices.Chunk(cells, 2) {
 		source := pair[0]
 		if !source.Exists || (rewriter.isEmpty() && !isRewritten(source)) {

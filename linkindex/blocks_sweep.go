@@ -2,6 +2,7 @@ package linkindex
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -20,17 +21,22 @@ const (
 	maxPendingSweepBatches = 5
 	// sweepPollInterval is below the length of an observer's round.
 	sweepPollInterval = 20 * time.Millisecond
+	// blockRefreshInterval is how often MaintainBlocks reads the block list.
+	blockRefreshInterval = time.Second
+	// sweepStartDelay lets every gateway refresh its list before a change is complete, and lets
+	// the sweep that last wrote the block's cell proceed alone. No guarantee depends on it.
+	sweepStartDelay = 2 * blockRefreshInterval
 	// abandonedSweepTimeout is how long a sweep may commit nothing before another process continues it.
-	abandonedSweepTimeout = 3 * blockListLease
+	abandonedSweepTimeout = 3 * sweepStartDelay
 )
 
 // MaintainBlocks keeps IsBlocked current, and completes the calls of AddBlock and
 // RemoveBlock that were interrupted in any process, until ctx ends. Every gateway runs it.
 func (x *Index) MaintainBlocks(ctx context.Context, logger *slog.Logger) {
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context) error{x.refreshBlockList, x.resumeAbandonedSweeps} {
+	for _, task := range []func(context.Context) error{x.refreshBlockList, (&sweepMonitor{index: x}).resumeAbandonedSweeps} {
 		group.Go(func() {
-			_ = pollUntil(ctx, blockListLease/2, func() (bool, error) {
+			_ = pollUntil(ctx, blockRefreshInterval, func() (bool, error) {
 				if err := task(ctx); err != nil && ctx.Err() == nil && !client.IsTransient(err) {
 					logger.Warn("block maintenance failed and will be retried", "error", err)
 				}
@@ -55,50 +61,74 @@ func pollUntil(ctx context.Context, interval time.Duration, isComplete func() (b
 }
 
 func (x *Index) refreshBlockList(ctx context.Context) error {
-	snapshot, err := x.cluster.NewSnapshot(ctx)
-	if err == nil {
-		_, err = x.getBlockList(ctx, snapshot, snapshot.Timestamp(), 0)
+	_, err := x.readCurrentBlockList(ctx)
+	return err
+}
+
+// sweepMonitor finds the sweeps that commit nothing. It measures that on the local monotonic
+// clock, since the time in the oracle's timestamps can stand still.
+type sweepMonitor struct {
+	index *Index
+	// progressByBlock has the blocks that needed a sweep at the last call.
+	progressByBlock map[Block]sweepProgress
+}
+
+// sweepProgress is a version of a block's cell, and when it was first read.
+type sweepProgress struct {
+	cellTimestamp client.Timestamp
+	readTime      time.Time
+}
+
+func (m *sweepMonitor) resumeAbandonedSweeps(ctx context.Context) (err error) {
+	list := m.index.blockList.Load()
+	if list == nil {
+		return nil
+	}
+	previous := m.progressByBlock
+	m.progressByBlock = map[Block]sweepProgress{}
+	for _, status := range list.blocks {
+		if status.State != BlockActive {
+			m.progressByBlock[status.Block] = previous[status.Block]
+			// A sweep that keeps failing must not hold up the others.
+			err = errors.Join(err, m.resumeIfAbandoned(ctx, status.Block))
+		}
 	}
 	return err
 }
 
-func (x *Index) resumeAbandonedSweeps(ctx context.Context) error {
-	list := x.blockList.Load()
-	if list == nil {
+func (m *sweepMonitor) resumeIfAbandoned(ctx context.Context, block Block) error {
+	var stored storedBlock
+	isAbandoned := false
+	_, err := m.index.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
+		if stored, err = readBlock(ctx, transaction, block); err != nil {
+			return err
+		}
+		if stored.timestamp != m.progressByBlock[block].cellTimestamp {
+			m.progressByBlock[block] = sweepProgress{stored.timestamp, time.Now()}
+		}
+		if isAbandoned = stored.needsSweep() && time.Since(m.progressByBlock[block].readTime) > abandonedSweepTimeout; isAbandoned {
+			// The write keeps the other processes from also taking over.
+			stored.writeCell(transaction)
+		}
+		return nil
+	})
+	if err == nil && isAbandoned {
+		err = m.index.sweepBlock(ctx, stored.BlockStatus)
+	}
+	if errors.Is(err, ErrBlockSuperseded) {
 		return nil
 	}
-	for _, status := range list.blocks {
-		if status.State == BlockActive {
-			continue
-		}
-		isAbandoned := false
-		_, err := x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
-			stored, err := readBlock(ctx, transaction, status.Block)
-			idleDuration := transaction.StartTimestamp().Time().Sub(stored.timestamp.Time())
-			if isAbandoned = stored.needsSweep() && idleDuration > abandonedSweepTimeout; isAbandoned {
-				// The write keeps the other processes from also taking over.
-				stored.writeCell(transaction)
-			}
-			return err
-		})
-		if err == nil && isAbandoned {
-			err = x.sweepBlock(ctx, status.Block)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 func (b *storedBlock) needsSweep() bool { return b.State == BlockApplying || b.State == BlockRemoving }
 
-// sweepBlock returns once block is active or absent.
-func (x *Index) sweepBlock(ctx context.Context, block Block) error {
-	sweep := &blockSweep{index: x, block: block}
+// sweepBlock returns once the block of change, which is being applied or removed, has its final state.
+func (x *Index) sweepBlock(ctx context.Context, change BlockStatus) error {
+	sweep := &blockSweep{index: x, change: change}
 	for !sweep.isComplete {
 		if err := sweep.runStep(client.WithDiskReserve(ctx)); err != nil {
-			return fmt.Errorf("update the pages for the block of %s %s: %w", block.Kind, block.Pattern, err)
+			return fmt.Errorf("update the pages for the block of %s %s: %w", change.Kind, change.Pattern, err)
 		}
 	}
 	return nil
@@ -110,8 +140,8 @@ func (x *Index) sweepBlock(ctx context.Context, block Block) error {
 // or waited for. Otherwise the block may have changed, so the sweep waits again. Hence any
 // number of sweeps may run at once, and all but one of them mostly wait.
 type blockSweep struct {
-	index *Index
-	block Block
+	index  *Index
+	change BlockStatus
 	// cellTimestamp is the commit timestamp of that cell.
 	cellTimestamp client.Timestamp
 	// pendingBatches has the commit timestamps of the notifications that may be unprocessed.
@@ -122,7 +152,7 @@ type blockSweep struct {
 func (s *blockSweep) runStep(ctx context.Context) error {
 	var stored storedBlock
 	commitTimestamp, err := s.index.cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
-		if stored, err = readBlock(ctx, transaction, s.block); err != nil || !stored.needsSweep() || stored.timestamp != s.cellTimestamp {
+		if stored, err = readBlock(ctx, transaction, s.change.Block); err != nil || stored.State != s.change.State || stored.timestamp != s.cellTimestamp {
 			return err
 		}
 		return stored.advanceSweep(ctx, transaction)
@@ -130,50 +160,54 @@ func (s *blockSweep) runStep(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case !stored.needsSweep():
+	case stored.State == s.change.State.getFinalState():
 		s.isComplete = true
 		return nil
+	case stored.State != s.change.State:
+		return stored.newSupersededError()
 	case stored.timestamp != s.cellTimestamp:
 		s.cellTimestamp, s.pendingBatches = stored.timestamp, nil
-		return s.waitForOlderLists(ctx)
+		if err := s.waitForOlderLists(ctx); err != nil {
+			return err
+		}
+	default:
+		s.cellTimestamp, s.pendingBatches = commitTimestamp, append(s.pendingBatches, commitTimestamp)
 	}
-	s.cellTimestamp, s.pendingBatches = commitTimestamp, append(s.pendingBatches, commitTimestamp)
-	if stored.sweepTable == "" {
-		return s.index.waitUntilProcessed(ctx, commitTimestamp)
-	}
-	if oldest := s.pendingBatches[0]; len(s.pendingBatches) == maxPendingSweepBatches {
+	switch {
+	case stored.sweepTable == "":
+		err = s.index.waitUntilSwept(ctx, s.change, s.cellTimestamp)
+	case len(s.pendingBatches) == 0:
+		// Another sweep may have left its batches.
+		_, err = s.index.waitUntilProcessed(ctx, s.cellTimestamp)
+	case len(s.pendingBatches) == maxPendingSweepBatches:
+		_, err = s.index.waitUntilProcessed(ctx, s.pendingBatches[0])
 		s.pendingBatches = s.pendingBatches[1:]
-		return s.index.waitUntilProcessed(ctx, oldest)
 	}
-	return nil
+	return err
 }
 
 // waitForOlderLists returns once no transaction that uses a block list from before
-// s.cellTimestamp can commit. Such a transaction has a snapshot within the lease, and
-// conflicts with the run that has processed the page changes of that snapshot.
+// s.cellTimestamp can commit.
 func (s *blockSweep) waitForOlderLists(ctx context.Context) error {
-	var now client.Timestamp
-	startTime := time.Now()
-	err := pollUntil(ctx, sweepPollInterval, func() (_ bool, err error) {
-		// IsBlocked measures the lease on a local clock.
-		if time.Since(startTime) < blockListLease {
-			return false, nil
-		}
-		now, err = s.index.cluster.AllocateTimestamp(ctx)
-		return now.Time().Sub(s.cellTimestamp.Time()) >= blockListLease, err
-	})
-	if err != nil {
+	if err := s.index.fenceSupersededLists(ctx); err != nil {
 		return err
 	}
-	return s.index.waitUntilProcessed(ctx, now)
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(sweepStartDelay):
+		return nil
+	}
 }
 
-// waitUntilProcessed does not wait for quarantined pages, which stay notified.
-func (x *Index) waitUntilProcessed(ctx context.Context, through client.Timestamp) error {
-	return pollUntil(ctx, sweepPollInterval, func() (bool, error) {
-		progress, err := observer.GetProgress(ctx, x.cluster, x.Observer())
+// waitUntilProcessed does not wait for quarantined pages, which stay notified. If it has
+// passed over any, progress.Processed is below through.
+func (x *Index) waitUntilProcessed(ctx context.Context, through client.Timestamp) (progress client.Progress, err error) {
+	err = pollUntil(ctx, sweepPollInterval, func() (_ bool, err error) {
+		progress, err = observer.GetProgress(ctx, x.cluster, x.Observer())
 		return progress.ProcessedExceptQuarantined >= through, err
 	})
+	return progress, err
 }
 
 // advanceSweep notifies the pages of the next batch or, if none is left, ends the change.
@@ -181,14 +215,20 @@ func (b *storedBlock) advanceSweep(ctx context.Context, transaction client.ReadW
 	if b.sweepTable != "" {
 		return b.notifyBatch(ctx, transaction)
 	}
-	if transaction.Set(blockListVersionKey, nil); b.State == BlockRemoving {
-		b.State = ""
+	if b.State = b.State.getFinalState(); b.State == "" {
 		transaction.Delete(b.buildKey())
 	} else {
-		b.State = BlockActive
 		b.writeCell(transaction)
 	}
-	return nil
+	return supersedeBlockList(ctx, transaction)
+}
+
+// getSweptPageRow returns the row of the page that owns row, which is in the range of a sweep.
+func getSweptPageRow(row string) string {
+	if targetKey, relativeSourceKey, isLink := strings.Cut(row, inlinkSeparator); isLink {
+		return decodeRelativeSourceKey(targetKey, relativeSourceKey)
+	}
+	return row
 }
 
 func (b *storedBlock) notifyBatch(ctx context.Context, transaction client.ReadWriter) error {
@@ -202,10 +242,7 @@ func (b *storedBlock) notifyBatch(ctx context.Context, transaction client.ReadWr
 		return err
 	}
 	for _, row := range scannedRows[:min(len(scannedRows), sweepBatchRows)] {
-		if targetKey, relativeSourceKey, isLink := strings.Cut(row, inlinkSeparator); isLink {
-			row = decodeRelativeSourceKey(targetKey, relativeSourceKey)
-		}
-		transaction.Notify(client.Key{Table: pageTable, Row: row, Column: sourceColumn})
+		transaction.Notify(client.Key{Table: pageTable, Row: getSweptPageRow(row), Column: sourceColumn})
 	}
 	switch {
 	case len(scannedRows) > sweepBatchRows:

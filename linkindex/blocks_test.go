@@ -118,11 +118,11 @@ func TestBlockCoversPageIndexedWithCachedList(t *testing.T) {
 		f.indexChanges(parseChange(t, "https://ok.com/", 1, `"links":[]`))
 		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 		f.indexChanges(parseChange(t, "https://spam.com/early", 1, `"links":[]`))
-		require.Equal(t, crawl.KindLive, f.getIndexedKind("https://spam.com/early"))
+		require.Equal(t, crawl.KindDeleted, f.getIndexedKind("https://spam.com/early"))
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind("https://spam.com/early"))
 
-		// This block has no page to sweep, so only its wait outlasts the worker's cached list.
+		// This block has no page to sweep, and the worker has cached the list without it.
 		require.NoError(t, f.index.AddBlock(t.Context(), Block{BlockDomain, "late.com"}))
 		f.indexChanges(parseChange(t, "https://late.com/", 1, `"links":[]`))
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind("https://late.com/"))

@@ -48,7 +48,7 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 		return err
 	})
 	if err == nil && !expiry.IsDryRun && len(result.ExpiredURLs) > 0 {
-		err = x.waitUntilProcessed(ctx, commitTimestamp)
+		_, err = x.waitUntilProcessed(ctx, commitTimestamp)
 	}
 	return result, err
 }

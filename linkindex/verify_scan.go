@@ -92,11 +92,11 @@ func newVerifyFunction(encoded []byte) (client.ReduceFunction, error) {
 		return nil, err
 	}
 	domains, err := domain.NewResolver(argument.SuffixList)
-	activeBlocks := newBlockSet(argument.Blocks, BlockActive)
+	activeBlocks, allBlocks := newBlockSet(argument.Blocks, BlockActive), newBlockSet(argument.Blocks, BlockApplying, BlockActive, BlockRemoving)
 	return func(pages iter.Seq[client.RowPage]) ([]byte, error) {
 		collector := newRowCollector(&pass.Filter)
 		scan := &rangeScan{sink: collector, domains: domains, reportsDefects: pass.isFirst(), hasRedirects: argument.HasRedirects}
-		scan.blocks = blockMatcher{blockSet: activeBlocks, resolver: domains}
+		scan.blocks, scan.allBlocks = blockMatcher{blockSet: activeBlocks, resolver: domains}, blockMatcher{blockSet: allBlocks, resolver: domains}
 		if !pass.collectsRows() {
 			scan.result.Buckets = make([]bucketSum, pass.countBuckets())
 			scan.sink = &digest{&pass.Filter, pass.BucketBits, scan.result.Buckets}
@@ -122,7 +122,8 @@ type rangeScan struct {
 	domains        *domain.Resolver
 	reportsDefects bool
 	hasRedirects   bool
-	blocks         blockMatcher
+	// blocks has the active blocks, and allBlocks also those that are being applied or removed.
+	blocks, allBlocks blockMatcher
 
 	result      rangeResult
 	defectBytes int
@@ -215,16 +216,23 @@ func (s *rangeScan) addPageCell(entry *client.Entry) {
 	}
 }
 
-// checkBlocks reports a valid indexed version that an active block should have rewritten.
+// checkBlocks reports a valid indexed version that an active block should have rewritten, or
+// that hides a link which no block matches.
 func (s *rangeScan) checkBlocks(url string, entry *client.Entry) {
 	page := &s.page
-	if !s.reportsDefects || s.blocks.isEmpty() || page.readHeader(url, entry.Value) != nil || page.kind == crawl.KindDeleted {
+	if !s.reportsDefects || page.readHeader(url, entry.Value) != nil || page.kind == crawl.KindDeleted || (s.blocks.isEmpty() && !page.hasHiddenLinks()) {
 		return
 	}
 	// Before the first link, page.target is the page's own URL.
 	for hasURL := true; hasURL; hasURL = page.readLink() {
 		if s.blocks.matchesURL(aliasString(page.target)) {
 			s.addDefect(defect{Difference{View: ViewPages, Row: url, Expected: "no blocked URL", Actual: string(page.target)}, entry.GetKey()})
+			return
+		}
+	}
+	for _, link := range page.hiddenLinks {
+		if !s.allBlocks.matchesURL(link.URL) {
+			s.addDefect(defect{Difference{View: ViewPages, Row: url, Expected: "no hidden link without a block", Actual: link.URL}, entry.GetKey()})
 			return
 		}
 	}

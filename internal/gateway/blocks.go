@@ -18,23 +18,28 @@ func (r *request) getBlock() (block linkindex.Block, err error) {
 	if len(names) != 1 {
 		return block, newInvalidRequestError("expected exactly one of the parameters url, url_prefix and domain, found %d", len(names))
 	}
-	if block.Kind = linkindex.BlockKind(names[0]); block.Kind != linkindex.BlockDomain {
-		block.Pattern, err = r.getNamedURL(names[0])
-	} else if block.Pattern, err = domain.NormalizeName(r.parameters.Get(names[0])); err != nil {
-		err = newInvalidRequestError("parameter domain: %v", err)
+	switch block.Kind = linkindex.BlockKind(names[0]); block.Kind {
+	case linkindex.BlockURL:
+		block.Pattern, err = r.getURL()
+	case linkindex.BlockPrefix:
+		block.Pattern, err = r.getURLPrefix()
+	default:
+		if block.Pattern, err = domain.NormalizeName(r.parameters.Get(names[0])); err != nil {
+			err = newInvalidRequestError("parameter domain: %v", err)
+		}
 	}
 	return block, err
 }
 
 func (s *service) handleBlock(ctx context.Context, incoming *request) (any, error) {
-	return s.changeBlock(ctx, incoming, s.index.AddBlock)
+	return s.changeBlock(ctx, incoming, s.index.AddBlock, linkindex.BlockActive)
 }
 
 func (s *service) handleUnblock(ctx context.Context, incoming *request) (any, error) {
-	return s.changeBlock(ctx, incoming, s.index.RemoveBlock)
+	return s.changeBlock(ctx, incoming, s.index.RemoveBlock, "")
 }
 
-func (s *service) changeBlock(ctx context.Context, incoming *request, applyChange func(context.Context, linkindex.Block) error) (any, error) {
+func (s *service) changeBlock(ctx context.Context, incoming *request, applyChange func(context.Context, linkindex.Block) error, finalState linkindex.BlockState) (any, error) {
 	block, err := incoming.getBlock()
 	if err != nil {
 		return nil, err
@@ -43,6 +48,14 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 		return nil, err
 	}
 	timestamp, err := s.raiseFloorToPresent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The response names this snapshot, so the change must still be in effect there.
+	snapshot, err := s.cluster.NewSnapshotAt(ctx, timestamp)
+	if err == nil {
+		err = linkindex.CheckBlockState(ctx, snapshot, block, finalState)
+	}
 	if err != nil {
 		return nil, err
 	}

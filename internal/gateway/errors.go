@@ -62,6 +62,8 @@ func classifyError(ctx context.Context, err error) *api.Error {
 		code = api.CodeOverloaded
 	case errors.Is(err, client.ErrSnapshotTooOld):
 		code = api.CodeSnapshotTooOld
+	case errors.Is(err, linkindex.ErrBlockSuperseded):
+		code = api.CodeSuperseded
 	case errors.Is(err, client.ErrRestoreRefused):
 		code = api.CodeRestoreRefused
 	case errors.Is(err, client.ErrFutureTimestamp), errors.Is(err, client.ErrMalformedBackup), errors.Is(err, client.ErrTooLarge), errors.Is(err, linkindex.ErrInvalidURL), errors.Is(err, linkindex.ErrInvalidBlock),

@@ -138,11 +138,17 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 	response := &api.IngestResponse{
 		SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}, Rejections: []api.Rejection{},
 	}
+	blocked := &blockedVersions{index: s.index, handleVersion: func(held heldVersion, isBlocked bool) error {
+		return s.submitVersion(ctx, held, isBlocked, submission, response)
+	}}
 	var submitErr error
 	err := readRecords(ctx, reader, body, incoming.ContentLength, limits.parseParallelism, func(record input.Record) error {
-		submitErr = s.submitRecord(ctx, record, submission, response)
+		submitErr = s.submitRecord(ctx, record, blocked, response)
 		return submitErr
 	})
+	if err == nil {
+		return response, blocked.flushVersions(ctx)
+	}
 	if errors.Is(err, input.ErrTemporaryFile) {
 		return nil, err
 	}
@@ -152,11 +158,8 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 	return response, err
 }
 
-func (s *service) submitRecord(ctx context.Context, record input.Record, submission *ingest.Submission, response *api.IngestResponse) error {
-	// A deletion passes, so that an older version cannot return once the block is removed.
-	if change := record.Change; change != nil && change.Kind != crawl.KindDeleted && s.index.IsBlocked(change.URL) {
-		record.Change, record.SkipReason = nil, api.SkipBlocked
-	}
+func (s *service) submitRecord(ctx context.Context, record input.Record, blocked *blockedVersions, response *api.IngestResponse) error {
+	isSkipped := record.Change == nil
 	switch {
 	case record.Err != nil:
 		s.counters.rejected.Add(1)
@@ -169,26 +172,41 @@ func (s *service) submitRecord(ctx context.Context, record input.Record, submiss
 			})
 		}
 		return nil
-	case record.Change == nil:
-		s.counters.skipped.Add(1)
-		response.Skipped++
-		response.SkippedByReason[record.SkipReason]++
+	case isSkipped:
+		s.countSkippedRecord(record.SkipReason, response)
 		if record.Change = warc.NewSighting(record.Revisit, time.Now()); record.Change == nil {
 			return nil
 		}
-	}
-	if droppedCount := int64(record.LinkStats.CountDropped()); droppedCount > 0 {
-		s.counters.droppedLinks.Add(droppedCount)
-		response.DroppedLinks += droppedCount
 	}
 	version, err := linkindex.NewVersion(record.Change)
 	if err != nil {
 		return fmt.Errorf("%s: %w", record.Position, err)
 	}
+	if isSkipped {
+		return blocked.handleVersion(heldVersion{Version: version}, false)
+	}
+	return blocked.addVersion(ctx, heldVersion{version, int64(record.LinkStats.CountDropped())})
+}
+
+func (s *service) countSkippedRecord(reason string, response *api.IngestResponse) {
+	s.counters.skipped.Add(1)
+	response.Skipped++
+	response.SkippedByReason[reason]++
+}
+
+func (s *service) submitVersion(ctx context.Context, held heldVersion, isBlocked bool, submission *ingest.Submission, response *api.IngestResponse) error {
+	if isBlocked {
+		s.countSkippedRecord(api.SkipBlocked, response)
+		return nil
+	}
+	if held.droppedLinkCount > 0 {
+		s.counters.droppedLinks.Add(held.droppedLinkCount)
+		response.DroppedLinks += held.droppedLinkCount
+	}
 	if err := submission.GetError(); errors.Is(err, client.ErrOverloaded) {
 		return err
 	}
-	return submission.SubmitPage(ctx, version)
+	return submission.SubmitPage(ctx, held.Version)
 }
 
 // newLargeRecordSlot returns functions that take and return one of

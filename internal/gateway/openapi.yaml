@@ -898,7 +898,7 @@ components:
     url_prefix:
       name: url_prefix
       in: query
-      description: A URL, which is normalized. Selects the links to the URLs that start with it, and their counts and pages.
+      description: A prefix of URLs, with their scheme and whole host and no fragment. Selects the links to the URLs that start with it, and their counts and pages.
       schema: {type: string}
     partition:
       name: partition
@@ -925,7 +925,7 @@ components:
       schema: {type: string, minLength: 1}
       example: https://example.com/
     block_url: {name: url, in: query, description: "One URL. Give exactly one of `url`, `url_prefix` and `domain`.", schema: {type: string}}
-    block_url_prefix: {name: url_prefix, in: query, description: "A prefix of URLs, with their scheme and whole host.", schema: {type: string}}
+    block_url_prefix: {name: url_prefix, in: query, description: "A prefix of URLs, with their scheme and whole host and no fragment. It is normalized, but a final `.` or `..` stays.", schema: {type: string}}
     block_domain: {name: domain, in: query, description: A registrable domain., schema: {type: string}}
     follow_redirects:
       name: follow_redirects
@@ -1010,13 +1010,14 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, restore_refused, snapshot_too_old, overloaded, internal, unavailable, timeout]
+              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, superseded, restore_refused, snapshot_too_old, overloaded, internal, unavailable, timeout]
               description: |
                 - `invalid_request` (400): a bad parameter or body, or an operator command that the cluster refuses
                 - `unauthorized` (401): the token is missing or unknown
                 - `forbidden` (403): a token of too low a scope, a browser's cross-origin request, or a foreign Host on a loopback address
                 - `not_found` (404), `method_not_allowed` (405): no such endpoint, export file or method
                 - `blocked` (409): the pages in `blocked_rows` hold the watermark back
+                - `superseded` (409): a concurrent request has reversed this change of a block
                 - `restore_refused` (409): the cluster has data, or is not restoring that backup
                 - `snapshot_too_old` (410): garbage collection has passed the snapshot or cursor
                 - `overloaded` (429): a queue or concurrency limit is full

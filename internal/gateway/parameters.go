@@ -47,14 +47,19 @@ func (r *request) getRequired(name string) (string, error) {
 }
 
 // getURL returns the parameter url, normalized.
-func (r *request) getURL() (string, error) { return r.getNamedURL("url") }
+func (r *request) getURL() (string, error) { return r.getNamedURL("url", urlnorm.Normalize) }
 
-func (r *request) getNamedURL(name string) (string, error) {
+// getURLPrefix returns the parameter url_prefix, normalized.
+func (r *request) getURLPrefix() (string, error) {
+	return r.getNamedURL("url_prefix", urlnorm.NormalizePrefix)
+}
+
+func (r *request) getNamedURL(name string, normalize func(string) (string, error)) (string, error) {
 	rawURL, err := r.getRequired(name)
 	if err != nil {
 		return "", err
 	}
-	normalized, err := urlnorm.Normalize(urlnorm.EscapeInvalidUTF8(rawURL))
+	normalized, err := normalize(urlnorm.EscapeInvalidUTF8(rawURL))
 	if err != nil {
 		return "", newInvalidRequestError("parameter %s is %.200q: %v", name, rawURL, err)
 	}

@@ -22,7 +22,7 @@ func (s *service) getFilter(ctx context.Context, incoming *request) (filter link
 		filter.Domain = s.index.GetDomain(host)
 	}
 	if incoming.parameters.Has("url_prefix") {
-		filter.URLPrefix, err = incoming.getNamedURL("url_prefix")
+		filter.URLPrefix, err = incoming.getURLPrefix()
 	}
 	return filter, err
 }

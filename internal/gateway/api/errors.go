@@ -19,6 +19,7 @@ const (
 	CodeNotFound         = "not_found"
 	CodeMethodNotAllowed = "method_not_allowed"
 	CodeBlocked          = "blocked"
+	CodeSuperseded       = "superseded"
 	CodeRestoreRefused   = "restore_refused"
 	CodeSnapshotTooOld   = "snapshot_too_old"
 	CodeOverloaded       = "overloaded"
@@ -34,6 +35,7 @@ var statusByCode = map[string]int{
 	CodeNotFound:         http.StatusNotFound,
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	CodeBlocked:          http.StatusConflict,
+	CodeSuperseded:       http.StatusConflict,
 	CodeRestoreRefused:   http.StatusConflict,
 	CodeSnapshotTooOld:   http.StatusGone,
 	CodeOverloaded:       http.StatusTooManyRequests,

@@ -1,0 +1,110 @@
+package linkindex
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/observer"
+)
+
+// maxReportedQuarantinedPages bounds the pages that an error names.
+const maxReportedQuarantinedPages = 20
+
+// newQuarantineError names the pages of rows, with their causes if progress lists them.
+func newQuarantineError(rows []string, progress client.Progress) error {
+	failure := &observer.BlockedError{}
+	for _, row := range rows[:min(len(rows), maxReportedQuarantinedPages)] {
+		blocked := client.BlockedRow{Row: row, Cause: "the views do not reflect the page; verify --repair corrects them", Quarantined: true}
+		if index := slices.IndexFunc(progress.BlockedRows, func(listed client.BlockedRow) bool { return listed.Row == row }); index >= 0 {
+			blocked = progress.BlockedRows[index]
+		}
+		failure.Rows = append(failure.Rows, blocked)
+	}
+	return failure
+}
+
+// waitUntilSwept returns once the change of stored has reached all pages. Its sweep has notified
+// them at or below through. It fails with an *observer.BlockedError if one is quarantined.
+func (x *Index) waitUntilSwept(ctx context.Context, stored BlockStatus, through client.Timestamp) error {
+	progress, err := x.waitUntilProcessed(ctx, through)
+	if err != nil || progress.Processed >= through {
+		return err
+	}
+	// progress lists only some of the quarantined pages, so the stored rows decide.
+	rows, err := x.listUnsweptPages(ctx, stored)
+	if err == nil && len(rows) > 0 {
+		err = newQuarantineError(rows, progress)
+	}
+	return err
+}
+
+// listUnsweptPages returns the rows of some pages that the change of status has not reached.
+func (x *Index) listUnsweptPages(ctx context.Context, status BlockStatus) (pageRows []string, err error) {
+	snapshot, err := x.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	list, err := x.getBlockList(ctx, snapshot, snapshot.Timestamp())
+	if err != nil {
+		return nil, err
+	}
+	check := sweepCheck{reader: snapshot, changed: x.newBlockMatcher(newBlockSet([]BlockStatus{status}, status.State)), enforced: x.newBlockMatcher(list.enforced)}
+	tables := []string{pageTable, inlinkTable}
+	if status.State == BlockRemoving {
+		tables = []string{hiddenLinkTable}
+	}
+	for _, table := range tables {
+		rows, err := (&storedBlock{BlockStatus: status, sweepTable: table}).getSweepRange()
+		if err != nil {
+			return nil, err
+		}
+		for cell, err := range snapshot.Scan(ctx, rows) {
+			isUnswept := false
+			if err == nil {
+				isUnswept, err = check.isUnswept(ctx, cell)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if row := getSweptPageRow(cell.Row); isUnswept && !slices.Contains(pageRows, row) {
+				if pageRows = append(pageRows, row); len(pageRows) == maxReportedQuarantinedPages {
+					return pageRows, nil
+				}
+			}
+		}
+	}
+	return pageRows, nil
+}
+
+// sweepCheck examines the cells in the ranges of a sweep.
+type sweepCheck struct {
+	reader client.Reader
+	// changed has only the block of the sweep.
+	changed, enforced blockMatcher
+	page              pageDecoder
+}
+
+// isUnswept reports whether cell shows that the sweep has had no effect on its page.
+func (c *sweepCheck) isUnswept(ctx context.Context, cell client.Cell) (bool, error) {
+	urlKey, _, _ := strings.Cut(cell.Row, inlinkSeparator)
+	url, isValid := decodeURLKey(urlKey)
+	switch {
+	case !isValid:
+		return false, nil
+	case cell.Table == inlinkTable:
+		return urlKey != cell.Row && c.changed.matchesURL(url), nil
+	case cell.Table == pageTable:
+		return c.changed.matchesURL(url) && (c.page.readHeader(url, cell.Value) != nil || c.page.kind != crawl.KindDeleted), nil
+	}
+	indexed, err := c.reader.Get(ctx, client.Key{Table: pageTable, Row: cell.Row, Column: indexedColumn})
+	if err != nil || !indexed.Exists {
+		return false, err
+	}
+	_, decodeError := c.page.readPage(url, indexed.Value)
+	return decodeError != nil || slices.ContainsFunc(c.page.hiddenLinks, func(link crawl.Link) bool {
+		return c.changed.matchesURL(link.URL) && !c.enforced.matchesURL(link.URL)
+	}), nil
+}
