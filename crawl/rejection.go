@@ -71,3 +71,9 @@ func GetReason(err error) string {
 	}
 	return ReasonUnknown
 }
+
+// IsRejection reports whether err's chain has a *RejectionError.
+func IsRejection(err error) bool {
+	_, ok := errors.AsType[*RejectionError](err)
+	return ok
+}

@@ -3,14 +3,10 @@ package input
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"io"
-	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/cutwater/cutwater/crawl/jsonl"
 )
 
 const warcMagic = "WARC/"
@@ -70,23 +66,20 @@ func detectFormat(stream *bufio.Reader) (recordFormat, io.Reader, error) {
 	return formatJSONLines, stream, checkFormat(stream)
 }
 
-// findFirstRecord is detectFormat for a stream whose start is lost, so that it may
-// begin inside a record. It skips to the first line that shows the format.
-func findFirstRecord(stream *bufio.Reader) (recordFormat, io.Reader, error) {
-	for lines := jsonl.NewLineReader(stream); ; {
-		line, err := lines.ReadLine()
-		format := formatJSONLines
-		switch {
-		case err != nil && !isRejection(err):
-			return formatUnknown, nil, err
-		case bytes.HasPrefix(line, []byte(warcMagic)):
-			format = formatWARC
-		case !bytes.Contains(line, []byte(`"fetched_at"`)) || !json.Valid(line):
-			// A WARC payload or a WAT envelope is often JSON too.
-			continue
-		}
-		return format, io.MultiReader(bytes.NewReader(slices.Concat(line, []byte("\r\n"))), stream), nil
+// guessFormat returns the format that the unverified start of an input shows.
+func guessFormat(content []byte) recordFormat {
+	switch {
+	case bytes.HasPrefix(content, []byte(warcMagic)):
+		return formatWARC
+	case bytes.HasPrefix(content, []byte("{")):
+		return formatJSONLines
 	}
+	return formatUnknown
+}
+
+// isOneWARCRecord reports whether content, the start of a member, is part of a single record.
+func isOneWARCRecord(content []byte) bool {
+	return guessFormat(content) == formatWARC && len(content) < maxBufferedBytes && !bytes.Contains(content, []byte("\n"+warcMagic))
 }
 
 // isWARC reports whether stream starts with "WARC/", after a byte order mark or

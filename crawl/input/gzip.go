@@ -34,7 +34,7 @@ type gzipMember struct {
 
 func newGzipCodec() codec {
 	inflater := flate.NewReader(strings.NewReader(""))
-	return codec{name: "gzip", magic: gzipMagic, openMember: func(compressed *bufio.Reader) (io.Reader, error) {
+	return codec{name: "gzip", magic: gzipMagic, lacksChecksum: func() bool { return false }, openMember: func(compressed *bufio.Reader) (io.Reader, error) {
 		if err := skipGzipHeader(compressed); err != nil {
 			return nil, err
 		}
@@ -80,14 +80,14 @@ func (m *gzipMember) Read(buffer []byte) (int, error) {
 	}
 	var trailer [8]byte
 	if _, err := io.ReadFull(m.compressed, trailer[:]); err != nil {
-		return 0, convertEOF(err)
+		return byteCount, convertEOF(err)
 	}
 	isChecksumEqual, isLengthEqual := binary.LittleEndian.Uint32(trailer[:]) == m.checksum, binary.LittleEndian.Uint32(trailer[4:]) == m.length
 	switch {
 	case isChecksumEqual && isLengthEqual:
 		return byteCount, io.EOF
 	case isChecksumEqual || isLengthEqual:
-		return 0, errChecksumMismatch
+		return byteCount, errChecksumMismatch
 	}
-	return 0, errors.New("checksum and length mismatch")
+	return byteCount, errors.New("checksum and length mismatch")
 }

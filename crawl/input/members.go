@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/cutwater/cutwater/crawl"
 )
 
 const (
@@ -35,6 +33,8 @@ type codec struct {
 	// past that member. The content ends with io.EOF only if it is verified. It is valid
 	// until the next call.
 	openMember func(compressed *bufio.Reader) (io.Reader, error)
+	// lacksChecksum reports whether any member so far was written without a checksum.
+	lacksChecksum func() bool
 }
 
 // memberReader decompresses a sequence of members, and returns no byte of a member
@@ -118,10 +118,10 @@ func (r *memberReader) Read(buffer []byte) (int, error) {
 func (r *memberReader) verifyMember() error {
 	r.memberOffset = r.getOffset()
 	r.cursor.retainedOffset = r.memberOffset
+	r.content.Reset()
 	if _, err := r.compressed.Peek(1); err != nil {
 		return err
 	}
-	r.content.Reset()
 	member, err := r.codec.openMember(r.compressed)
 	if err == nil {
 		_, err = r.content.ReadFrom(io.LimitReader(member, maxBufferedBytes))
@@ -140,45 +140,36 @@ func (r *memberReader) verifyMember() error {
 	return nil
 }
 
-// skipDamage is called after Read has returned io.EOF. It advances to the next intact
-// member, and returns a rejection for the bytes before it. At the end of the input it
-// returns io.EOF. Any other error is a readError.
-func (r *memberReader) skipDamage() error {
-	startOffset, cause := r.memberOffset, r.memberErr
-	if errors.Is(cause, io.EOF) {
-		return io.EOF
+// skipDamage is called after Read has returned io.EOF. It advances to the next member that
+// may be intact, and describes the bytes before it. It returns nil at the end of the input,
+// and beside a readError.
+func (r *memberReader) skipDamage() (*memberDamage, error) {
+	if errors.Is(r.memberErr, io.EOF) {
+		return nil, nil
 	}
+	damage := &memberDamage{codecName: r.codec.name, startOffset: r.memberOffset, cause: r.memberErr, content: bytes.Clone(r.content.Bytes())}
 	// Padding before more data is a hole, where a member may have been.
-	if r.getOffset() == startOffset && errors.Is(r.skipPadding(), io.EOF) {
+	isPadding := r.getOffset() == damage.startOffset
+	if isPadding && errors.Is(r.skipPadding(), io.EOF) {
 		r.memberErr = io.EOF
-		return io.EOF
+		return nil, nil
 	}
-	isOneRecord := r.isDamagedMemberWARC() && r.content.Len() < maxBufferedBytes && !bytes.Contains(r.content.Bytes(), []byte("\n"+warcMagic))
+	isPadding = isPadding && r.getOffset() > damage.startOffset
+	if (isPadding || errors.Is(damage.cause, errChecksumMismatch)) && hasPrefix(r.compressed, r.codec.magic) {
+		r.content.Reset()
+		r.memberErr, damage.endOffset, damage.hasKnownExtent = nil, r.getOffset(), true
+		return damage, nil
+	}
 	for r.memberErr != nil && !errors.Is(r.memberErr, io.EOF) {
 		if r.memberErr = r.findNextMagic(); r.memberErr == nil {
 			r.memberErr = r.verifyMember()
 		}
 		if isReadError(r.memberErr) {
-			return r.memberErr
+			return nil, r.memberErr
 		}
 	}
-	if isTruncated := errors.Is(cause, io.ErrUnexpectedEOF) && r.memberErr != nil; isTruncated && isOneRecord {
-		return errTruncatedRecord
-	} else if isTruncated {
-		return crawl.NewRejection(crawl.ReasonTruncatedInput,
-			"input ends before the checksum of the %s data that starts at byte %d, so that data is not read; pipe the input through %[1]s -dc to read it unverified",
-			r.codec.name, startOffset)
-	}
-	end := "the end"
-	if r.memberErr == nil {
-		end = fmt.Sprint("byte ", r.memberOffset)
-	}
-	return crawl.NewRejection(crawl.ReasonInvalidCompression, "%s data from byte %d to %s is not read: %s", r.codec.name, startOffset, end, cause.Error())
-}
-
-// isDamagedMemberWARC may be called before skipDamage.
-func (r *memberReader) isDamagedMemberWARC() bool {
-	return bytes.HasPrefix(r.content.Bytes(), []byte(warcMagic))
+	damage.endOffset, damage.isAtEnd = r.memberOffset, r.memberErr != nil
+	return damage, nil
 }
 
 // skipPadding skips the zeros that fill a block, and the line breaks that a text

@@ -71,7 +71,7 @@ func listChanges(records []Record) (changes []crawl.Change) {
 
 func TestDamageLosesExactlyTheRecordsOfItsMember(t *testing.T) {
 	const memberCount, recordsPerMember, trialCount = 3, 10, 300
-	for formatName, formatRecord := range formatters {
+	for formatName, formatRecord := range identifiedFormatters {
 		for compressionName, compress := range memberCompressors {
 			t.Run(formatName+"/"+compressionName, func(t *testing.T) {
 				t.Parallel()
@@ -96,6 +96,11 @@ func TestDamageLosesExactlyTheRecordsOfItsMember(t *testing.T) {
 					expected := intact
 					if changes := listChanges(records); len(changes) < len(records) {
 						expected = slices.Delete(slices.Clone(intact), memberIndex*recordsPerMember, (memberIndex+1)*recordsPerMember)
+						// Only an ID from before the damage always shows which members are the file's own.
+						if (formatName != "warc" || memberIndex == 0) && len(changes) < len(expected) {
+							expected = append([]crawl.Change(nil), intact[:memberIndex*recordsPerMember]...)
+							require.Regexp(t, "to the end is not read|input ends before", records[len(records)-1].Err.Error())
+						}
 						require.Len(t, records, len(expected)+1, "trial %d", trial)
 					}
 					require.Equal(t, expected, listChanges(records), "trial %d", trial)
@@ -125,7 +130,7 @@ func TestFlippedBitInCompressedHTTPBodyAltersNoPage(t *testing.T) {
 }
 
 func TestRecordIsNotJoinedAcrossDamagedMember(t *testing.T) {
-	for name, formatRecord := range formatters {
+	for name, formatRecord := range identifiedFormatters {
 		// As with bgzip, members end inside records. Each has the length of one record, so
 		// that its neighbors would join to a valid one.
 		recordBytes := len(formatRecord(0))
@@ -161,7 +166,7 @@ func TestLargeMemberIsVerifiedBeforeItIsRead(t *testing.T) {
 		large, small := compress(t, formatLargeLines()), compress(t, []byte(formatLine(3)))
 		require.Greater(t, len(large), maxBufferedBytes)
 		damaged := bytes.Clone(large)
-		damaged[len(damaged)-1000] ^= 1
+		damaged[len(damaged)-1] ^= 1 // In the trailer, so that the extent of the member is known.
 		require.Equal(t, []string{
 			"line 1: live", "line 2: live", "line 3: live", "line 4: invalid_compression", "line 5: live",
 			"line 6: live", "line 7: live", "line 8: live", "line 9: truncated_input",
@@ -234,9 +239,9 @@ func TestBytesThatMayHaveBeenMemberAreReported(t *testing.T) {
 }
 
 func TestFileStoredInMemberWithWrongChecksumIsNotRead(t *testing.T) {
-	outer := storeGzip(t, slices.Concat([]byte("download: "), compressGzip(t, []byte(formatWARCRecord(0)))))
-	outer[bytes.Index(outer, []byte("download"))] ^= 1
-	next := compressGzip(t, []byte(formatWARCRecord(1)))
+	outer := storeGzip(t, formatDownload(warcinfoField, slices.Concat([]byte("download: "), compressGzip(t, []byte(formatWARCRecord(0))))))
+	outer[bytes.Index(outer, []byte("download:"))] ^= 1
+	next := compressGzip(t, []byte(formatIdentifiedRecord(1)))
 	require.Equal(t, listChanges(readAll(t, next)), listChanges(readFromFileAndPipe(t, slices.Concat(outer, next))))
 }
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -74,6 +75,12 @@ type splitter struct {
 	// recordCount counts the lines or WARC records so far, with one for each run of
 	// damaged members. offset is that of the next WARC record.
 	recordCount, offset int64
+	// records is nil until the input proves to be WARC.
+	records *warc.Reader
+	// damage is nil unless records is looking for the end of a damaged range.
+	damage *warcDamage
+	// members is nil unless the input is compressed.
+	members *memberReader
 }
 
 // splitStream adds a task to pipeline for each record of reader.
@@ -95,9 +102,11 @@ func splitStream(ctx context.Context, reader io.Reader, pipeline *pipeline, onCo
 // reportFault adds a rejection if err is a fault of the content, and otherwise returns err.
 func (s *splitter) reportFault(ctx context.Context, err error) error {
 	switch {
+	case errors.Is(err, errRestIsNotRead):
+		return nil
 	case err == nil || isReadError(err) || ctx.Err() != nil:
 		return err
-	case isRejection(err):
+	case crawl.IsRejection(err):
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		err = errTruncatedRecord
 	default:
@@ -149,47 +158,91 @@ func (s *splitter) splitInput(ctx context.Context, reader io.Reader) error {
 		input = spooled
 	}
 	if format, isCompressed := detectCodec(stream); isCompressed {
-		return s.splitMembers(ctx, newMemberReader(input, format))
+		s.members = newMemberReader(input, format)
+		err = s.splitMembers(ctx)
 	} else if hasPrefix(stream, zipMagic) && len(s.entryNames) < maxArchiveDepth {
 		return s.splitArchive(ctx, input)
+	} else {
+		err = s.splitContent(ctx, stream)
 	}
-	return s.splitContent(ctx, stream)
+	if errors.Is(err, warc.ErrCannotResume) {
+		err = nil
+	}
+	if err != nil && !isReadError(err) {
+		return err
+	}
+	return cmp.Or(s.reportWARCDamage(ctx, true), err)
 }
 
 // splitMembers adds the records of each run of intact members, and a rejection for what
 // lies between two runs.
-func (s *splitter) splitMembers(ctx context.Context, members *memberReader) error {
-	stream := acquireReadBuffer(members)
+func (s *splitter) splitMembers(ctx context.Context) error {
+	stream := acquireReadBuffer(s.members)
 	defer releaseReadBuffer(stream)
 	for {
-		err := s.splitContent(ctx, stream)
-		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+		if err := s.splitContent(ctx, stream); err != nil {
 			return err
 		}
-		if s.format == formatUnknown && members.isDamagedMemberWARC() {
-			s.format = formatWARC
-		}
-		damage := members.skipDamage()
-		if errors.Is(damage, io.EOF) {
+		damage, err := s.members.skipDamage()
+		if damage == nil {
 			return err
 		}
-		if err := s.reportFault(ctx, damage); err != nil {
+		stream.Reset(s.members)
+		if s.format == formatUnknown {
+			s.format = guessFormat(damage.content)
+		}
+		if s.format == formatWARC {
+			err = s.skipWARCMembers(ctx, stream, damage)
+		} else {
+			err = s.skipLineMembers(ctx, damage)
+		}
+		if err != nil {
 			return err
 		}
-		stream.Reset(members)
 	}
+}
+
+// skipLineMembers handles damage in JSON Lines, or in input of unknown format. No line can
+// show that it is the crawler's own, so only the extent of the damage can.
+func (s *splitter) skipLineMembers(ctx context.Context, damage *memberDamage) error {
+	if damage.isAtEnd || damage.hasKnownExtent && s.format == formatJSONLines {
+		return s.reportFault(ctx, damage.newRejection(damage.isAtEnd))
+	}
+	rejection := extendRejection(damage.newRejection(true),
+		fmt.Sprintf("byte %d starts intact %s data, but that may be part of a crawled page", damage.endOffset, damage.codecName))
+	return cmp.Or(s.reportFault(ctx, rejection), errRestIsNotRead)
+}
+
+func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage *memberDamage) error {
+	if s.records == nil {
+		s.records = warc.NewReader(stream)
+	}
+	// A cut member whose decoder has run on into appended ones contains their magic.
+	if s.damage == nil && damage.hasKnownExtent && len(damage.content) < maxBufferedBytes &&
+		!bytes.Contains(damage.content, []byte(s.members.codec.magic)) && warc.HasOnlyWholeRecords(damage.content) {
+		s.records.SkipWholeRecords()
+		return s.reportFault(ctx, damage.newRejection(damage.isAtEnd))
+	}
+	s.records.SkipGap(damage.content)
+	switch {
+	case s.damage == nil:
+		s.damage = &warcDamage{offset: s.offset, members: damage}
+	case s.damage.members != nil:
+		s.damage.members.endOffset = damage.endOffset
+	case errors.Is(s.damage.framingErr, io.ErrUnexpectedEOF):
+		s.damage.members = damage // The record continues in the damaged member.
+	}
+	return nil
 }
 
 // splitContent adds the records of decompressed input.
 func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err error) {
 	var records io.Reader = stream
-	if s.recordCount == 0 {
+	if s.format == formatUnknown {
 		// An empty stream has no format.
 		if _, err = stream.Peek(1); err == nil {
 			s.format, records, err = detectFormat(stream)
 		}
-	} else if s.format == formatUnknown {
-		s.format, records, err = findFirstRecord(stream)
 	}
 	if err == nil && s.format == formatWARC {
 		err = s.splitWARC(ctx, records)
@@ -205,39 +258,52 @@ func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err 
 }
 
 func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
-	earlierCount, startOffset := s.recordCount, s.offset
-	records := warc.NewReader(stream)
+	if s.records == nil {
+		s.records = warc.NewReader(stream)
+	}
 	for {
-		record, err := records.ReadRecord()
-		recordNumber, offset := records.GetPosition()
-		s.recordCount, s.offset = earlierCount+recordNumber, startOffset+offset
-		position := s.getPosition()
-		if err == nil {
-			if s.pipeline.visitWARC != nil {
-				s.pipeline.visitWARC(record)
+		record, err := s.records.ReadRecord()
+		_, s.offset = s.records.GetPosition()
+		switch {
+		case err == nil:
+			if err = s.reportWARCDamage(ctx, false); err == nil {
+				err = s.addWARCRecord(ctx, record)
 			}
-			err = s.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
-				result, err := converter.ConvertRecord(record, now)
-				parsed := Record{
-					Position: position, Change: result.Change, SkipReason: result.SkipReason, Err: err, LinkStats: result.LinkStats,
-					exchange: result.Exchange,
-				}
-				if result.SkipReason == warc.SkipUnresolvedRevisit {
-					parsed.Revisit = record
-				}
-				if mayExceedLineLimit(parsed.Change) {
-					parsed.AppendOriginal = record.AppendTo
-				}
-				return parsed
-			})
-		} else if isRejection(err) {
-			err = s.addRejection(ctx, position, err)
-		}
-		if err != nil {
-			s.recordCount--
+			if err != nil {
+				return err
+			}
+		case !crawl.IsRejection(err) && !errors.Is(err, io.ErrUnexpectedEOF):
 			return err
+		case s.damage == nil:
+			s.damage = &warcDamage{offset: s.offset, framingErr: err}
 		}
 	}
+}
+
+func (s *splitter) addWARCRecord(ctx context.Context, record *warc.Record) error {
+	s.recordCount++
+	position := s.getPosition()
+	if s.members != nil && s.members.codec.lacksChecksum() && record.HasWrongDigest() {
+		return s.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
+			"record does not match its digest, and the %s data has no checksum; pipe the input through %[1]s -dc to read it unverified", s.members.codec.name))
+	}
+	if s.pipeline.visitWARC != nil {
+		s.pipeline.visitWARC(record)
+	}
+	return s.addTask(ctx, record.CountBytes(), func(now time.Time) Record {
+		result, err := converter.ConvertRecord(record, now)
+		parsed := Record{
+			Position: position, Change: result.Change, SkipReason: result.SkipReason, Err: err, LinkStats: result.LinkStats,
+			exchange: result.Exchange,
+		}
+		if result.SkipReason == warc.SkipUnresolvedRevisit {
+			parsed.Revisit = record
+		}
+		if mayExceedLineLimit(parsed.Change) {
+			parsed.AppendOriginal = record.AppendTo
+		}
+		return parsed
+	})
 }
 
 func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
@@ -265,7 +331,7 @@ func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
 				}
 				return parsed
 			})
-		} else if isRejection(err) {
+		} else if crawl.IsRejection(err) && !errors.Is(err, jsonl.ErrWARCRecord) {
 			err = s.addRejection(ctx, position, err)
 		}
 		if err != nil {
@@ -273,9 +339,4 @@ func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
 			return err
 		}
 	}
-}
-
-func isRejection(err error) bool {
-	_, ok := errors.AsType[*crawl.RejectionError](err)
-	return ok
 }

@@ -24,6 +24,8 @@ var unsupportedFormats = []struct {
 	{0, zipMagic, "a ZIP or WACZ archive inside compressed data; extract it"},
 	{tarMagicOffset, "ustar\x00", "a tar archive; extract its files"},
 	{tarMagicOffset, "ustar  \x00", "a tar archive; extract its files"},
+	// What follows a hole may be the middle of a crawled page.
+	{0, "\x00\x00\x00\x00", "damaged: it starts with zero bytes, so its format is unknown"},
 	{0, "PAR1", "Parquet; convert it to JSON Lines"},
 	{0, "filedesc://", "in the ARC format; convert it to WARC"},
 }

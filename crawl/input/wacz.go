@@ -20,6 +20,9 @@ const (
 
 var crawlEntryPattern = regexp.MustCompile(`(?i)^archive/|\.warc(\.gz|\.zst)?$|\.wacz$`)
 
+var errUnconfirmedEntry = crawl.NewRejection(crawl.ReasonInvalidCompression,
+	"entry is not read, because it follows damage in the ZIP archive and may be part of a download; extract it if the archive is complete")
+
 // splitArchive adds the records of the ZIP file input, each entry as an input of its own.
 func (s *splitter) splitArchive(ctx context.Context, input source) error {
 	file, err := input.readAll()
@@ -36,9 +39,19 @@ func (s *splitter) splitArchive(ctx context.Context, input source) error {
 	if len(entries) == 0 {
 		return crawl.NewRejection(crawl.ReasonUnsupportedFormat, "input is a ZIP archive that is not a WACZ file with WARC files; extract its files")
 	}
+	isOwn, err := findOwnEntries(file, archive.File)
+	if err != nil {
+		return err
+	} else if len(isOwn) == 0 {
+		return crawl.NewRejection(crawl.ReasonUnsupportedFormat, "input is a ZIP archive whose directory does not describe its start, as after an incomplete download")
+	}
 	for _, entry := range entries {
 		nested := &splitter{pipeline: s.pipeline, entryNames: append(slices.Clone(s.entryNames), entry.Name), onProgress: func(int64) {}}
-		if err := nested.reportFault(ctx, nested.splitEntry(ctx, file, entry, s.onProgress)); err != nil {
+		fault := errUnconfirmedEntry
+		if isOwn[entry] {
+			fault = nested.splitEntry(ctx, file, entry, s.onProgress)
+		}
+		if err := nested.reportFault(ctx, fault); err != nil {
 			return err
 		}
 	}

@@ -57,9 +57,26 @@ func TestZIPFileThatIsNotWACZIsOneRejection(t *testing.T) {
 	require.Equal(t, []string{"line 1: unsupported_format"}, listOutcomes(records))
 }
 
+// stateLocalSizes rewrites file with the size of each entry before its data, as a writer
+// that can seek does.
+func stateLocalSizes(t *testing.T, file []byte) []byte {
+	t.Helper()
+	const dataDescriptorFlag = 1 << 3
+	original, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
+	require.NoError(t, err)
+	var buffer bytes.Buffer
+	archive := zip.NewWriter(&buffer)
+	for _, entry := range original.File {
+		entry.Flags &^= dataDescriptorFlag
+		require.NoError(t, archive.Copy(entry))
+	}
+	require.NoError(t, archive.Close())
+	return buffer.Bytes()
+}
+
 func TestDamageInWACZIsConfinedToItsMemberOrEntry(t *testing.T) {
 	for pageURL, entryName := range map[string]string{"example.com/0": "archive/a.warc.gz", "example.com/2": "archive/b.warc"} {
-		file := writeWACZ(t, zip.Store)
+		file := stateLocalSizes(t, writeWACZ(t, zip.Store))
 		file[bytes.Index(file, []byte(pageURL))] ^= 1
 		records := readFromFileAndPipe(t, file)
 		require.Equal(t, map[string]int{"live": 2, "invalid_compression": 1}, countOutcomes(records))

@@ -31,10 +31,13 @@ type zstdDecoder struct {
 	options []zstd.DOption
 	// decoder is nil until a frame needs it.
 	decoder *zstd.Decoder
+	// hasUncheckedFrame reports that a frame so far had no checksum.
+	hasUncheckedFrame bool
 }
 
 func newZstdCodec() codec {
-	return codec{name: "zstd", magic: zstdMagic, openMember: new(zstdDecoder).openFrame}
+	decoder := new(zstdDecoder)
+	return codec{name: "zstd", magic: zstdMagic, openMember: decoder.openFrame, lacksChecksum: func() bool { return decoder.hasUncheckedFrame }}
 }
 
 func (d *zstdDecoder) openFrame(compressed *bufio.Reader) (io.Reader, error) {
@@ -60,7 +63,17 @@ func (d *zstdDecoder) openFrame(compressed *bufio.Reader) (io.Reader, error) {
 			return nil, err
 		}
 	}
-	return d.decoder, d.decoder.Reset(&zstdFrame{compressed: compressed, unreadBytes: header.HeaderSize, hasChecksum: header.HasCheckSum})
+	d.hasUncheckedFrame = d.hasUncheckedFrame || !header.HasCheckSum
+	return d, d.decoder.Reset(&zstdFrame{compressed: compressed, unreadBytes: header.HeaderSize, hasChecksum: header.HasCheckSum})
+}
+
+// Read returns the content of the current frame.
+func (d *zstdDecoder) Read(buffer []byte) (int, error) {
+	byteCount, err := d.decoder.Read(buffer)
+	if errors.Is(err, zstd.ErrCRCMismatch) {
+		err = errChecksumMismatch
+	}
+	return byteCount, err
 }
 
 // peekZstdHeader waits for no more bytes than the header has.

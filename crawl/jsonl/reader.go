@@ -9,7 +9,15 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 )
 
-const byteOrderMark = "\xEF\xBB\xBF"
+const (
+	byteOrderMark   = "\xEF\xBB\xBF"
+	warcFieldPrefix = "WARC-"
+)
+
+// ErrWARCRecord is the rejection for a line of a WARC header. No later line may be read,
+// since a crawled site chooses the lines of a record's payload.
+var ErrWARCRecord = crawl.NewRejection(crawl.ReasonUnsupportedFormat,
+	"line belongs to a WARC record, but the input does not start as WARC, so the rest is not read; ingest each format as a file of its own")
 
 // LineReader splits a stream into lines. It is not safe for concurrent use.
 type LineReader struct {
@@ -36,12 +44,14 @@ func (r *LineReader) GetLineNumber() int64 { return r.lineNumber - r.continuatio
 //
 // For a line longer than crawl.MaxRecordBytes, of which it buffers no more than
 // that, the error is a *crawl.RejectionError and the next call reads the next
-// line. Any other error is the stream's, and the partial line is discarded.
+// line. ErrWARCRecord ends the input. Any other error is the stream's, and the partial line is discarded.
 func (r *LineReader) ReadLine() ([]byte, error) {
 	r.continuationCount = 0
 	line, err := r.readPhysicalLine()
 	if string(line) == "{" {
 		return r.readIndentedObject()
+	} else if bytes.EqualFold(line[:min(len(line), len(warcFieldPrefix))], []byte(warcFieldPrefix)) {
+		return nil, ErrWARCRecord
 	}
 	return line, err
 }

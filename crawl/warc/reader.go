@@ -60,9 +60,10 @@ type Reader struct {
 
 	recordNumber int64
 	recordOffset int64
-	// isResynchronizing is set after a damaged record, whose remains are not
-	// reported a second time.
-	isResynchronizing bool
+	// isResynchronizing is set after damage, until a record is shown to be the crawler's own.
+	isResynchronizing    bool
+	authenticator        authenticator
+	unauthenticatedCount int
 	// replayEndOffset is the end of the bytes that were last pushed back.
 	replayEndOffset int64
 }
@@ -80,23 +81,43 @@ func (r *Reader) GetPosition() (recordNumber, offset int64) { return r.recordNum
 // ReadRecord returns the next record, or io.EOF after the last.
 //
 // For a damaged record the error is a *crawl.RejectionError, and the next call
-// continues at the next version line. If the stream ends inside a record, the
-// error is io.ErrUnexpectedEOF. Any other error is the stream's.
+// continues at the next record that is shown to be the crawler's own, or fails with
+// ErrCannotResume. If the stream ends inside a record, the error is or wraps
+// io.ErrUnexpectedEOF. Any other error is the stream's.
 func (r *Reader) ReadRecord() (*Record, error) {
 	r.recordNumber++
+	wasResynchronizing := r.isResynchronizing
 	record, err := r.readFrame()
-	r.isResynchronizing = err != nil
+	if err == nil {
+		r.authenticator.addIntactHeader(record.header)
+		r.isResynchronizing = false
+	} else if !wasResynchronizing && !errors.Is(err, io.EOF) {
+		r.isResynchronizing, r.unauthenticatedCount = true, 0
+	}
 	return record, err
 }
 
-func (r *Reader) readFrame() (*Record, error) {
+// readOwnHeader reads the next header that is not part of a payload.
+func (r *Reader) readOwnHeader() (header, error) {
+	if r.isResynchronizing {
+		return r.findAuthenticHeader()
+	}
 	if err := r.findVersionLine(); err != nil {
 		return nil, err
 	}
-	fields, err := r.readHeader()
+	fields, text, err := r.readHeader()
+	if err != nil {
+		r.authenticator.addDamagedHeader(text)
+	}
+	return fields, err
+}
+
+func (r *Reader) readFrame() (*Record, error) {
+	fields, err := r.readOwnHeader()
 	if err != nil {
 		return nil, err
 	}
+	r.authenticator.damaged = fields // Unless the rest of the record is intact.
 	lengthText := fields.getValue("Content-Length")
 	blockLength, err := strconv.ParseInt(lengthText, 10, 64)
 	if err != nil || blockLength < 0 {
@@ -158,8 +179,9 @@ func startsLikeVersionLine(text []byte) bool {
 	return string(text[:length]) == prefix[:length]
 }
 
-func (r *Reader) readHeader() (header, error) {
-	text := make([]byte, 0, 1024)
+// readHeader also returns the bytes that it has read.
+func (r *Reader) readHeader() (fields header, text []byte, err error) {
+	text = make([]byte, 0, 1024)
 	nextRecordStart := -1
 	for lineStart := 0; len(text) <= maxHeaderBytes; {
 		chunk, err := r.stream.ReadSlice('\n')
@@ -168,27 +190,27 @@ func (r *Reader) readHeader() (header, error) {
 			continue
 		}
 		if err != nil {
-			return nil, convertEOF(err)
+			return nil, text, convertEOF(err)
 		}
 		line := text[lineStart:]
 		if start := findVersionLineSuffix(line); start >= 0 {
 			nextRecordStart = lineStart + start
 			if !bytes.Contains(line, []byte(":")) {
-				return nil, r.rejectInterruptedHeader(text[nextRecordStart:])
+				return nil, text, r.rejectInterruptedHeader(text[nextRecordStart:])
 			}
 		}
 		if isBlankLine(line) {
 			// A field value may end like a version line. It is the start of the next
 			// record only if fields repeat.
-			fields := parseHeader(string(text[:lineStart]))
+			fields = parseHeader(string(text[:lineStart]))
 			if nextRecordStart >= 0 && hasRepeatedField(fields) {
-				return nil, r.rejectInterruptedHeader(text[nextRecordStart:])
+				return nil, text, r.rejectInterruptedHeader(text[nextRecordStart:])
 			}
-			return fields, nil
+			return fields, text, nil
 		}
 		lineStart = len(text)
 	}
-	return nil, crawl.NewRejection(crawl.ReasonInvalidWARC, "record header is longer than %d bytes", maxHeaderBytes)
+	return nil, text, crawl.NewRejection(crawl.ReasonInvalidWARC, "record header is longer than %d bytes", maxHeaderBytes)
 }
 
 func (r *Reader) rejectInterruptedHeader(nextRecord []byte) error {
@@ -209,14 +231,15 @@ func (r *Reader) readBlock(record *Record) error {
 		keptLength = maxHeaderBytes
 	}
 	block, err := readBytes(r.stream, int(keptLength))
+	detector := newSpliceDetector(record, block)
 	if err == nil && keptLength < record.blockLength {
-		_, err = io.CopyN(io.Discard, r.stream, record.blockLength-keptLength)
+		_, err = io.CopyN(detector, r.stream, record.blockLength-keptLength)
 	}
 	isTerminated := false
 	if err == nil {
 		isTerminated, err = r.peekTerminator()
 	}
-	if isTerminated {
+	if isTerminated && !detector.isSpliced() {
 		record.block = block
 		return nil
 	}
@@ -226,14 +249,20 @@ func (r *Reader) readBlock(record *Record) error {
 	// A length that is too great swallows later records. They are read again, but
 	// no byte more than twice, which keeps the total time linear.
 	isBlockBuffered := r.getOffset() == blockOffset+int64(len(block))
-	if isBlockBuffered && blockOffset >= r.replayEndOffset && (err == nil || versionLinePattern.Match(block)) {
+	if isBlockBuffered && blockOffset >= r.replayEndOffset && (err == nil || detector.hasVersionLine) {
 		r.replayEndOffset = r.getOffset()
 		r.pushBack(block)
 	} else if err != nil {
 		return io.ErrUnexpectedEOF
 	}
-	return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q does not end after its Content-Length of %d bytes",
-		record.header.getValue("WARC-Target-URI"), record.blockLength)
+	targetURI := record.header.getValue("WARC-Target-URI")
+	switch {
+	case isTerminated:
+		return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q does not match its digest, and seems to be cut and followed by other records", targetURI)
+	case err != nil:
+		return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q has a Content-Length of %d bytes: %w", targetURI, record.blockLength, io.ErrUnexpectedEOF)
+	}
+	return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q does not end after its Content-Length of %d bytes", targetURI, record.blockLength)
 }
 
 // peekTerminator reports whether a record can end here. Some writers leave a

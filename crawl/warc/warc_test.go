@@ -25,6 +25,8 @@ const (
 	htmlHeader = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n"
 	pageBody   = "<a href=/x>X</a>"
 	pageResult = "live /x|X|[]"
+	// warcinfoField shows that a record after damage is the crawler's own.
+	warcinfoField = "WARC-Warcinfo-ID: <urn:uuid:6f1c2a9e-3b7d-4e58-9a41-d20c5b8e7f13>\r\n"
 )
 
 var now = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -53,7 +55,7 @@ func convertStream(stream io.Reader) (descriptions []string, changes []*crawl.Ch
 	reader, converter := NewReader(stream), NewConverter()
 	for {
 		record, err := reader.ReadRecord()
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) || errors.Is(err, ErrCannotResume) {
 			return descriptions, changes
 		}
 		var result Result
@@ -195,14 +197,14 @@ func TestOversizedRecords(t *testing.T) {
 	text := formatRecord(pageFields, "HTTP/1.1 200 OK\r\nContent-Type: video/mp4\r\n\r\n"+body) +
 		formatRecord(pageFields, htmlHeader+"\r\n"+body) +
 		formatRecord(pageFields, htmlHeader+"\r\n"+body[:crawl.MaxRecordBytes+1]) +
-		formatRecord(pageFields+"X: "+body[:maxHeaderBytes]+"\r\n", "") +
-		formatRecord(pageFields, htmlHeader+"\r\n"+pageBody)
+		formatRecord(warcinfoField+pageFields+"X: "+body[:maxHeaderBytes]+"\r\n", "") +
+		formatRecord(warcinfoField+pageFields, htmlHeader+"\r\n"+pageBody)
 	require.Equal(t, "non_html; record_too_large; record_too_large; invalid_warc; "+pageResult, convertText(text))
 }
 
 func TestDamagedFraming(t *testing.T) {
 	const block = htmlHeader + "\r\n" + pageBody
-	intact := formatRecord(pageFields, block)
+	intact := formatRecord(warcinfoField+pageFields, block)
 	withLength := func(length any) string {
 		return strings.Replace(intact, fmt.Sprint("Length: ", len(block)), fmt.Sprint("Length: ", length), 1)
 	}

@@ -67,10 +67,12 @@ func (p *sequentialParser) readLines(reader io.Reader, handle func(input.Record)
 	lines := jsonl.NewLineReader(p.buffer)
 	var change crawl.Change
 	for {
-		// The body is shorter than the limit on a line, so every error is the stream's.
+		// The body is shorter than the limit on a line, so every other error is the stream's.
 		line, err := lines.ReadLine()
 		if errors.Is(err, io.EOF) {
 			return nil
+		} else if errors.Is(err, jsonl.ErrWARCRecord) {
+			return handle(input.Record{Position: input.Position{Line: lines.GetLineNumber()}, Err: err})
 		} else if err != nil {
 			return err
 		}

@@ -1,0 +1,82 @@
+package input
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// errRestIsNotRead ends an input whose remaining bytes already have a rejection.
+var errRestIsNotRead = errors.New("the rest of the input is not read")
+
+// memberDamage is a range of compressed input that has no intact member.
+type memberDamage struct {
+	codecName string
+	// endOffset is the start of the next member, unless isAtEnd is set.
+	startOffset, endOffset int64
+	isAtEnd                bool
+	cause                  error
+	// content is the unverified start of what the range holds.
+	content []byte
+	// hasKnownExtent reports that no search was needed to find endOffset. A search can find
+	// a member that the damaged one contains, whose bytes a crawled site has chosen.
+	hasKnownExtent bool
+}
+
+// newRejection describes the range, or everything from its start if isAtEnd is set.
+func (d *memberDamage) newRejection(isAtEnd bool) error {
+	isTruncated := isAtEnd && errors.Is(d.cause, io.ErrUnexpectedEOF)
+	switch {
+	case isTruncated && isOneWARCRecord(d.content):
+		return errTruncatedRecord
+	case isTruncated:
+		return crawl.NewRejection(crawl.ReasonTruncatedInput,
+			"input ends before the checksum of the %s data that starts at byte %d, so that data is not read; pipe the input through %[1]s -dc to read it unverified",
+			d.codecName, d.startOffset)
+	}
+	end := "the end"
+	if !isAtEnd {
+		end = fmt.Sprint("byte ", d.endOffset)
+	}
+	return crawl.NewRejection(crawl.ReasonInvalidCompression, "%s data from byte %d to %s is not read: %s", d.codecName, d.startOffset, end, d.cause.Error())
+}
+
+// warcDamage is the start of a range of WARC input that is not read. It gets one rejection,
+// once the end of the range is known.
+type warcDamage struct {
+	offset int64
+	// members replaces framingErr if it is set.
+	framingErr error
+	members    *memberDamage
+}
+
+// reportWARCDamage adds the rejection for s.damage, if it is set. Unless isAtEnd is set,
+// reading resumes at s.offset.
+func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
+	damage := s.damage
+	if damage == nil {
+		return nil
+	}
+	s.damage = nil
+	rejection := damage.framingErr
+	if damage.members != nil {
+		rejection = damage.members.newRejection(isAtEnd)
+	} else if isAtEnd && errors.Is(rejection, io.ErrUnexpectedEOF) {
+		rejection = errTruncatedRecord
+	}
+	const reason = "may be part of a download, in which a crawled site can forge records"
+	if count := s.records.CountUnauthenticated(); count > 0 && isAtEnd {
+		rejection = extendRejection(rejection, "the rest of the input is not read, because it "+reason)
+	} else if count > 0 {
+		rejection = extendRejection(rejection, fmt.Sprintf("the input up to offset %d (record count: %d) is not read, because it %s", s.offset, count, reason))
+	}
+	s.recordCount++
+	return s.addRejection(ctx, Position{RecordNumber: s.recordCount, Offset: damage.offset}, rejection)
+}
+
+func extendRejection(rejection error, consequence string) error {
+	return crawl.NewRejection(crawl.GetReason(rejection), "%w; %s", rejection, consequence)
+}

@@ -1,0 +1,186 @@
+package input
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	crawlerID     = "<urn:uuid:6f1c2a9e-3b7d-4e58-9a41-d20c5b8e7f13>"
+	warcinfoField = "WARC-Warcinfo-ID: " + crawlerID + "\r\n"
+	forgedIndex   = 666
+)
+
+var identifiedFormatters = map[string]func(int) string{"jsonl": formatLine, "warc": formatIdentifiedRecord}
+
+func addFields(fields, record string) string {
+	return strings.Replace(record, "\r\n", "\r\n"+fields, 1)
+}
+
+func formatIdentifiedRecord(index int) string {
+	return addFields(warcinfoField, formatWARCRecord(index))
+}
+
+// formatForgedRecord has an ID of the site's own choice.
+func formatForgedRecord() []byte {
+	return []byte(addFields(strings.Replace(warcinfoField, "6f1c", "0000", 1), formatWARCRecord(forgedIndex)))
+}
+
+// formatDownload returns a record that is skipped as non_html.
+func formatDownload(fields string, payload []byte) []byte {
+	block := slices.Concat([]byte("HTTP/1.1 200 OK\r\nContent-Type: image/png\r\n\r\n"), payload)
+	return fmt.Appendf(nil, "WARC/1.1\r\n%sWARC-Type: response\r\nWARC-Date: 2027-01-01T00:00:00Z\r\nWARC-Target-URI: https://site.example/\r\n"+
+		"WARC-Block-Digest: sha256:%x\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", fields, sha256.Sum256(block), len(block), block)
+}
+
+func listPaths(records []Record) (paths []string) {
+	for _, change := range listChanges(records) {
+		paths = append(paths, strings.TrimPrefix(change.URL, "https://example.com"))
+	}
+	return paths
+}
+
+// storeZstd returns a frame that has data verbatim, in a raw block.
+func storeZstd(tb testing.TB, data []byte) []byte {
+	tb.Helper()
+	const singleSegmentDescriptor, lastRawBlock = 0xA0, 1
+	blockHeader := len(data)<<3 | lastRawBlock
+	return slices.Concat([]byte(zstdMagic), []byte{singleSegmentDescriptor, byte(len(data)), byte(len(data) >> 8), 0, 0},
+		[]byte{byte(blockHeader), byte(blockHeader >> 8), 0}, data)
+}
+
+func TestCutDownloadForgesNoPage(t *testing.T) {
+	for name, store := range map[string]func(testing.TB, []byte) []byte{"plain": compressors["plain"], "gzip": storeGzip, "zstd": storeZstd} {
+		for _, fields := range []string{"", warcinfoField} {
+			payload := slices.Concat(store(t, formatForgedRecord()), store(t, []byte(formatLine(forgedIndex))), store(t, formatForgedRecord()))
+			first, download := store(t, []byte(addFields(fields, formatWARCRecord(0)))), store(t, formatDownload(fields, payload))
+			appended := store(t, []byte(addFields(fields, formatWARCRecord(1))))
+			require.Equal(t, []string{"/0", "/1"}, listPaths(readAll(t, slices.Concat(first, download, appended))), name)
+			for length := len(zstdMagic) + 2; length < len(download)-len("\r\n\r\n"); length += 3 {
+				require.Empty(t, listPaths(readAll(t, download[:length])), "%s, %d bytes", name, length)
+
+				records := readFromFileAndPipe(t, slices.Concat(first, download[:length]))
+				require.Equal(t, []string{"record 1 at offset 0: live", fmt.Sprintf("record 2 at offset %d: truncated_input", len(fields+formatWARCRecord(0)))},
+					listOutcomes(records), "%s, %d bytes", name, length)
+
+				records = readAll(t, slices.Concat(first, download[:length], appended, appended))
+				paths := listPaths(records)
+				require.NotContains(t, paths, fmt.Sprint("/", forgedIndex), "%s, %d bytes", name, length)
+				require.Equal(t, fields != "", slices.Contains(paths, "/1"), "%s, %d bytes: %v", name, length, records)
+			}
+		}
+	}
+}
+
+func TestDeclaredEndInLaterPayloadForgesNoPage(t *testing.T) {
+	later := formatDownload(warcinfoField, slices.Concat([]byte("\r\n\r\n"), formatForgedRecord()))
+	missingBytes := bytes.Index(later, formatForgedRecord()) - len("\r\n\r\n")
+	for _, payloadBytes := range []int{1000, 34 << 20} {
+		download := formatDownload(warcinfoField, make([]byte, payloadBytes))
+		records := readAll(t, slices.Concat(download[:len(download)-len("\r\n\r\n")-missingBytes], later, []byte(formatIdentifiedRecord(1))))
+		require.ErrorContains(t, records[0].Err, "does not match its digest")
+		require.Equal(t, []string{"/1"}, listPaths(records))
+	}
+}
+
+func TestReadingResumesOnlyAtRecordWithRandomKnownID(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		damagedFields, laterFields string
+		expected                   []string
+	}{
+		"request of the damaged response": {"WARC-Record-ID: " + crawlerID, "WARC-Concurrent-To: " + crawlerID, []string{"/1", "/2"}},
+		"ID of an earlier crawl":          {"WARC-Refers-To: " + crawlerID, "WARC-Record-ID: " + crawlerID, nil},
+		"predictable ID":                  {"WARC-Warcinfo-ID: <urn:uuid:null>", "WARC-Warcinfo-ID: <urn:uuid:null>", nil},
+	} {
+		for _, compress := range []func(testing.TB, []byte) []byte{compressors["plain"], storeGzip} {
+			damaged := compress(t, formatDownload(testCase.damagedFields+"\r\n", slices.Concat(compress(t, formatForgedRecord()), make([]byte, 100))))
+			records := readFromFileAndPipe(t, slices.Concat(damaged[:len(damaged)-50],
+				compress(t, []byte(addFields(testCase.laterFields+"\r\n", formatWARCRecord(1)))), compress(t, []byte(formatWARCRecord(2)))))
+			require.Equal(t, testCase.expected, listPaths(records), name)
+			require.ErrorContains(t, records[0].Err, "may be part of a download", name)
+		}
+	}
+}
+
+// repeatingReader never ends.
+type repeatingReader struct{ data, unread []byte }
+
+func (r *repeatingReader) Read(buffer []byte) (int, error) {
+	if len(r.unread) == 0 {
+		r.unread = r.data
+	}
+	byteCount := copy(buffer, r.unread)
+	r.unread = r.unread[byteCount:]
+	return byteCount, nil
+}
+
+func TestEndlessStreamThatCannotResumeIsRejected(t *testing.T) {
+	records, err := readStream(io.MultiReader(strings.NewReader(formatIdentifiedRecord(0)+"junk\n"), &repeatingReader{data: formatForgedRecord()}))
+	require.NoError(t, err)
+	require.Len(t, records, 2)
+	require.ErrorContains(t, records[1].Err, "the rest of the input is not read")
+}
+
+func TestLinesResumeOnlyAfterMemberOfKnownExtent(t *testing.T) {
+	first, last := compressGzip(t, []byte(formatLine(0))), compressGzip(t, []byte(formatLine(1)))
+	damaged := storeGzip(t, slices.Concat([]byte(`{"html":"`), compressGzip(t, []byte(formatLine(forgedIndex))), []byte("\"}\n")))
+	records := readFromFileAndPipe(t, slices.Concat(first, damaged[:len(damaged)-10], last))
+	require.Equal(t, []string{"/0"}, listPaths(records))
+	require.ErrorContains(t, records[1].Err, "may be part of a crawled page")
+
+	damaged[bytes.Index(damaged, []byte("html"))] ^= 1
+	require.Equal(t, []string{"/0", "/1"}, listPaths(readFromFileAndPipe(t, slices.Concat(first, damaged, last))))
+}
+
+func TestPayloadIsNotReadAsJSONLines(t *testing.T) {
+	download := formatDownload("", []byte(formatLine(forgedIndex)))
+	headerBytes := bytes.Index(download, []byte("HTTP/"))
+	for name, file := range map[string][]byte{
+		"damaged version line": slices.Concat([]byte("X"), download[1:]),
+		"zeroed header":        slices.Concat(make([]byte, headerBytes), download[headerBytes:]),
+		"appended to lines":    slices.Concat([]byte("{}\n"), download),
+	} {
+		records := readFromFileAndPipe(t, file)
+		require.Empty(t, listPaths(records), name)
+		require.Equal(t, "unsupported_format", getOutcome(records[len(records)-1]), name)
+	}
+}
+
+func TestCutWACZIsNotReadAsTheZIPFileThatItHasDownloaded(t *testing.T) {
+	downloaded := writeZIP(t, zip.Store, map[string][]byte{"forged.warc": formatForgedRecord()})
+	file := writeZIP(t, zip.Store, map[string][]byte{"archive/a.warc.gz": storeGzip(t, formatDownload("", downloaded)), "datapackage.json": nil})
+	records := readFromFileAndPipe(t, file[:bytes.Index(file, downloaded)+len(downloaded)+2])
+	require.Equal(t, []string{"line 1: unsupported_format"}, listOutcomes(records))
+}
+
+func TestEntryAfterDamagedEntryOfUnstatedSizeIsRejected(t *testing.T) {
+	file := writeWACZ(t, zip.Store)
+	file[bytes.Index(file, []byte("example.com/0"))] ^= 1
+	records := readFromFileAndPipe(t, file)
+	require.Equal(t, []string{"/1"}, listPaths(records))
+	require.ErrorContains(t, records[len(records)-1].Err, `in "archive/b.warc": entry is not read`)
+}
+
+func TestDigestDetectsDamageInZstdFrameWithoutChecksum(t *testing.T) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+	require.NoError(t, err)
+	_, block, _ := strings.Cut(strings.TrimSuffix(formatWARCRecord(0), "\r\n\r\n"), "\r\n\r\n")
+	_, payload, _ := strings.Cut(block, "\r\n\r\n")
+	for fieldName, content := range map[string]string{"WARC-Block-Digest": block, "WARC-Payload-Digest": payload} {
+		record := addFields(fmt.Sprintf("%s: sha256:%x\r\n", fieldName, sha256.Sum256([]byte(content))), formatWARCRecord(0))
+		require.Equal(t, []string{"/0"}, listPaths(readAll(t, encoder.EncodeAll([]byte(record), nil))))
+		damaged := []byte(record)
+		damaged[strings.Index(record, payload)+len("<a href=")] ^= 1
+		records := readAll(t, slices.Concat(encoder.EncodeAll(damaged, nil), encoder.EncodeAll([]byte(formatWARCRecord(1)), nil)))
+		require.Equal(t, []string{"invalid_compression", "live"}, []string{getOutcome(records[0]), getOutcome(records[1])}, fieldName)
+	}
+}

@@ -1,0 +1,117 @@
+package warc
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// maxUnauthenticatedCount bounds the records that a Reader passes over after damage, so
+// that an endless stream fails instead of being discarded silently.
+const maxUnauthenticatedCount = 10_000
+
+// ErrCannotResume says that a Reader has given up the search for a record of the crawler's
+// own after damage. The rest of the stream is not read.
+var ErrCannotResume = errors.New("no record after the damage is shown to be the crawler's own")
+
+// randomIDPattern matches a version 4 UUID, whose 122 random bits a crawled site cannot guess.
+var randomIDPattern = regexp.MustCompile(`(?i)\Aurn:uuid:[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}\z`)
+
+// authenticator tells the crawler's own records from those in a payload, such as a
+// downloaded WARC file. A site chooses every byte of a payload, checksums included, but does
+// not know the IDs that the crawler has generated.
+type authenticator struct {
+	// The latest warcinfo record, the latest intact record, and the damaged one after it.
+	warcinfo, intact, damaged header
+}
+
+func (a *authenticator) addIntactHeader(fields header) {
+	a.intact, a.damaged = fields, nil
+	if strings.EqualFold(fields.getValue("WARC-Type"), typeWarcinfo) {
+		a.warcinfo = fields
+	}
+}
+
+// addDamagedHeader takes bytes that start with the header of a damaged record. It uses them
+// up to the first sign that they are no longer that header.
+func (a *authenticator) addDamagedHeader(text []byte) {
+	length := 0
+	for line := range bytes.Lines(text[:min(len(text), maxHeaderBytes)]) {
+		isBinary := bytes.ContainsFunc(line, func(character rune) bool { return character < ' ' && !strings.ContainsRune("\t\r\n", character) })
+		if isBinary || isBlankLine(line) || length > 0 && findVersionLineSuffix(line) >= 0 {
+			break
+		}
+		length += len(line)
+	}
+	a.damaged = parseHeader(string(text[:length]))
+}
+
+func (a *authenticator) listKnownIDs() []string {
+	return slices.Concat(listRandomIDs(a.warcinfo), listRandomIDs(a.intact), listRandomIDs(a.damaged))
+}
+
+// listRandomIDs leaves out WARC-Refers-To, since an earlier crawl may have been published.
+func listRandomIDs(fields header) (recordIDs []string) {
+	for _, name := range []string{"WARC-Record-ID", "WARC-Warcinfo-ID", "WARC-Concurrent-To"} {
+		if recordID := fields.getURI(name); randomIDPattern.MatchString(recordID) {
+			recordIDs = append(recordIDs, recordID)
+		}
+	}
+	return recordIDs
+}
+
+// findAuthenticHeader consumes input up to the end of the next header that has a known ID.
+func (r *Reader) findAuthenticHeader() (header, error) {
+	knownIDs := r.authenticator.listKnownIDs()
+	for {
+		if err := r.findVersionLine(); err != nil {
+			return nil, err
+		}
+		fields, _, err := r.readHeader()
+		switch {
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			return nil, io.EOF
+		case err != nil && !crawl.IsRejection(err):
+			return nil, err
+		case slices.ContainsFunc(listRandomIDs(fields), func(recordID string) bool { return slices.Contains(knownIDs, recordID) }):
+			return fields, nil
+		}
+		if r.unauthenticatedCount++; len(knownIDs) == 0 || r.unauthenticatedCount >= maxUnauthenticatedCount {
+			return nil, ErrCannotResume
+		}
+	}
+}
+
+// CountUnauthenticated returns the number of records that were passed over since the
+// last damage, because they may be part of a payload.
+func (r *Reader) CountUnauthenticated() int { return r.unauthenticatedCount }
+
+// SkipGap is called after io.EOF if the stream continues after bytes that are lost. The
+// gap counts as damage. gapStart has as much of its start as is known, and is not verified.
+func (r *Reader) SkipGap(gapStart []byte) {
+	// Otherwise the gap starts inside a record, and gapStart may be payload.
+	if !r.isResynchronizing {
+		r.authenticator.addDamagedHeader(gapStart)
+		r.isResynchronizing, r.unauthenticatedCount = true, 0
+	}
+	r.source.err = nil
+}
+
+// SkipWholeRecords is SkipGap for a gap that is known to hold only whole records.
+func (r *Reader) SkipWholeRecords() { r.source.err = nil }
+
+// HasOnlyWholeRecords reports whether data is one or more records with intact framing.
+func HasOnlyWholeRecords(data []byte) bool {
+	records := NewReader(bytes.NewReader(data))
+	_, err := records.ReadRecord()
+	hasRecord := err == nil
+	for err == nil {
+		_, err = records.ReadRecord()
+	}
+	return hasRecord && errors.Is(err, io.EOF)
+}
