@@ -78,6 +78,7 @@ func ReadRecords(ctx context.Context, reader io.Reader, options Options, handle 
 		splitResult <- splitStream(ctx, reader, pipeline, options.OnConsumed)
 	}()
 	if err := pipeline.deliverRecords(ctx, handle); err != nil {
+		go pipeline.discardBatches()
 		return err
 	}
 	return <-splitResult

@@ -258,6 +258,20 @@ func TestSlowHandlerBoundsReadingAndItsErrorStopsAllGoroutines(t *testing.T) {
 	})
 }
 
+func TestFailedCallReturnsItsPartOfTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, expectedErr := Options{Budget: NewBudget(2)}, errors.New("disk is full")
+		err := ReadRecords(t.Context(), strings.NewReader(strings.Repeat(formatLine(0), 50_000)), options, func(Record) error {
+			synctest.Wait() // The queue of batches is full.
+			return expectedErr
+		})
+		require.ErrorIs(t, err, expectedErr)
+		synctest.Wait()
+		require.True(t, options.Budget.inFlightBytes.TryAcquire(maxInFlightBytes))
+		require.True(t, options.Budget.parserSlots.TryAcquire(2))
+	})
+}
+
 func TestCancellationDoesNotWaitForReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()

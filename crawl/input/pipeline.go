@@ -35,8 +35,7 @@ type batch struct {
 	results chan []Record
 }
 
-// Budget bounds the goroutines and the memory of concurrent calls of ReadRecords. A
-// call that its handler or context ends keeps its part, so the others must end too.
+// Budget bounds the goroutines and the memory of concurrent calls of ReadRecords.
 type Budget struct {
 	parallelism   int
 	parserSlots   *semaphore.Weighted
@@ -114,6 +113,7 @@ func (p *pipeline) dispatchBatch(ctx context.Context) error {
 		return err
 	}
 	if err := p.parserSlots.Acquire(ctx, 1); err != nil {
+		p.inFlightBytes.Release(next.byteCount)
 		return err
 	}
 	go p.parseBatch(ctx, next)
@@ -121,7 +121,16 @@ func (p *pipeline) dispatchBatch(ctx context.Context) error {
 	case p.batches <- next:
 		return nil
 	case <-ctx.Done():
+		p.inFlightBytes.Release(next.byteCount)
 		return ctx.Err()
+	}
+}
+
+// discardBatches returns the bytes of undelivered batches to the budget, until p.batches
+// is closed. Their parsers release their slots once the context ends.
+func (p *pipeline) discardBatches() {
+	for undelivered := range p.batches {
+		p.inFlightBytes.Release(undelivered.byteCount)
 	}
 }
 
@@ -180,10 +189,11 @@ func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error
 				}
 				return output.releaseAll()
 			}
-			if err := deliverBatch(ctx, current, output.addRecord); err != nil {
+			err := deliverBatch(ctx, current, output.addRecord)
+			p.inFlightBytes.Release(current.byteCount)
+			if err != nil {
 				return err
 			}
-			p.inFlightBytes.Release(current.byteCount)
 		}
 	}
 }

@@ -87,6 +87,9 @@ func (r *Resolver) AddRevisit(inputIndex int, record input.Record) error {
 // HasRevisits reports whether AddRevisit was called. If not, the later phases are needless.
 func (r *Resolver) HasRevisits() bool { return r.revisitCount.Load() > 0 }
 
+// GetError returns the failure of a temporary file after which no revisit can be resolved.
+func (r *Resolver) GetError() error { return r.table.getError() }
+
 // RetainRecord is the input.Options.VisitWARC of an input that cannot be read again. A
 // failure to retain a record is reported by ReadRecords, and only if there are revisits.
 func (r *Resolver) RetainRecord(record *warc.Record) {

@@ -80,6 +80,12 @@ func (t *table) getValue(key string) (value []byte, found bool, err error) {
 	return value, true, nil
 }
 
+func (t *table) getError() error {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return wrapStorageError(t.err)
+}
+
 // setValue does not reclaim the space of the value that it replaces.
 func (t *table) setValue(key string, value []byte) error {
 	t.mutex.Lock()

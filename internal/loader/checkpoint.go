@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -56,7 +58,7 @@ type checkpointEntry struct {
 }
 
 // checkpoint is an append-only log of the progress of ingests into one index. Every
-// entry stays true, so losing any of them only repeats work, and no write is synced.
+// entry stays true, so losing any of them only repeats work, and none is synced.
 type checkpoint struct {
 	file     *os.File
 	progress map[fileVersion]fileProgress
@@ -89,8 +91,8 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 	line, err := lines.ReadSlice('\n')
 	var header checkpointHeader
 	switch {
-	case len(line) == 0 && errors.Is(err, io.EOF):
-		return json.NewEncoder(c.file).Encode(checkpointHeader{indexID})
+	case errors.Is(err, io.EOF) && isHeaderPrefix(string(line)):
+		return c.writeHeader(indexID)
 	case len(line) == 0:
 		return err
 	case err != nil || json.Unmarshal(line, &header) != nil || header.IndexID == 0:
@@ -113,6 +115,24 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 	}
 	_, err = c.file.WriteString("\n")
 	return err
+}
+
+// isHeaderPrefix reports whether text is what a crash or a full disk can leave of a header.
+func isHeaderPrefix(text string) bool {
+	const start = `{"cutwater_index_id":`
+	return strings.HasPrefix(start, text) || strings.HasPrefix(text, start)
+}
+
+// writeHeader replaces the content of the file. It syncs, since a file whose header a power
+// failure has turned into zeros is no longer recognized.
+func (c *checkpoint) writeHeader(indexID client.Timestamp) error {
+	if err := c.file.Truncate(0); err != nil {
+		return err
+	}
+	if err := json.NewEncoder(c.file).Encode(checkpointHeader{indexID}); err != nil {
+		return err
+	}
+	return c.file.Sync()
 }
 
 // restoreProgress sets the progress of files, and returns them without the checkpoint
@@ -156,6 +176,7 @@ func (c *checkpoint) recordProgress(file *inputFile) error {
 
 func (c *checkpoint) saveProgress() error {
 	c.saveTime = time.Now()
+	maps.DeleteFunc(c.unsaved, func(file *inputFile, _ struct{}) bool { return file.isModified.Load() })
 	for file := range c.unsaved {
 		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress}); err != nil {
 			return fmt.Errorf("save checkpoint: %w", err)

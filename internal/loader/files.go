@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,6 +37,8 @@ type inputFile struct {
 
 	// version is set only with a checkpoint.
 	version fileVersion
+	// isModified reports that the file was read in another version.
+	isModified atomic.Bool
 	// resumedRecordCount is the number of leading records that earlier runs have settled.
 	resumedRecordCount int64
 	// hasPendingRevisits reports that earlier runs left revisits among them unresolved.

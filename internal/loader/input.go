@@ -81,7 +81,17 @@ func (r *inputReader) visitFile(file *inputFile, read func(*inputFile, io.Reader
 		return err
 	}
 	defer stream.Close()
-	return read(file, stream)
+	if file.version == (fileVersion{}) {
+		return read(file, stream)
+	}
+	content, err := openVersionedFile(stream, file)
+	if err == nil {
+		err = read(file, content)
+	}
+	if err == nil && file.isModified.Load() {
+		return errFileModified
+	}
+	return err
 }
 
 // readStream adds JSON lines as they are, so that only the gateway parses them. It

@@ -2,6 +2,7 @@ package loader
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ func (r *inputReader) deferRevisit(ctx context.Context, file *inputFile, record 
 func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) error {
 	if !r.resolver.HasRevisits() {
 		return nil
+	} else if err := r.resolver.GetError(); err != nil {
+		return r.reportUnresolvedFiles(ctx, files, err)
 	}
 	regularFiles := slices.DeleteFunc(slices.Clone(files), func(file *inputFile) bool { return file.info == nil || file.err != nil })
 	err := r.visitFiles(ctx, regularFiles, func(_ *inputFile, stream io.Reader) error { return r.resolver.FindOriginals(ctx, stream) })
@@ -46,6 +49,9 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 		}
 		return r.addRecord(ctx, source, record, &line)
 	})
+	if errors.Is(err, input.ErrTemporaryFile) {
+		return r.reportUnresolvedFiles(ctx, files, err)
+	}
 	// A later run retries the other files, and reports again what stays unresolved.
 	for _, file := range files {
 		if err == nil && file.revisitCount > 0 && file.err == nil && !needsRetry[file.index] {
@@ -53,4 +59,18 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 		}
 	}
 	return err
+}
+
+// reportUnresolvedFiles reports the files whose revisits are lost to cause. The load goes
+// on, so that the records of other files are still committed.
+func (r *inputReader) reportUnresolvedFiles(ctx context.Context, files []*inputFile, cause error) error {
+	for _, file := range files {
+		if file.revisitCount == 0 || file.err != nil {
+			continue
+		}
+		if err := r.pipeline.addProblem(ctx, problem{source: recordSource{file: file}, cause: cause.Error()}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,151 @@
+package loader
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+const testIndexID = 7
+
+// testLoad is a Config whose gateway records the lines that it gets.
+type testLoad struct {
+	Config
+	mutex    sync.Mutex
+	lines    map[string]bool
+	messages []string
+	// beforeSend may be nil.
+	beforeSend func()
+}
+
+func newTestLoad(paths ...string) *testLoad {
+	load := &testLoad{lines: map[string]bool{}}
+	load.Config = Config{
+		Paths: paths, Concurrency: 1,
+		GetIndexID: func(context.Context) (client.Timestamp, error) { return testIndexID, nil },
+		Report:     func(message string) { load.messages = append(load.messages, message) },
+		Send: func(_ context.Context, body []byte) (*api.IngestResponse, int, error) {
+			load.mutex.Lock()
+			defer load.mutex.Unlock()
+			if load.beforeSend != nil {
+				load.beforeSend()
+			}
+			for line := range bytes.Lines(body) {
+				load.lines[string(line)] = json.Valid(line)
+			}
+			return &api.IngestResponse{Committed: int64(bytes.Count(body, []byte("\n"))), IndexID: testIndexID}, 1, nil
+		},
+	}
+	return load
+}
+
+// runLoad calls afterListing, unless it is nil, before any file is opened.
+func (l *testLoad) runLoad(t *testing.T, afterListing func()) *Summary {
+	t.Helper()
+	loader, err := Open(t.Context(), l.Config)
+	require.NoError(t, err)
+	if afterListing != nil {
+		afterListing()
+	}
+	summary, err := loader.Run(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, loader.Close())
+	return summary
+}
+
+func (l *testLoad) countValidLines() (lineCount int) {
+	for _, isValid := range l.lines {
+		if isValid {
+			lineCount++
+		}
+	}
+	return lineCount
+}
+
+// writeFile restores the modification time, as tar and cp -p do.
+func writeFile(t *testing.T, path, content string) string {
+	t.Helper()
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1_700_000_000, 0)))
+	return path
+}
+
+func formatLines(lineCount int) string {
+	var lines strings.Builder
+	for index := range lineCount {
+		fmt.Fprintf(&lines, "{\"index\":%d}\n", index)
+	}
+	return lines.String()
+}
+
+func TestCheckpointHasNoProgressForFileThatIsBeingCopied(t *testing.T) {
+	const lineCount = 50_000
+	content := formatLines(lineCount)
+	for _, isOpen := range []bool{false, true} {
+		path := writeFile(t, filepath.Join(t.TempDir(), "crawl.jsonl"), content)
+		load := newTestLoad(path)
+		load.CheckpointPath = path + ".checkpoint"
+		startCopy := sync.OnceFunc(func() { _ = os.Truncate(path, int64(len(content)*3/4)) })
+		afterListing := startCopy
+		if isOpen {
+			// One request is in flight at a time, so most of the file is still unread.
+			afterListing, load.beforeSend = nil, startCopy
+		}
+		firstSummary := load.runLoad(t, afterListing)
+		require.Less(t, load.countValidLines(), lineCount)
+
+		writeFile(t, path, content)
+		require.True(t, load.runLoad(t, nil).Complete)
+		require.Equal(t, lineCount, load.countValidLines())
+		require.False(t, firstSummary.Complete)
+		require.Contains(t, load.messages[0], "the file changed after it was listed")
+		require.Zero(t, load.runLoad(t, nil).Committed)
+	}
+}
+
+func TestCheckpointThatIsCutInsideItsHeaderStartsAgain(t *testing.T) {
+	path := writeFile(t, filepath.Join(t.TempDir(), "crawl.jsonl"), formatLines(1))
+	load := newTestLoad(path)
+	load.CheckpointPath = path + ".checkpoint"
+	header, err := json.Marshal(checkpointHeader{testIndexID})
+	require.NoError(t, err)
+	for length := range len(header) + 1 {
+		writeFile(t, load.CheckpointPath, string(header[:length]))
+		require.EqualValues(t, 1, load.runLoad(t, nil).Committed)
+		require.EqualValues(t, 1, load.runLoad(t, nil).ResumedRecords)
+	}
+	writeFile(t, load.CheckpointPath, `{"url":`)
+	_, err = Open(t.Context(), load.Config)
+	require.ErrorContains(t, err, "is not a checkpoint")
+}
+
+func formatWARCRecord(fields, block string) string {
+	return fmt.Sprintf("WARC/1.1\r\n%sWARC-Date: 2020-01-01T00:00:00Z\r\nWARC-Target-URI: https://example.com/\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n",
+		fields, len(block), block)
+}
+
+func TestLoadContinuesWithoutTemporaryDirectory(t *testing.T) {
+	const fileCount, recordCount = 100, 10
+	directory := t.TempDir()
+	t.Setenv("TMPDIR", filepath.Join(directory, "absent"))
+	request := formatWARCRecord("WARC-Type: request\r\n", "GET / HTTP/1.1\r\n\r\n")
+	// Together, the records that the files leave undelivered exceed the shared budget.
+	path := writeFile(t, filepath.Join(directory, "crawl.warc"), request+formatWARCRecord("WARC-Type: revisit\r\n", "")+
+		strings.Repeat(formatWARCRecord("WARC-Type: metadata\r\n", strings.Repeat(" ", 1<<20)), recordCount))
+	load := newTestLoad(append(slices.Repeat([]string{path}, fileCount), writeFile(t, filepath.Join(directory, "last.jsonl"), formatLines(1)))...)
+	require.EqualValues(t, fileCount, load.runLoad(t, nil).UnreadableFiles)
+	require.Equal(t, 1, load.countValidLines())
+}
