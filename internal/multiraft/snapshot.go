@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -211,3 +212,15 @@ func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotCh
 
 // SnapshotChunkBytes is the size at which a snapshot should start another chunk.
 const SnapshotChunkBytes = rpc.MaxBatchBytes
+
+// CommitPosition has the log applied through a position that a snapshot shows to be
+// committed. It has no effect unless the log has that entry.
+func (g *Group) CommitPosition(position raftlog.Position) {
+	g.post(func() {
+		// Unlike a heartbeat, an append makes Raft compare the term of the entry. Its sender is no member.
+		_ = g.node.Step(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(g.membership.NextReplicaId), Term: new(g.node.BasicStatus().GetTerm()),
+			LogTerm: &position.Term, Index: &position.Index, Commit: &position.Index,
+		})
+	})
+}

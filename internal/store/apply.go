@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/notification"
@@ -19,6 +20,8 @@ type applier struct {
 	*replica
 	// state has not been published yet.
 	state *pb.ShardState
+	// previousPosition precedes the entry that is being applied.
+	previousPosition raftlog.Position
 	// leaderUpdates wait for the publication: a lock must not leave the leader's index
 	// before its data can be read.
 	leaderUpdates []func(*leader)
@@ -38,7 +41,8 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 	a.begin()
 	for index := range entries {
 		entry := &entries[index]
-		a.state.AppliedTerm, a.state.AppliedIndex = entry.Position.Term, entry.Position.Index
+		a.previousPosition = multiraft.GetAppliedPosition(a.state)
+		a.setPosition(entry.Position)
 		var err error
 		if entry.Membership != nil {
 			err = a.applyMembership(entry)
@@ -57,6 +61,10 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 	return nil
 }
 
+func (a *applier) setPosition(position raftlog.Position) {
+	a.state.AppliedTerm, a.state.AppliedIndex = position.Term, position.Index
+}
+
 // begin copies the state shallowly: a field that changes is replaced, not modified.
 func (a *applier) begin() {
 	old := a.replica.state.Load()
@@ -64,6 +72,7 @@ func (a *applier) begin() {
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
 		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, Spills: old.Spills, Gaps: old.Gaps,
+		PendingSplit: old.PendingSplit, ObserverRemovals: old.ObserverRemovals,
 	}
 }
 
@@ -101,14 +110,15 @@ func (a *applier) updateLeader(update func(*leader)) {
 func (a *applier) isMerging() bool { return a.state.Merge != nil || a.state.Freeze != nil }
 
 func (a *applier) applyMembership(entry *multiraft.Entry) error {
-	if a.isMerging() || a.isSalvageSource.Load() {
+	isRemoval := len(entry.Membership.Members) < len(a.state.Shard.Membership.Members)
+	if a.isMerging() || a.isSalvageSource.Load() || (isRemoval && a.state.PendingSplit != nil) {
 		entry.Result = multiraft.ErrRejected
 		return nil
 	}
 	if entry.Membership.FindReplica(a.id.Replica) == nil {
 		return a.destroySelf(a.id.Replica, entry.Membership)
 	}
-	if l := a.leader.Load(); l != nil && len(entry.Membership.Members) < len(a.state.Shard.Membership.Members) {
+	if l := a.leader.Load(); l != nil && isRemoval {
 		a.store.events.record(eventMove, 1)
 	}
 	a.state.Shard = a.state.Shard.CloneVT()
@@ -217,6 +227,9 @@ func (a *applier) applyMaintenance(command *pb.MaintenanceCommand) error {
 	if len(command.Gaps) > 0 {
 		a.state.Gaps = command.CloneVT().Gaps
 		a.state.Gaps = mvcc.ClipGaps(a.state)
+	}
+	if command.ConfirmedSplitIndex == a.state.PendingSplit.GetIndex() {
+		a.state.PendingSplit = nil
 	}
 	if command.StartsCheckpoint {
 		a.requestCheckpoint()

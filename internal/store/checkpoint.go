@@ -51,6 +51,10 @@ func (r *replica) writeCheckpoint() error {
 	if err := r.betweenBatches(func() { c = checkpoint{r.writer.GetCheckpoint(r.state.Load()), r.tree.Freeze()} }); err != nil {
 		return err
 	}
+	return r.storeCheckpoint(c)
+}
+
+func (r *replica) storeCheckpoint(c checkpoint) error {
 	r.catalogMutex.Lock()
 	defer r.catalogMutex.Unlock()
 	if r.rangeContext.Err() != nil {
@@ -80,6 +84,31 @@ func (r *replica) flushTree(c checkpoint, commit lsm.Commit) error {
 		r.storedState.Store(c.State)
 		return nil
 	})
+}
+
+// changeRange runs the change of a split or a merge under the lifecycle lock. It flushes the
+// preceding entries first: a flush waits for disk space, which only a holder of that lock frees.
+func (a *applier) changeRange(change func() error) error {
+	position := multiraft.GetAppliedPosition(a.state)
+	a.setPosition(a.previousPosition)
+	a.publish()
+	c := checkpoint{a.writer.GetCheckpoint(a.state), a.tree.Freeze()}
+	a.begin()
+	a.setPosition(position)
+
+	flushed := make(chan error, 1)
+	go func() { flushed <- a.storeCheckpoint(c) }()
+	select {
+	case err := <-flushed:
+		if err != nil {
+			return err
+		}
+	case <-a.group.Stopping():
+		a.endRange()
+		<-flushed
+		return multiraft.ErrStopped
+	}
+	return a.store.withLifecycle(a.group.Stopping(), change)
 }
 
 // storeNewRange writes the checkpoint of a split or a merge, whose state the

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 func startCall(call func() error) <-chan error {
@@ -172,4 +174,63 @@ func TestLogIsRemovedAfterTheCatalogDropsItsReplica(t *testing.T) {
 	f.destroyReplica(r, 1, nil, nil)
 	require.Equal(t, []raftlog.ID{r.id}, logsAtSync)
 	require.Empty(t, f.ListLogs())
+}
+
+// Failure: a split or a merge waits for disk space with the lifecycle lock, which the
+// destruction of a replica needs to free that space.
+func TestRangeChangeWithoutDiskSpaceLetsReplicasBeDestroyed(t *testing.T) {
+	for name, prepareCommand := range map[string]func(*fixture) *pb.Command{
+		"split": func(*fixture) *pb.Command {
+			return &pb.Command{Effect: &pb.Command_Split{Split: &pb.SplitCommand{Row: []byte("b"), RightShardId: 3}}}
+		},
+		"merge": func(f *fixture) *pb.Command {
+			intent := &pb.MergeIntent{Left: f.getReplica("a").getShard(), Right: f.getReplica("m").getShard()}
+			newStep := func(step pb.MergeCommand_Step) *pb.Command {
+				return &pb.Command{Effect: &pb.Command_Merge{Merge: &pb.MergeCommand{Step: step, Intent: intent}}}
+			}
+			f.applyCommand("a", newStep(pb.MergeCommand_BEGIN))
+			f.applyCommand("m", newStep(pb.MergeCommand_FREEZE))
+			return newStep(pb.MergeCommand_COMMIT)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.splitShard("m", 2)
+			f.setCells("unflushed", "a")
+			r, command := f.getReplica("a"), prepareCommand(f)
+			f.setAvailableBytes(1 << 20)
+			// After a failure, this lets the store stop.
+			defer f.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40})
+			applied := startCall(func() error { return r.Apply([]multiraft.Entry{newEntry(r, command)}) })
+			f.waitUntil("the flush has begun", func() bool {
+				isIdle := r.catalogMutex.TryLock()
+				if isIdle {
+					r.catalogMutex.Unlock()
+				}
+				return !isIdle
+			})
+			require.Empty(t, f.lifecycle, "the flush holds the lifecycle lock")
+
+			f.destroyReplica(r, r.id.Replica, nil, nil)
+			require.ErrorIs(t, <-applied, multiraft.ErrStopped)
+			require.Nil(t, f.getReplica("a"))
+			require.NoError(t, f.ctx.Err())
+		})
+	}
+}
+
+// Failure: the flush before a split is stored at the index of the split, which a restart then skips.
+func TestFlushBeforeSplitPrecedesItsEntry(t *testing.T) {
+	f := startFixture(t)
+	f.setCells("flushed", "a")
+	r := f.getReplica("a")
+	previousIndex := r.state.Load().AppliedIndex
+	split := newEntry(r, &pb.Command{Effect: &pb.Command_Split{Split: &pb.SplitCommand{Row: []byte("m"), RightShardId: 2}}})
+	f.lifecycle <- struct{}{}
+	applied := startCall(func() error { return r.Apply([]multiraft.Entry{split}) })
+	f.waitUntil("the flush is stored", func() bool { return r.storedState.Load().AppliedIndex >= previousIndex })
+	storedIndex := r.storedState.Load().AppliedIndex
+	<-f.lifecycle
+	require.NoError(t, <-applied)
+	require.Equal(t, previousIndex, storedIndex)
 }

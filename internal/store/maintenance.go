@@ -25,6 +25,9 @@ func (l *leader) maintain(now time.Time) {
 	if len(l.rollups) > 0 && l.stableTimestamp != 0 {
 		l.startJob(&l.isRollingUp, l.writeRollups)
 	}
+	if state.PendingSplit != nil {
+		l.startJob(&l.isReshaping, func() { _ = l.confirmSplit() }) // The next round repeats a failed attempt.
+	}
 	if state.Merge != nil {
 		l.startJob(&l.isReshaping, l.abortAbandonedMerge)
 	}

@@ -52,6 +52,9 @@ func (l *leader) merge(request *pb.MergeRequest) error {
 	if isMergedAway(intent.Right, intent.Left) {
 		return nil
 	}
+	if err := l.confirmSplit(); err != nil {
+		return err
+	}
 	if err := l.flushReplicas(); err != nil {
 		return err
 	}
@@ -88,6 +91,9 @@ func (l *leader) serveFreeze(command *pb.MergeCommand) error {
 	}
 	l.recordRequest()
 	if command.Step == pb.MergeCommand_FREEZE {
+		if err := l.confirmSplit(); err != nil {
+			return err
+		}
 		if err := l.flushReplicas(); err != nil {
 			return err
 		}
@@ -129,13 +135,17 @@ func canMerge(left, right *pb.ShardDescriptor) bool {
 	})
 }
 
+func (a *applier) canJoinMerge() bool {
+	return !a.isMerging() && !isRestoring(a.state) && a.state.PendingSplit == nil
+}
+
 func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) error {
 	state, intent := a.state, command.Intent
 	switch step := command.Step; {
-	case step == pb.MergeCommand_BEGIN && !a.isMerging() && !isRestoring(state) && state.Shard.EqualVT(intent.Left) && canMerge(intent.Left, intent.Right):
+	case step == pb.MergeCommand_BEGIN && a.canJoinMerge() && state.Shard.EqualVT(intent.Left) && canMerge(intent.Left, intent.Right):
 		state.Merge = intent
 	case step == pb.MergeCommand_COMMIT && state.Merge.EqualVT(intent):
-		return a.store.withLifecycle(a.group.Stopping(), func() error { return a.absorbRight(intent) })
+		return a.changeRange(func() error { return a.absorbRight(intent) })
 	case step == pb.MergeCommand_ABORT && state.Merge != nil:
 		state.Merge = &pb.MergeIntent{Left: state.Merge.Left, Right: state.Merge.Right, IsAborted: true}
 	case step == pb.MergeCommand_FINISH_ABORT && state.Merge.GetIsAborted():
@@ -143,7 +153,7 @@ func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) e
 		a.advanceEpoch()
 		return a.changeEpoch(nil)
 	case step == pb.MergeCommand_FREEZE && state.Freeze.EqualVT(intent):
-	case step == pb.MergeCommand_FREEZE && !a.isMerging() && !isRestoring(state) && state.Shard.EqualVT(intent.Right):
+	case step == pb.MergeCommand_FREEZE && a.canJoinMerge() && state.Shard.EqualVT(intent.Right):
 		state.Freeze = intent
 		a.advanceEpoch()
 		return a.changeEpoch(nil)
@@ -157,7 +167,7 @@ func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) e
 			return a.changeEpoch(nil)
 		}
 	default:
-		entry.Result = pb.NewFailure(pb.Failure_INVALID, "shard %d cannot take merge step %s: it has changed, is merging or restoring, or is not colocated", a.id.Group, step)
+		entry.Result = pb.NewFailure(pb.Failure_INVALID, "shard %d cannot take merge step %s: it has changed, is splitting, merging or restoring, or is not colocated", a.id.Group, step)
 	}
 	return nil
 }

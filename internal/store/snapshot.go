@@ -25,6 +25,9 @@ type snapshotSink struct {
 	checkpoint  *pb.Checkpoint
 	staging     *staging
 	resumeToken []byte
+	// fileIndex and runList collect the parts in which they arrive.
+	fileIndex []byte
+	runList   pb.RunList
 }
 
 // ReceiveSnapshot implements multiraft.Owner.
@@ -106,6 +109,11 @@ func (sink *snapshotSink) listReplaced() ([]*replica, error) {
 	})
 	for _, r := range replaced {
 		isOlderCopy := r.id.Group == sink.id.Group && r.id.Replica <= sink.id.Replica
+		if r.id == sink.id {
+			if err := r.requireSplitApplied(sink.checkpoint.State.PendingSplit); err != nil {
+				return nil, err
+			}
+		}
 		absorber := s.findAbsorber(r)
 		if !isOlderCopy && (!isMergedAway(r.getShard(), shard) || (absorber != nil && !slices.Contains(replaced, absorber))) {
 			return nil, fmt.Errorf("snapshot of shard %d overlaps replica %d of shard %d", shard.Id, r.id.Replica, r.id.Group)
@@ -126,12 +134,16 @@ func (sink *snapshotSink) WriteChunk(data []byte) error {
 			err = receiver.SelectFiles(decodeInventory(content.NeededFiles.CloneVT()))
 		case *pb.ShardChunk_Sections:
 			err = receiver.WriteSections(content.Sections)
+		case *pb.ShardChunk_FileIndex:
+			sink.fileIndex = append(sink.fileIndex, content.FileIndex...)
 		case *pb.ShardChunk_FileEnd:
-			err = receiver.FinishFile(content.FileEnd.FileNumber, content.FileEnd.FileIndex)
+			sink.fileIndex, err = nil, receiver.FinishFile(content.FileEnd.FileNumber, append(sink.fileIndex, content.FileEnd.FileIndex...))
+		case *pb.ShardChunk_Runs:
+			sink.runList.Runs = append(sink.runList.Runs, content.Runs.CloneVT().Runs...)
 		case *pb.ShardChunk_Checkpoint:
 			final := content.Checkpoint.CloneVT()
 			lower, _ := getDataSpan(final.State.Shard)
-			sink.checkpoint.State, err = final.State, receiver.OpenPartitions(decodeRuns(final.Runs), lower)
+			sink.checkpoint.State, err = final.State, receiver.OpenPartitions(decodeRuns(&sink.runList), lower)
 		case *pb.ShardChunk_Entries:
 			return sink.addEntries(receiver, content.Entries)
 		}

@@ -56,9 +56,10 @@ func (s *snapshotSource) writeView(send func([]byte) error) error {
 		}
 		return err
 	}
-	checkpoint := &pb.TransferCheckpoint{State: s.view.State, Runs: encodeRuns(s.view.Partitions)}
+	checkpoint := &pb.TransferCheckpoint{State: s.view.State}
 	for _, step := range []func() error{
 		func() error { return s.files.SendView(s.view.View) },
+		s.sendRunList,
 		func() error {
 			return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_Checkpoint{Checkpoint: checkpoint}})
 		},
@@ -69,6 +70,21 @@ func (s *snapshotSource) writeView(send func([]byte) error) error {
 		if err := step(); err != nil {
 			return s.checkError(err)
 		}
+	}
+	return nil
+}
+
+// sendRunList sends parts of about multiraft.SnapshotChunkBytes, since each run can have three keys.
+func (s *snapshotSource) sendRunList() error {
+	for runs := encodeRuns(s.view.Partitions).Runs; len(runs) > 0; {
+		runCount := 0
+		for byteCount := 0; runCount < len(runs) && byteCount < multiraft.SnapshotChunkBytes; runCount++ {
+			byteCount += runs[runCount].SizeVT()
+		}
+		if err := s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_Runs{Runs: &pb.RunList{Runs: runs[:runCount]}}}); err != nil {
+			return err
+		}
+		runs = runs[runCount:]
 	}
 	return nil
 }
@@ -108,6 +124,12 @@ func (s *snapshotSource) WriteSections(data []byte) error {
 
 // FinishFile implements lsm.FileSink.
 func (s *snapshotSource) FinishFile(number uint64, fileIndex []byte) error {
+	for ; len(fileIndex) > multiraft.SnapshotChunkBytes; fileIndex = fileIndex[multiraft.SnapshotChunkBytes:] {
+		part := fileIndex[:multiraft.SnapshotChunkBytes]
+		if err := s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileIndex{FileIndex: part}}); err != nil {
+			return err
+		}
+	}
 	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileEnd{FileEnd: &pb.FileEnd{FileNumber: number, FileIndex: fileIndex}}})
 }
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 
@@ -230,4 +232,28 @@ func TestSnapshotThatTheLogHasPassedIsNotInstalled(t *testing.T) {
 	require.NoError(t, f.getReplica("a").writeCheckpoint())
 	require.NoError(t, sink.Install())
 	require.Equal(t, []string{"a=x"}, f.listVersions("a"))
+}
+
+// Failure: the list of runs is one chunk, which exceeds a message if the keys are long.
+func TestRunListOfLongKeysIsSentInParts(t *testing.T) {
+	const rowCount = 400
+	f := startFixture(t)
+	f.splitBytes = 16 << 10
+	f.cyclePower()
+	rows := make([]string, rowCount)
+	for index := range rows {
+		rows[index] = fmt.Sprintf("a%015000d", index)
+	}
+	for batch := range slices.Chunk(rows, 20) {
+		f.setCells(newIncompressibleValue(16<<10), batch...)
+		require.NoError(t, f.getReplica("a").writeCheckpoint())
+	}
+	require.NoError(t, f.getReplica("a").collectGarbage())
+	require.Greater(t, encodeRuns(f.catalog.getRuns(1)).SizeVT(), 2*multiraft.SnapshotChunkBytes)
+
+	require.NoError(t, f.transferSnapshot(func(data []byte) error {
+		require.Less(t, len(data), 2*multiraft.SnapshotChunkBytes)
+		return nil
+	}))
+	require.Len(t, f.listVersions("a"), rowCount)
 }

@@ -28,12 +28,15 @@ func (l *leader) split(row []byte, isPinned bool) error {
 		return errWrongStore
 	}
 	defer func() { <-l.reshapeSlot }()
-	command := &pb.SplitCommand{Row: row, IsPinned: isPinned}
+	command := &pb.SplitCommand{Row: row, IsPinned: isPinned, AwaitsConfirmation: true}
 	if bytes.Equal(row, l.shard.Start) {
 		if l.shard.IsStartPinned || !isPinned {
 			return l.confirm()
 		}
 	} else {
+		if err := l.confirmSplit(); err != nil {
+			return err
+		}
 		allocated, err := routing.CallCoordinator(l.ctx, l.store.router, pb.CoordinatorClient.AllocateShardID, &pb.Empty{})
 		if err != nil {
 			return errWrongStore
@@ -49,7 +52,7 @@ func (l *leader) split(row []byte, isPinned bool) error {
 // applySplit creates the right shard on the same stores. No row moves: both
 // shards refer to the same files, until compactions replace them.
 func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) error {
-	if a.isMerging() {
+	if a.isMerging() || (a.state.PendingSplit != nil && command.RightShardId != 0) {
 		entry.Result = errPending
 		return nil
 	}
@@ -57,12 +60,15 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		a.advanceEpoch().IsStartPinned = true
 		return a.changeEpoch(nil)
 	}
-	return a.store.withLifecycle(a.group.Stopping(), func() error {
+	return a.changeRange(func() error {
 		left := a.advanceEpoch()
 		right := a.state.CloneVT()
 		right.AppliedTerm, right.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
 		right.Shard.Id, right.Shard.Start, right.Shard.IsStartPinned = command.RightShardId, command.Row, command.IsPinned
 		left.End = command.Row
+		if command.AwaitsConfirmation {
+			a.state.PendingSplit = &pb.PendingSplit{Row: command.Row, Term: entry.Position.Term, Index: entry.Position.Index}
+		}
 		if entry.IsFirstApplication {
 			if err := a.store.host.DeclareNewGroup(command.RightShardId, right.Shard.Membership); err != nil {
 				return err

@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{25, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type RestoreState_Phase int32
@@ -132,7 +132,7 @@ func (x RestoreState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreState_Phase.Descriptor instead.
 func (RestoreState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{27, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -556,6 +556,8 @@ type ShardState struct {
 	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Hints for scans, which are right without them.
 	Gaps []*Gap `protobuf:"bytes,31,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Set from a split of this shard until the right shard has a quorum of replicas.
+	PendingSplit *PendingSplit `protobuf:"bytes,40,opt,name=pending_split,json=pendingSplit,proto3" json:"pending_split,omitempty"`
 	// By observer, the timestamp of its last removal, which ends each earlier registration.
 	ObserverRemovals []*RemoveObserverCommand `protobuf:"bytes,32,rep,name=observer_removals,json=observerRemovals,proto3" json:"observer_removals,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -683,11 +685,79 @@ func (x *ShardState) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *ShardState) GetPendingSplit() *PendingSplit {
+	if x != nil {
+		return x.PendingSplit
+	}
+	return nil
+}
+
 func (x *ShardState) GetObserverRemovals() []*RemoveObserverCommand {
 	if x != nil {
 		return x.ObserverRemovals
 	}
 	return nil
+}
+
+// PendingSplit is a split's boundary, and its position in the left shard's log.
+type PendingSplit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Row           []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingSplit) Reset() {
+	*x = PendingSplit{}
+	mi := &file_cutwater_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingSplit) ProtoMessage() {}
+
+func (x *PendingSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
+func (*PendingSplit) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PendingSplit) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *PendingSplit) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *PendingSplit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 // Gap is the engine keys [lower, upper), among which a scan found nothing. Whatever
@@ -706,7 +776,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_cutwater_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +788,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[6]
+	mi := &file_cutwater_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +801,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gap) GetSelector() []byte {
@@ -781,7 +851,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +863,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[7]
+	mi := &file_cutwater_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +876,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Checkpoint) GetState() *ShardState {
@@ -841,7 +911,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +923,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[8]
+	mi := &file_cutwater_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +936,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunList) GetRuns() []*Run {
@@ -896,7 +966,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +978,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[9]
+	mi := &file_cutwater_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +991,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Run) GetFileNumber() uint64 {
@@ -993,7 +1063,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1075,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1088,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tombstone) GetReplicaId() uint64 {
@@ -1048,7 +1118,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1130,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1143,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MergeIntent) GetLeft() *ShardDescriptor {
@@ -1112,7 +1182,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1194,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1207,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockRecord) GetStartTimestamp() uint64 {
@@ -1195,7 +1265,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1277,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1290,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Command) GetEpoch() uint64 {
@@ -1435,7 +1505,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1517,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1530,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockCommand) GetLocks() []*LockRecord {
@@ -1503,7 +1573,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1585,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1598,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteCommand) GetCommitTimestamp() uint64 {
@@ -1561,7 +1631,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1643,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1656,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -1634,14 +1704,16 @@ type MaintenanceCommand struct {
 	// Each replica starts a checkpoint, so that a split then has little to flush.
 	StartsCheckpoint bool `protobuf:"varint,4,opt,name=starts_checkpoint,json=startsCheckpoint,proto3" json:"starts_checkpoint,omitempty"`
 	// If not empty, these replace the gaps of the state.
-	Gaps          []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Ends the pending split with this index.
+	ConfirmedSplitIndex uint64 `protobuf:"varint,40,opt,name=confirmed_split_index,json=confirmedSplitIndex,proto3" json:"confirmed_split_index,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1725,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1738,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MaintenanceCommand) GetRollups() []*KeyValue {
@@ -1704,6 +1776,13 @@ func (x *MaintenanceCommand) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *MaintenanceCommand) GetConfirmedSplitIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedSplitIndex
+	}
+	return 0
+}
+
 // RemoveObserverCommand drops an observer's columns and notifications.
 type RemoveObserverCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1716,7 +1795,7 @@ type RemoveObserverCommand struct {
 
 func (x *RemoveObserverCommand) Reset() {
 	*x = RemoveObserverCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1807,7 @@ func (x *RemoveObserverCommand) String() string {
 func (*RemoveObserverCommand) ProtoMessage() {}
 
 func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1820,7 @@ func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveObserverCommand.ProtoReflect.Descriptor instead.
 func (*RemoveObserverCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveObserverCommand) GetObserver() string {
@@ -1774,7 +1853,7 @@ type BackfillCommand struct {
 
 func (x *BackfillCommand) Reset() {
 	*x = BackfillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1865,7 @@ func (x *BackfillCommand) String() string {
 func (*BackfillCommand) ProtoMessage() {}
 
 func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1878,7 @@ func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillCommand.ProtoReflect.Descriptor instead.
 func (*BackfillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackfillCommand) GetColumn() *ObservedColumn {
@@ -1846,7 +1925,7 @@ type SpillCommand struct {
 
 func (x *SpillCommand) Reset() {
 	*x = SpillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1937,7 @@ func (x *SpillCommand) String() string {
 func (*SpillCommand) ProtoMessage() {}
 
 func (x *SpillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1950,7 @@ func (x *SpillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillCommand.ProtoReflect.Descriptor instead.
 func (*SpillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SpillCommand) GetObserver() string {
@@ -1926,7 +2005,7 @@ type SpilledRow struct {
 
 func (x *SpilledRow) Reset() {
 	*x = SpilledRow{}
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2017,7 @@ func (x *SpilledRow) String() string {
 func (*SpilledRow) ProtoMessage() {}
 
 func (x *SpilledRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2030,7 @@ func (x *SpilledRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledRow.ProtoReflect.Descriptor instead.
 func (*SpilledRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SpilledRow) GetRow() []byte {
@@ -1999,7 +2078,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2090,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2103,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -2051,7 +2130,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2142,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2155,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -2097,15 +2176,18 @@ type SplitCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Row   []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	// Zero only pins the shard's start, which equals row.
-	RightShardId  uint64 `protobuf:"varint,2,opt,name=right_shard_id,json=rightShardId,proto3" json:"right_shard_id,omitempty"`
-	IsPinned      bool   `protobuf:"varint,3,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RightShardId uint64 `protobuf:"varint,2,opt,name=right_shard_id,json=rightShardId,proto3" json:"right_shard_id,omitempty"`
+	IsPinned     bool   `protobuf:"varint,3,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// The split becomes ShardState.pending_split. Entries of data directory version 4 lack
+	// this, and must have one effect in every release.
+	AwaitsConfirmation bool `protobuf:"varint,4,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2199,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2212,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -2154,6 +2236,13 @@ func (x *SplitCommand) GetIsPinned() bool {
 	return false
 }
 
+func (x *SplitCommand) GetAwaitsConfirmation() bool {
+	if x != nil {
+		return x.AwaitsConfirmation
+	}
+	return false
+}
+
 type MergeCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          MergeCommand_Step      `protobuf:"varint,1,opt,name=step,proto3,enum=cutwater.MergeCommand_Step" json:"step,omitempty"`
@@ -2164,7 +2253,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2265,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2278,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2216,7 +2305,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2317,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2330,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -2270,7 +2359,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2371,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2384,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RestoreState) GetPhase() RestoreState_Phase {
@@ -2349,7 +2438,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2450,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2463,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupChunk) GetCells() []byte {
@@ -2410,7 +2499,7 @@ type BackupNotification struct {
 
 func (x *BackupNotification) Reset() {
 	*x = BackupNotification{}
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2511,7 @@ func (x *BackupNotification) String() string {
 func (*BackupNotification) ProtoMessage() {}
 
 func (x *BackupNotification) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2524,7 @@ func (x *BackupNotification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupNotification.ProtoReflect.Descriptor instead.
 func (*BackupNotification) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupNotification) GetObserver() string {
@@ -2469,7 +2558,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[30]
+	mi := &file_cutwater_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2570,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[30]
+	mi := &file_cutwater_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2583,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ImportCommand) GetBackupId() string {
@@ -2551,7 +2640,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10oldest_timestamp\x18\x03 \x01(\x04R\x0foldestTimestamp\x12#\n" +
-	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\x88\x05\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xc5\x05\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -2567,8 +2656,13 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x12,\n" +
 	"\x06spills\x18\x1e \x01(\v2\x14.cutwater.SpillStateR\x06spills\x120\n" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\x12!\n" +
-	"\x04gaps\x18\x1f \x03(\v2\r.cutwater.GapR\x04gaps\x12L\n" +
-	"\x11observer_removals\x18  \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"\x9d\x01\n" +
+	"\x04gaps\x18\x1f \x03(\v2\r.cutwater.GapR\x04gaps\x12;\n" +
+	"\rpending_split\x18( \x01(\v2\x16.cutwater.PendingSplitR\fpendingSplit\x12L\n" +
+	"\x11observer_removals\x18  \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"J\n" +
+	"\fPendingSplit\x12\x10\n" +
+	"\x03row\x18\x01 \x01(\fR\x03row\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9d\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bselector\x18\x01 \x01(\fR\bselector\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
@@ -2639,13 +2733,14 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1f\n" +
 	"\vis_decision\x18\x05 \x01(\bR\n" +
-	"isDecision\"\xf5\x01\n" +
+	"isDecision\"\xa9\x02\n" +
 	"\x12MaintenanceCommand\x12,\n" +
 	"\arollups\x18\x01 \x03(\v2\x12.cutwater.KeyValueR\arollups\x12:\n" +
 	"\x19cleared_notification_keys\x18\x02 \x03(\fR\x17clearedNotificationKeys\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x04R\rreadTimestamp\x12+\n" +
 	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\x12!\n" +
-	"\x04gaps\x18\x05 \x03(\v2\r.cutwater.GapR\x04gaps\"Q\n" +
+	"\x04gaps\x18\x05 \x03(\v2\r.cutwater.GapR\x04gaps\x122\n" +
+	"\x15confirmed_split_index\x18( \x01(\x04R\x13confirmedSplitIndex\"Q\n" +
 	"\x15RemoveObserverCommand\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x9f\x01\n" +
@@ -2675,11 +2770,12 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x10SafePointCommand\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x02 \x01(\x04R\tsafePoint\"c\n" +
+	"safe_point\x18\x02 \x01(\x04R\tsafePoint\"\x94\x01\n" +
 	"\fSplitCommand\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12$\n" +
 	"\x0eright_shard_id\x18\x02 \x01(\x04R\frightShardId\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xc4\x01\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\x12/\n" +
+	"\x13awaits_confirmation\x18\x04 \x01(\bR\x12awaitsConfirmation\"\xc4\x01\n" +
 	"\fMergeCommand\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.cutwater.MergeCommand.StepR\x04step\x12-\n" +
 	"\x06intent\x18\x02 \x01(\v2\x15.cutwater.MergeIntentR\x06intent\"T\n" +
@@ -2732,7 +2828,7 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
 	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
@@ -2742,85 +2838,87 @@ var file_cutwater_shard_proto_goTypes = []any{
 	(*Spill)(nil),                 // 5: cutwater.Spill
 	(*SpillSpan)(nil),             // 6: cutwater.SpillSpan
 	(*ShardState)(nil),            // 7: cutwater.ShardState
-	(*Gap)(nil),                   // 8: cutwater.Gap
-	(*Checkpoint)(nil),            // 9: cutwater.Checkpoint
-	(*RunList)(nil),               // 10: cutwater.RunList
-	(*Run)(nil),                   // 11: cutwater.Run
-	(*Tombstone)(nil),             // 12: cutwater.Tombstone
-	(*MergeIntent)(nil),           // 13: cutwater.MergeIntent
-	(*LockRecord)(nil),            // 14: cutwater.LockRecord
-	(*Command)(nil),               // 15: cutwater.Command
-	(*LockCommand)(nil),           // 16: cutwater.LockCommand
-	(*WriteCommand)(nil),          // 17: cutwater.WriteCommand
-	(*ReleaseCommand)(nil),        // 18: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil),    // 19: cutwater.MaintenanceCommand
-	(*RemoveObserverCommand)(nil), // 20: cutwater.RemoveObserverCommand
-	(*BackfillCommand)(nil),       // 21: cutwater.BackfillCommand
-	(*SpillCommand)(nil),          // 22: cutwater.SpillCommand
-	(*SpilledRow)(nil),            // 23: cutwater.SpilledRow
-	(*KeyValue)(nil),              // 24: cutwater.KeyValue
-	(*SafePointCommand)(nil),      // 25: cutwater.SafePointCommand
-	(*SplitCommand)(nil),          // 26: cutwater.SplitCommand
-	(*MergeCommand)(nil),          // 27: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 28: cutwater.ChecksumCommand
-	(*RestoreState)(nil),          // 29: cutwater.RestoreState
-	(*BackupChunk)(nil),           // 30: cutwater.BackupChunk
-	(*BackupNotification)(nil),    // 31: cutwater.BackupNotification
-	(*ImportCommand)(nil),         // 32: cutwater.ImportCommand
-	nil,                           // 33: cutwater.SpillState.ByObserverEntry
-	(*Membership)(nil),            // 34: cutwater.Membership
+	(*PendingSplit)(nil),          // 8: cutwater.PendingSplit
+	(*Gap)(nil),                   // 9: cutwater.Gap
+	(*Checkpoint)(nil),            // 10: cutwater.Checkpoint
+	(*RunList)(nil),               // 11: cutwater.RunList
+	(*Run)(nil),                   // 12: cutwater.Run
+	(*Tombstone)(nil),             // 13: cutwater.Tombstone
+	(*MergeIntent)(nil),           // 14: cutwater.MergeIntent
+	(*LockRecord)(nil),            // 15: cutwater.LockRecord
+	(*Command)(nil),               // 16: cutwater.Command
+	(*LockCommand)(nil),           // 17: cutwater.LockCommand
+	(*WriteCommand)(nil),          // 18: cutwater.WriteCommand
+	(*ReleaseCommand)(nil),        // 19: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 20: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 21: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 22: cutwater.BackfillCommand
+	(*SpillCommand)(nil),          // 23: cutwater.SpillCommand
+	(*SpilledRow)(nil),            // 24: cutwater.SpilledRow
+	(*KeyValue)(nil),              // 25: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 26: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 27: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 28: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 29: cutwater.ChecksumCommand
+	(*RestoreState)(nil),          // 30: cutwater.RestoreState
+	(*BackupChunk)(nil),           // 31: cutwater.BackupChunk
+	(*BackupNotification)(nil),    // 32: cutwater.BackupNotification
+	(*ImportCommand)(nil),         // 33: cutwater.ImportCommand
+	nil,                           // 34: cutwater.SpillState.ByObserverEntry
+	(*Membership)(nil),            // 35: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	34, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	33, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
+	35, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	34, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
 	6,  // 2: cutwater.Spill.current_pass:type_name -> cutwater.SpillSpan
 	6,  // 3: cutwater.Spill.next_pass:type_name -> cutwater.SpillSpan
 	2,  // 4: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
 	3,  // 5: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
-	13, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
-	13, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
+	14, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
+	14, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
 	4,  // 8: cutwater.ShardState.spills:type_name -> cutwater.SpillState
-	29, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
-	8,  // 10: cutwater.ShardState.gaps:type_name -> cutwater.Gap
-	20, // 11: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	7,  // 12: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
-	14, // 13: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
-	11, // 14: cutwater.RunList.runs:type_name -> cutwater.Run
-	34, // 15: cutwater.Tombstone.removal:type_name -> cutwater.Membership
-	2,  // 16: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
-	2,  // 17: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	16, // 18: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	19, // 19: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	3,  // 20: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	25, // 21: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	26, // 22: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	27, // 23: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	28, // 24: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	20, // 25: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	21, // 26: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	29, // 27: cutwater.Command.restore:type_name -> cutwater.RestoreState
-	32, // 28: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	22, // 29: cutwater.Command.spill:type_name -> cutwater.SpillCommand
-	14, // 30: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	18, // 31: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	17, // 32: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
-	19, // 33: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
-	24, // 34: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	8,  // 35: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
-	3,  // 36: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	23, // 37: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 38: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	13, // 39: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 40: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 41: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	31, // 42: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	30, // 43: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 44: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	30, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
+	9,  // 10: cutwater.ShardState.gaps:type_name -> cutwater.Gap
+	8,  // 11: cutwater.ShardState.pending_split:type_name -> cutwater.PendingSplit
+	21, // 12: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	7,  // 13: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
+	15, // 14: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
+	12, // 15: cutwater.RunList.runs:type_name -> cutwater.Run
+	35, // 16: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	2,  // 17: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
+	2,  // 18: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
+	17, // 19: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	20, // 20: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	3,  // 21: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	26, // 22: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	27, // 23: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	28, // 24: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	29, // 25: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	21, // 26: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	22, // 27: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	30, // 28: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	33, // 29: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	23, // 30: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	15, // 31: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	19, // 32: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	18, // 33: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
+	20, // 34: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
+	25, // 35: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	9,  // 36: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
+	3,  // 37: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	24, // 38: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 39: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	14, // 40: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 41: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 42: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	32, // 43: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	31, // 44: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 45: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -2829,7 +2927,7 @@ func file_cutwater_shard_proto_init() {
 		return
 	}
 	file_cutwater_raft_proto_init()
-	file_cutwater_shard_proto_msgTypes[13].OneofWrappers = []any{
+	file_cutwater_shard_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_Locking)(nil),
 		(*Command_Maintenance)(nil),
 		(*Command_Observe)(nil),
@@ -2849,7 +2947,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

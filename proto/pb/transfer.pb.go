@@ -23,7 +23,7 @@ const (
 
 // ShardChunk is the data of a SnapshotChunk between stores. A transfer is
 //
-//	(needed_files (sections... file_end)...)... checkpoint entries...
+//	(needed_files (sections... file_index... file_end)...)... runs... checkpoint entries...
 type ShardChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Content:
@@ -33,6 +33,8 @@ type ShardChunk struct {
 	//	*ShardChunk_FileEnd
 	//	*ShardChunk_Checkpoint
 	//	*ShardChunk_Entries
+	//	*ShardChunk_Runs
+	//	*ShardChunk_FileIndex
 	Content       isShardChunk_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -120,6 +122,24 @@ func (x *ShardChunk) GetEntries() []byte {
 	return nil
 }
 
+func (x *ShardChunk) GetRuns() *RunList {
+	if x != nil {
+		if x, ok := x.Content.(*ShardChunk_Runs); ok {
+			return x.Runs
+		}
+	}
+	return nil
+}
+
+func (x *ShardChunk) GetFileIndex() []byte {
+	if x != nil {
+		if x, ok := x.Content.(*ShardChunk_FileIndex); ok {
+			return x.FileIndex
+		}
+	}
+	return nil
+}
+
 type isShardChunk_Content interface {
 	isShardChunk_Content()
 }
@@ -146,6 +166,16 @@ type ShardChunk_Entries struct {
 	Entries []byte `protobuf:"bytes,5,opt,name=entries,proto3,oneof"`
 }
 
+type ShardChunk_Runs struct {
+	// The next part of the list of runs, which have the sender's file numbers.
+	Runs *RunList `protobuf:"bytes,6,opt,name=runs,proto3,oneof"`
+}
+
+type ShardChunk_FileIndex struct {
+	// The next bytes of the index of the file that file_end then names.
+	FileIndex []byte `protobuf:"bytes,7,opt,name=file_index,json=fileIndex,proto3,oneof"`
+}
+
 func (*ShardChunk_NeededFiles) isShardChunk_Content() {}
 
 func (*ShardChunk_Sections) isShardChunk_Content() {}
@@ -155,6 +185,10 @@ func (*ShardChunk_FileEnd) isShardChunk_Content() {}
 func (*ShardChunk_Checkpoint) isShardChunk_Content() {}
 
 func (*ShardChunk_Entries) isShardChunk_Content() {}
+
+func (*ShardChunk_Runs) isShardChunk_Content() {}
+
+func (*ShardChunk_FileIndex) isShardChunk_Content() {}
 
 // FileInventory is an lsm.Inventory. It is also the resume token of a store.
 type FileInventory struct {
@@ -210,9 +244,10 @@ func (x *FileInventory) GetSections() map[uint64][]byte {
 }
 
 type FileEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileNumber    uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
-	FileIndex     []byte                 `protobuf:"bytes,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FileNumber uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
+	// The last part of the index.
+	FileIndex     []byte `protobuf:"bytes,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,11 +296,10 @@ func (x *FileEnd) GetFileIndex() []byte {
 	return nil
 }
 
-// TransferCheckpoint is what a transfer installs. Its runs have the sender's file numbers.
+// TransferCheckpoint is what a transfer installs, with the runs that precede it.
 type TransferCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Runs          *RunList               `protobuf:"bytes,2,opt,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,18 +341,11 @@ func (x *TransferCheckpoint) GetState() *ShardState {
 	return nil
 }
 
-func (x *TransferCheckpoint) GetRuns() *RunList {
-	if x != nil {
-		return x.Runs
-	}
-	return nil
-}
-
 var File_cutwater_transfer_proto protoreflect.FileDescriptor
 
 const file_cutwater_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x17cutwater/transfer.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"\xff\x01\n" +
+	"\x17cutwater/transfer.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"\xc9\x02\n" +
 	"\n" +
 	"ShardChunk\x12<\n" +
 	"\fneeded_files\x18\x01 \x01(\v2\x17.cutwater.FileInventoryH\x00R\vneededFiles\x12\x1c\n" +
@@ -327,7 +354,10 @@ const file_cutwater_transfer_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\v2\x1c.cutwater.TransferCheckpointH\x00R\n" +
 	"checkpoint\x12\x1a\n" +
-	"\aentries\x18\x05 \x01(\fH\x00R\aentriesB\t\n" +
+	"\aentries\x18\x05 \x01(\fH\x00R\aentries\x12'\n" +
+	"\x04runs\x18\x06 \x01(\v2\x11.cutwater.RunListH\x00R\x04runs\x12\x1f\n" +
+	"\n" +
+	"file_index\x18\a \x01(\fH\x00R\tfileIndexB\t\n" +
 	"\acontent\"\xb2\x01\n" +
 	"\rFileInventory\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12A\n" +
@@ -339,10 +369,9 @@ const file_cutwater_transfer_proto_rawDesc = "" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
 	"fileNumber\x12\x1d\n" +
 	"\n" +
-	"file_index\x18\x02 \x01(\fR\tfileIndex\"g\n" +
+	"file_index\x18\x02 \x01(\fR\tfileIndex\"F\n" +
 	"\x12TransferCheckpoint\x12*\n" +
-	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12%\n" +
-	"\x04runs\x18\x02 \x01(\v2\x11.cutwater.RunListR\x04runsB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05stateJ\x04\b\x02\x10\x03B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_transfer_proto_rawDescOnce sync.Once
@@ -363,16 +392,16 @@ var file_cutwater_transfer_proto_goTypes = []any{
 	(*FileEnd)(nil),            // 2: cutwater.FileEnd
 	(*TransferCheckpoint)(nil), // 3: cutwater.TransferCheckpoint
 	nil,                        // 4: cutwater.FileInventory.SectionsEntry
-	(*ShardState)(nil),         // 5: cutwater.ShardState
-	(*RunList)(nil),            // 6: cutwater.RunList
+	(*RunList)(nil),            // 5: cutwater.RunList
+	(*ShardState)(nil),         // 6: cutwater.ShardState
 }
 var file_cutwater_transfer_proto_depIdxs = []int32{
 	1, // 0: cutwater.ShardChunk.needed_files:type_name -> cutwater.FileInventory
 	2, // 1: cutwater.ShardChunk.file_end:type_name -> cutwater.FileEnd
 	3, // 2: cutwater.ShardChunk.checkpoint:type_name -> cutwater.TransferCheckpoint
-	4, // 3: cutwater.FileInventory.sections:type_name -> cutwater.FileInventory.SectionsEntry
-	5, // 4: cutwater.TransferCheckpoint.state:type_name -> cutwater.ShardState
-	6, // 5: cutwater.TransferCheckpoint.runs:type_name -> cutwater.RunList
+	5, // 3: cutwater.ShardChunk.runs:type_name -> cutwater.RunList
+	4, // 4: cutwater.FileInventory.sections:type_name -> cutwater.FileInventory.SectionsEntry
+	6, // 5: cutwater.TransferCheckpoint.state:type_name -> cutwater.ShardState
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -392,6 +421,8 @@ func file_cutwater_transfer_proto_init() {
 		(*ShardChunk_FileEnd)(nil),
 		(*ShardChunk_Checkpoint)(nil),
 		(*ShardChunk_Entries)(nil),
+		(*ShardChunk_Runs)(nil),
+		(*ShardChunk_FileIndex)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

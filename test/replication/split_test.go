@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -157,45 +158,95 @@ func TestChildSnapshotIsRefusedUntilParentAppliesSplit(t *testing.T) {
 	})
 }
 
-// Failure: two replicas skip a split by installing later snapshots of the left
-// shard. The right shard then exists on one store, and can never elect a leader.
-func TestRightShardRecoversWhenMajoritySkipsSplit(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{LogRetentionBytes: smallLogRetentionBytes})
-		leader, first, second := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
-		f.transferLeader(leftRow, leader)
-		f.setCell(rightRow, "before the split")
-		hasSplit := func(node *clustertest.Node) bool {
-			return bytes.Equal(f.getLocalShard(node, leftRow).GetEnd(), encodeRow(boundaryRow))
-		}
-		resumeFirst := f.withholdEntries(firstShardID, first)
+// splitWithLaggingFollowers splits on the first store. The second skips the split by a snapshot
+// of the left shard. The third stores the split, and never learns from Raft that it is
+// committed. The right shard makes no progress until resumeRight.
+func (f *fixture) splitWithLaggingFollowers() (showCommits, resumeRight func()) {
+	leader, first, second := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
+	f.transferLeader(leftRow, leader)
+	f.setCell(rightRow, "before the split")
+	resumeFirst := f.withholdEntries(firstShardID, first)
 
-		// Until both followers have skipped the split, the right shard makes no progress.
-		resumeRight := f.addFilter(func(m message) bool { return m.raft.GetGroupId() > firstShardID })
-		// The second follower stores the split, but never learns that it is committed.
-		var splitIndex atomic.Uint64
-		showCommits := f.addFilter(func(m message) bool {
-			if m.isInGroup(firstShardID) && m.to == second.Name {
-				if m.hasCommand(isSplitCommand) {
-					splitIndex.CompareAndSwap(0, m.raft.Entries[len(m.raft.Entries)-1].Index)
-				}
-				if index := splitIndex.Load(); index != 0 {
-					m.raft.Commit = min(m.raft.Commit, index-1)
-				}
-			}
-			return false
-		})
-		_, err := f.callStore(f.getStoreID(leader), newSplit(boundaryRow))
-		require.NoError(t, err)
-		f.resumeBySnapshot(resumeFirst, leftRow, first)
-		f.waitUntil("the first follower has a snapshot", func() bool { return hasSplit(first) })
-		f.resumeBySnapshot(f.withholdEntries(firstShardID, second), leftRow, second)
-		f.waitUntil("the second follower has a snapshot", func() bool { return hasSplit(second) })
-		require.Nil(t, f.getLocalShard(second, rightRow))
-		showCommits()
-		resumeRight()
-
-		require.Equal(t, "before the split", f.getCell(rightRow))
-		f.workload.verifyReplicas()
+	resumeRight = f.addFilter(func(m message) bool {
+		return m.raft.GetGroupId() > firstShardID || m.chunk.GetHeader().GetGroupId() > firstShardID
 	})
+	var splitIndex atomic.Uint64
+	showCommits = f.addFilter(func(m message) bool {
+		if m.isInGroup(firstShardID) && m.to == second.Name {
+			if m.hasCommand(isSplitCommand) {
+				splitIndex.CompareAndSwap(0, m.raft.Entries[len(m.raft.Entries)-1].Index)
+			}
+			if index := splitIndex.Load(); index != 0 {
+				m.raft.Commit = min(m.raft.Commit, index-1)
+			}
+		}
+		return false
+	})
+	_, err := f.callStore(f.getStoreID(leader), newSplit(boundaryRow))
+	require.NoError(f.t, err)
+	f.resumeBySnapshot(resumeFirst, leftRow, first)
+	f.waitUntil("the first follower has a snapshot", func() bool { return f.hasSplit(first) })
+	require.Nil(f.t, f.getLocalShard(first, rightRow))
+	return showCommits, resumeRight
+}
+
+func (f *fixture) hasSplit(node *clustertest.Node) bool {
+	return bytes.Equal(f.getLocalShard(node, leftRow).GetEnd(), encodeRow(boundaryRow))
+}
+
+// Failure: two replicas skip a split by installing later snapshots of the left shard. The
+// right shard then exists on one store: it elects no leader, and is lost with that disk.
+func TestRightShardRecoversWhenMajoritySkipsSplit(t *testing.T) {
+	t.Parallel()
+	for _, losesLeaderDisk := range []bool{false, true} {
+		t.Run(fmt.Sprint("losesLeaderDisk=", losesLeaderDisk), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{LogRetentionBytes: smallLogRetentionBytes})
+				leader, second := f.StoreNodes[0], f.StoreNodes[2]
+				showCommits, resumeRight := f.splitWithLaggingFollowers()
+				f.resumeBySnapshot(f.withholdEntries(firstShardID, second), leftRow, second)
+				f.waitUntil("the second follower has a snapshot", func() bool { return f.hasSplit(second) })
+				if losesLeaderDisk {
+					restartWithDisk(leader, vfs.NewCrashableMem())
+					f.enableBalancer()
+				}
+				showCommits()
+				resumeRight()
+
+				require.Equal(t, "before the split", f.getCell(rightRow))
+				if losesLeaderDisk {
+					f.waitForVoters(f.StoreNodes...)
+				}
+				f.workload.verifyReplicas()
+			})
+		})
+	}
+}
+
+// Failure: the left shard removes the follower that has not applied the split, or replaces the
+// record of that split. The follower then drops one of the right shard's two copies.
+func TestLeftShardIsUnchangedUntilRightShardHasQuorum(t *testing.T) {
+	t.Parallel()
+	for name, newRequest := range map[string]func(*fixture) *pb.Request{
+		"removal": func(f *fixture) *pb.Request { return newMove(firstShardID, f.getStoreID(f.StoreNodes[2]), 0) },
+		"split":   func(*fixture) *pb.Request { return newSplit(leftRow) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{LogRetentionBytes: smallLogRetentionBytes})
+				showCommits, resumeRight := f.splitWithLaggingFollowers()
+				expected, request := f.getShard(leftRow), newRowRequest(leftRow, newRequest(f))
+				ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+				defer cancel()
+				_, err := f.router.CallRow(ctx, encodeRow(leftRow), request)
+				require.Error(t, err)
+				require.True(t, expected.EqualVT(f.getShard(leftRow)))
+
+				showCommits()
+				resumeRight()
+				f.retryUntilSuccess(name, func() error { return f.callRow(leftRow, newRequest(f)) })
+				require.Equal(t, "before the split", f.getCell(rightRow))
+			})
+		})
+	}
 }
