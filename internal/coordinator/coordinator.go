@@ -128,7 +128,7 @@ func (c *coordinator) run() (err error) {
 	if err := c.registerIncarnation(); err != nil {
 		return err
 	}
-	c.host = c.NewHost(c, nil)
+	c.host = c.NewHost(recoveryOwner{c}, nil, c.fetchMembership)
 	defer c.host.Close()
 	if state != nil {
 		if err := c.startReplica(state); err != nil {

@@ -104,6 +104,7 @@ func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse
 	identity := c.identity.Load().CloneVT()
 	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.CheckReadiness() == nil && !c.IsStopping()
 	identity.PeerCount = uint32(len(c.config.Peers))
+	identity.PeerAddresses = c.config.Peers
 	identity.RecoveryWaits = slices.Concat(c.ListRecoveryWaits(), c.listStoreWaits())
 	return identity, nil
 }

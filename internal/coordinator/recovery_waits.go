@@ -17,6 +17,10 @@ func (c *coordinator) describeMissingPeer(nodeID uint64) (addressList, remedy st
 			addresses = append(addresses, p.address)
 		}
 	}
+	if unlisted := c.listUnlistedAddresses(); len(addresses) == 0 && len(unlisted) > 0 {
+		return fmt.Sprintf("%s (in a peer's --coordinators, but not in that of %s)", strings.Join(unlisted, ","), c.AdvertiseAddress),
+			"restart the peers with the --coordinators of " + c.AdvertiseAddress
+	}
 	addressList = strings.Join(addresses, ",")
 	return addressList, fmt.Sprintf("restart the coordinator at %s with: --declare-lost %s", c.AdvertiseAddress, addressList)
 }

@@ -25,9 +25,10 @@ type replica struct {
 	leader      atomic.Pointer[leader]
 
 	mutex sync.RWMutex
-	// state has no Shards. Its message fields are replaced, never modified, unlike its map.
-	state  *pb.CoordinatorState
-	shards shardmap.Map[struct{}]
+	// state has no Shards or RegisteredShards. Its message fields are replaced, never modified, unlike its map.
+	state    *pb.CoordinatorState
+	shards   shardmap.Map[struct{}]
+	registry shardRegistry
 }
 
 func appendChecksum(data []byte) []byte {
@@ -68,7 +69,9 @@ func (c *coordinator) startReplica(state *pb.CoordinatorState) (err error) {
 	for _, shard := range state.Shards {
 		r.shards.Put(shard, struct{}{})
 	}
-	state.Shards = nil
+	// The state of an earlier release has only the shard map.
+	r.applyRegisteredShards(slices.Concat(state.RegisteredShards, state.Shards))
+	state.Shards, state.RegisteredShards = nil, nil
 	r.group, err = c.host.NewGroup(multiraft.GroupConfig{GroupID: groupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), StateMachine: r})
 	if err != nil {
 		return err
@@ -134,6 +137,7 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 		state.FirstShard, state.LastShardId = command.FirstShard, command.FirstShard.Id
 		r.shards.Put(command.FirstShard, struct{}{})
 	}
+	r.applyRegisteredShards(slices.Concat(command.RegisteredShards, command.Shards))
 	for _, shard := range command.Shards {
 		if r.shards.IsNewer(shard) {
 			r.forgetMergedShards(shard)
@@ -161,6 +165,9 @@ func (r *replica) copyState() *pb.CoordinatorState {
 	state := r.state.CloneVT()
 	for shard := range r.shards.ListFrom(nil) {
 		state.Shards = append(state.Shards, shard)
+	}
+	for shard := range r.registry.ListFrom(nil) {
+		state.RegisteredShards = append(state.RegisteredShards, shard)
 	}
 	return state
 }

@@ -81,8 +81,10 @@ func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequ
 		}
 		store.IsFenced, command.Stores = true, append(command.Stores, store)
 	}
-	if err := l.propose(command, nil); err != nil {
-		return nil, err
+	if len(command.Stores) > 0 {
+		if err := l.propose(command, nil); err != nil {
+			return nil, err
+		}
 	}
 	if !l.hasState.Load() {
 		// The new shards report their fence, so the oracle and the history will start above it.

@@ -90,9 +90,11 @@ type Group struct {
 	heldBatchCount int
 	// wonTerm is the last term that the replica has led since it started.
 	wonTerm uint64
-	// heldVoteRequests have a term above registeredTerm, and wait for the TermRegistry.
-	registeredTerm   uint64
-	heldVoteRequests []*pb.RaftMessage
+	// heldVoteRequests wait until registeredTerm has reached their term, and registeredVersion
+	// that of the membership.
+	registeredTerm, registeredVersion          uint64
+	isRegisteringTerm, isRegisteringMembership bool
+	heldVoteRequests                           []*pb.RaftMessage
 }
 
 func (h *Host) getReplicaID(groupID uint64, membership *pb.Membership) raftlog.ID {
@@ -125,7 +127,8 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 	bounds := h.config.RestartRecord.GetBounds(id)
 	g.recovery = recovery.NewTracker(recovery.Config{
 		ReplicaID: id.Replica, Bounds: bounds, Log: logStorage{g}, IsLost: h.config.Owner.IsLost, NewNonce: rand.Uint64,
-		HasRegistry: h.config.TermRegistry != nil, RefreshTicks: recoveryRefreshTicks,
+		HasRegistry: h.config.TermRegistry != nil, HasMembershipSource: h.config.MembershipSource != nil, RefreshTicks: recoveryRefreshTicks,
+		CheckLostWrites: h.config.CheckLostWrites,
 	})
 	g.probe = h.prober.NewReplica(id.Group, id.Replica, probedGroup{g})
 	skipsRecovery := isRestart && bounds != nil

@@ -87,18 +87,27 @@ type Config struct {
 	Disk *diskspace.Budget
 	// TermRegistry may be nil. A restarted replica then needs more peers to recover.
 	TermRegistry TermRegistry
-	DialOptions  []grpc.DialOption
-	Logger       *slog.Logger
+	// MembershipSource may be nil if no membership ever changes.
+	MembershipSource MembershipSource
+	// RegistersMemberships is set if each call of MembershipSource first makes the applied
+	// memberships of its groups durable at the source.
+	RegistersMemberships bool
+	// CheckLostWrites, if not nil, returns an error while the disk is known to lack synced
+	// writes. It fails the node if a group's other disks may lack them too. It must not block.
+	CheckLostWrites func() error
+	DialOptions     []grpc.DialOption
+	Logger          *slog.Logger
 }
 
 // Host runs the Raft groups of one node.
 type Host struct {
-	config        Config
-	transport     *transport
-	events        *queue.Queue[func()]
-	writes        *queue.Queue[logWrite]
-	registrations *queue.Queue[registration]
-	closing       chan struct{}
+	config             Config
+	transport          *transport
+	events             *queue.Queue[func()]
+	writes             *queue.Queue[logWrite]
+	registrations      *queue.Queue[registration]
+	membershipRequests *queue.Queue[membershipRequest]
+	closing            chan struct{}
 	// tasks counts snapshot transfers and truncations; loops, the permanent goroutines.
 	tasks, loops sync.WaitGroup
 	// writeStart is nil unless the log is being written. longestDelay is a time.Duration.
@@ -121,20 +130,22 @@ type Host struct {
 func NewHost(config Config) *Host {
 	config.RestartRecord = cmp.Or(config.RestartRecord, &restart.Record{})
 	h := &Host{
-		config:        config,
-		events:        queue.New[func()](),
-		writes:        queue.New[logWrite](),
-		registrations: queue.New[registration](),
-		closing:       make(chan struct{}),
-		syncDurations: newSyncDurationHistogram(),
-		groups:        map[uint64]*Group{},
-		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
-		prober:        probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks}),
+		config:             config,
+		events:             queue.New[func()](),
+		writes:             queue.New[logWrite](),
+		registrations:      queue.New[registration](),
+		membershipRequests: queue.New[membershipRequest](),
+		closing:            make(chan struct{}),
+		syncDurations:      newSyncDurationHistogram(),
+		groups:             map[uint64]*Group{},
+		snapshotSlots:      make(chan struct{}, maxConcurrentSnapshots),
+		prober:             probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks}),
 	}
 	h.transport = newTransport(h)
 	h.loops.Go(h.runEventLoop)
 	h.loops.Go(h.runLogWriter)
 	h.loops.Go(h.runRegistrar)
+	h.loops.Go(h.runMembershipRequests)
 	return h
 }
 

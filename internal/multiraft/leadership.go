@@ -17,6 +17,8 @@ type leadership struct {
 	// queued proposals wait to be appended. Every later entry of the term is one
 	// of appended, in order.
 	queued, appended []*proposal
+	// hasPendingChange is set from the append of a membership change until its result.
+	hasPendingChange bool
 
 	// Confirmations wait for a round, then for its quorum, then for an apply.
 	queuedReads, confirmingReads []func(error)
@@ -144,14 +146,8 @@ func (g *Group) updateLeadership() {
 	}
 	l := g.leadership
 	// Raft would drop proposals during a transfer, which may yet fail.
-	if len(l.queued) > 0 && status.LeadTransferee == raft.None {
-		entries := make([]*raftpb.Entry, len(l.queued))
-		for index, p := range l.queued {
-			entries[index] = p.entry
-		}
-		if err := g.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.id.Replica, Entries: entries}); err == nil {
-			l.appended, l.queued = append(l.appended, l.queued...), nil
-		}
+	if proposals := g.listAppendableProposals(); len(proposals) > 0 && status.LeadTransferee == raft.None {
+		g.appendProposals(proposals)
 	}
 	if len(l.queuedReads) > 0 && len(l.confirmingReads) == 0 {
 		l.confirmingReads, l.queuedReads = l.queuedReads, nil

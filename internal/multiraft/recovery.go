@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -29,7 +31,8 @@ func (h *Host) DeclareNewGroup(groupID uint64, membership *pb.Membership) error 
 }
 
 // CountWaitingReplicas returns, by the ID of a silent node, how many replicas have waited
-// longer than an election timeout for that node's answer in order to recover.
+// longer than an election timeout for that node's answer in order to recover. The ID
+// zero stands for the MembershipSource.
 func (h *Host) CountWaitingReplicas() map[uint64]int {
 	replicaCounts := map[uint64]int{}
 	h.call(func() {
@@ -55,6 +58,9 @@ func (g *Group) raiseTerm(term uint64) {
 }
 
 func (g *Group) handleRecoveryOutput(output recovery.Output) {
+	if output.Failure != nil {
+		g.host.config.Owner.Fail(fmt.Errorf("group %d may have committed entries that no other replica holds: %w", g.id.Group, output.Failure))
+	}
 	for replicaID, nodeID := range output.Queries {
 		query := &pb.RecoveryQuery{Nonce: output.Nonce}
 		g.host.transport.enqueue(nodeID, &pb.RaftMessage{GroupId: g.id.Group, From: g.id.Replica, To: replicaID, RecoveryQuery: query})
@@ -63,6 +69,11 @@ func (g *Group) handleRecoveryOutput(output recovery.Output) {
 		g.host.registrations.Push(registration{group: g, onDone: func(registeredTerm uint64) {
 			g.handleRecoveryOutput(g.recovery.ReceiveRegisteredTerm(output.Nonce, registeredTerm))
 		}})
+	}
+	if output.ReadsMembership {
+		g.callMembershipSource(func(current *pb.Membership) {
+			g.handleRecoveryOutput(g.recovery.ReceiveMembership(output.Nonce, current))
+		})
 	}
 	if output.Bounds != nil {
 		// The record is in memory, so this does not block the event loop.

@@ -44,24 +44,40 @@ func (h *Host) runRegistrar() {
 	}
 }
 
-// holdVoteRequest reports whether message must wait for the registry. It is sent later,
-// unless a request of a later term replaces it.
+// holdVoteRequest reports whether message must wait for the registration of its term or of
+// the membership. It is sent later, unless a request of a later term replaces it.
 func (g *Group) holdVoteRequest(message *pb.RaftMessage) bool {
-	if message.Type != int32(raftpb.MsgVote) || g.host.config.TermRegistry == nil || message.Term <= g.registeredTerm {
+	if message.Type != int32(raftpb.MsgVote) {
 		return false
 	}
-	if len(g.heldVoteRequests) == 0 {
-		g.host.registrations.Push(registration{group: g, term: message.Term, onDone: g.releaseVoteRequests})
-	} else if g.heldVoteRequests[0].Term < message.Term {
+	if hasTerm, hasMembership := g.registerTerm(message.Term), g.registerMembership(); hasTerm && hasMembership {
+		return false
+	}
+	if len(g.heldVoteRequests) > 0 && g.heldVoteRequests[0].Term < message.Term {
 		g.heldVoteRequests = nil
 	}
 	g.heldVoteRequests = append(g.heldVoteRequests, message)
 	return true
 }
 
-func (g *Group) releaseVoteRequests(registeredTerm uint64) {
+// registerTerm reports whether the TermRegistry has term. Otherwise it starts the registration.
+func (g *Group) registerTerm(term uint64) (isRegistered bool) {
+	if g.host.config.TermRegistry == nil || term <= g.registeredTerm {
+		return true
+	}
+	if !g.isRegisteringTerm {
+		g.isRegisteringTerm = true
+		g.host.registrations.Push(registration{group: g, term: term, onDone: func(registeredTerm uint64) {
+			g.registeredTerm, g.isRegisteringTerm = registeredTerm, false
+			g.releaseVoteRequests()
+		}})
+	}
+	return false
+}
+
+func (g *Group) releaseVoteRequests() {
 	held := g.heldVoteRequests
-	g.registeredTerm, g.heldVoteRequests = registeredTerm, nil
+	g.heldVoteRequests = nil
 	for _, message := range held {
 		g.send(message)
 	}

@@ -79,6 +79,8 @@ type Node struct {
 	generation    atomic.Uint64
 	recoveryWaits atomic.Pointer[[]*pb.RecoveryWait]
 	isStopping    atomic.Bool
+	// lostWrites is nil unless a log is known or suspected to lack synced writes.
+	lostWrites atomic.Pointer[lostWrites]
 	// readiness is the last result of AwaitReadiness's check.
 	readiness atomic.Pointer[error]
 }
@@ -122,6 +124,9 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	defer closeDisk()
 	go n.Disk.Run(diskContext)
 	n.Monitor.AddSource(n.readDiskMetrics)
+	if err := n.readLostWrites(); err != nil {
+		return err
+	}
 	n.RestartRecord = n.openRestartRecord(config)
 	defer func() { _ = n.RestartRecord.Close() }()
 	if n.log, err = n.OpenLog(restart.RaftLog, n.GetPath(logDirectoryName)); err != nil {
@@ -182,11 +187,13 @@ func (n *Node) Serve() {
 	}()
 }
 
-// NewHost starts the Raft host of a node that has joined its cluster.
-func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry) *multiraft.Host {
+// NewHost starts the Raft host of a node that has joined its cluster. The groups of a node
+// with a registry register their memberships too.
+func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry, memberships multiraft.MembershipSource) *multiraft.Host {
 	return multiraft.NewHost(multiraft.Config{
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
 		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, Disk: n.Disk,
+		MembershipSource: memberships, RegistersMemberships: registry != nil, CheckLostWrites: n.checkLostWrites,
 	})
 }
 

@@ -44,13 +44,25 @@ func (n *Node) openRestartRecord(config Config) *restart.Record {
 
 // OpenLog opens a log in the data directory, whose tail RestartRecord then tracks.
 func (n *Node) OpenLog(kind restart.LogKind, path string) (*raftlog.Log, error) {
-	return raftlog.Open(n.FS, path, raftlog.WithTailRecorder(n.RestartRecord.TrackLog(kind)))
+	recordTail, isChecked := n.RestartRecord.TrackLog(kind), false
+	return raftlog.Open(n.FS, path, raftlog.WithTailRecorder(func(tail raftlog.Tail) error {
+		if !isChecked {
+			isChecked = true
+			// The evidence must be durable before the record replaces the tail.
+			if isLost, incarnation := n.RestartRecord.DetectLostWrites(kind, tail); isLost {
+				if err := n.recordLostWrites(path, incarnation); err != nil {
+					return err
+				}
+			}
+		}
+		return recordTail(tail)
+	}))
 }
 
 // ResolveRestartClaim calls ResolveClaim of RestartRecord, and logs the result. Call it
 // after the last OpenLog, and before NewHost.
 func (n *Node) ResolveRestartClaim(witnessed ...uint64) error {
-	if err := n.RestartRecord.ResolveClaim(witnessed...); err != nil {
+	if err := cmp.Or(n.resolveLostWrites(witnessed), n.RestartRecord.ResolveClaim(witnessed...)); err != nil {
 		return err
 	}
 	if cause := n.RestartRecord.CheckProof(); cause == nil {

@@ -55,6 +55,9 @@ func (n *Node) AwaitReadiness(ctx context.Context, check func() error) {
 		if waits := n.ListRecoveryWaits(); err != nil && len(waits) > 0 {
 			err = errors.New(waits[0].Describe())
 		}
+		if err == nil {
+			err = n.discardLostWrites()
+		}
 		if n.readiness.Store(&err); err == nil {
 			n.Logger.Info("node has caught up")
 			return

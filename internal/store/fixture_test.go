@@ -80,7 +80,7 @@ func (f *fixture) startStore() {
 			if err := s.openEngine(); err != nil {
 				return err
 			}
-			s.host = s.NewHost(isolatedOwner{s}, nil)
+			s.host = s.NewHost(isolatedOwner{s}, nil, nil)
 			defer s.host.Close()
 			if err := s.openReplicas(); err != nil {
 				return err

@@ -69,6 +69,9 @@ func (h *heartbeater) run() {
 		for r := range h.getLeaderlessSince() {
 			for _, current := range response.CurrentShards {
 				h.destroyIfStale(r, current)
+				if current.Id == r.id.Group && current.Membership.Version > r.getShard().Membership.Version {
+					r.group.CommitMembership(current.Membership)
+				}
 			}
 		}
 		select {

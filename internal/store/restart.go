@@ -33,6 +33,9 @@ var shellWordPattern = regexp.MustCompile(`^[\w.:/@+=-]+$`)
 
 // describeMissingStore is the argument of node.Node.ReportRecoveryWaits.
 func (s *store) describeMissingStore(nodeID uint64) (name, remedy string) {
+	if nodeID == 0 {
+		return "the coordinators", "rebuild them with --rebuild-from if a majority of their disks is lost"
+	}
 	// A rebuilt coordinator group knows no name for a store that has not reported to it.
 	name = cmp.Or(s.router.GetDirectory().Stores[nodeID].GetName(), fmt.Sprintf("%016x", nodeID))
 	argument := name

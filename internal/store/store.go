@@ -137,7 +137,7 @@ func (s *store) run() (err error) {
 	if err := s.registerIncarnation(); err != nil {
 		return err
 	}
-	s.host = s.NewHost(s, s.registerTerms)
+	s.host = s.NewHost(s, s.registerTerms, s.registerShards)
 	defer s.host.Close()
 
 	if err := s.openReplicas(); err != nil {

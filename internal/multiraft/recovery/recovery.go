@@ -3,7 +3,8 @@
 // An old copy of a disk looks valid, but lacks votes and acknowledgements that its
 // replica once gave. So a replica passes through three states:
 //
-//	recovering  It ignores Raft, and asks its peers for their term and log position.
+//	recovering  It ignores Raft. It asks a source outside its disk for the membership,
+//	            and its peers for their term and log position.
 //	recovered   It knows the Bounds of what it may have forgotten. It follows a leader
 //	            and votes within those bounds, but does not campaign.
 //	caught up   Its own log has reached the bounds, and the rules of Raft suffice.
@@ -58,6 +59,10 @@ type Config struct {
 	// HasRegistry is set if every candidate of the group registers its term outside the
 	// group before it asks for a vote.
 	HasRegistry bool
+	// HasMembershipSource is set if each round needs a call of ReceiveMembership.
+	HasMembershipSource bool
+	// CheckLostWrites, if not nil, returns an error while the disk is known to be rolled back.
+	CheckLostWrites func() error
 	// RefreshTicks is how long a recovered replica waits to catch up before it asks its
 	// peers again, in case the longest log has since been lost.
 	RefreshTicks int
@@ -72,6 +77,9 @@ type Output struct {
 	// ReadsRegistry asks for one call of ReceiveRegisteredTerm, with a term that is read
 	// after this output.
 	ReadsRegistry bool
+	// ReadsMembership asks for one call of ReceiveMembership, with a membership that is read
+	// after this output.
+	ReadsMembership bool
 	// Bounds is not nil if they have changed.
 	Bounds *Bounds
 	// HasRecovered is set when the replica leaves the state recovering.
@@ -81,6 +89,9 @@ type Output struct {
 	// ForgottenIndex, if not zero, is that of an entry whose acknowledgement a leader
 	// holds, and which the log lacks. It proves a rollback.
 	ForgottenIndex uint64
+	// Failure is the error of Config.CheckLostWrites, if this disk and the lost ones were a
+	// quorum. The replica has not recovered.
+	Failure error
 }
 
 // Tracker is the recovery state of one run of one replica. It needs one caller at a time.
@@ -151,7 +162,11 @@ func (t *Tracker) AdmitMessage(message *pb.RaftMessage) (isAdmitted bool, minTer
 // contacts has the replica and node IDs of those that were heard from, members or not.
 func (t *Tracker) Tick(membership *pb.Membership, contacts iter.Seq2[uint64, uint64]) Output {
 	if t.round == nil {
-		t.round = &round{nonce: t.config.NewNonce(), replies: map[uint64]*pb.RecoveryReply{}, membership: membership}
+		t.startRound(membership)
+	} else if t.round.hasNewLoss(t.config.IsLost) {
+		tickCount := t.round.tickCount
+		t.startRound(t.round.membership)
+		t.round.tickCount = tickCount
 	}
 	r := t.round
 	// Replaying the log can reach a membership that no peer has applied.
@@ -159,7 +174,7 @@ func (t *Tracker) Tick(membership *pb.Membership, contacts iter.Seq2[uint64, uin
 	if r.tickCount++; t.IsRecovered() && r.tickCount <= t.config.RefreshTicks {
 		return Output{}
 	}
-	if r.isComplete(t.config.ReplicaID, t.config.IsLost) {
+	if t.isRoundComplete() {
 		return t.finishRound()
 	}
 	// After a long rollback, every member that the disk knows of may be gone, and only
@@ -175,7 +190,27 @@ func (t *Tracker) Tick(membership *pb.Membership, contacts iter.Seq2[uint64, uin
 	if t.config.HasRegistry && r.wonTerm != 0 && !r.hasReadRegistry {
 		r.hasReadRegistry, output.ReadsRegistry = true, true
 	}
+	if r.awaitsMembership && !r.hasReadMembership {
+		r.hasReadMembership, output.ReadsMembership = true, true
+	}
 	return output
+}
+
+func (t *Tracker) startRound(membership *pb.Membership) {
+	t.round = &round{nonce: t.config.NewNonce(), replies: map[uint64]*pb.RecoveryReply{}, membership: membership, awaitsMembership: t.config.HasMembershipSource}
+	t.round.lostNodeIDs = t.round.listLostVoters(t.config.IsLost)
+}
+
+func (t *Tracker) isRoundComplete() bool {
+	return !t.round.awaitsMembership && !t.round.hasNewLoss(t.config.IsLost) && t.round.isComplete(t.config.ReplicaID, t.config.IsLost)
+}
+
+// ReceiveMembership answers Output.ReadsMembership. current is nil if the source knows none.
+func (t *Tracker) ReceiveMembership(nonce uint64, current *pb.Membership) Output {
+	return t.updateRound(nonce, func(r *round) {
+		r.awaitsMembership = false
+		r.adoptMembership(current)
+	})
 }
 
 // ReceiveReply takes the reply of a replica. Replies may be lost, repeated or reordered.
@@ -189,12 +224,16 @@ func (t *Tracker) ReceiveRegisteredTerm(nonce, term uint64) Output {
 }
 
 // ListMissingNodes returns the nodes whose silence has kept the replica recovering for
-// more than tickCount ticks.
+// more than tickCount ticks. The ID zero stands for the source of the membership.
 func (t *Tracker) ListMissingNodes(tickCount int) []uint64 {
 	if t.IsRecovered() || t.round == nil || t.round.tickCount <= tickCount {
 		return nil
 	}
-	return t.round.listSilentNodes(t.config.ReplicaID, t.config.IsLost)
+	nodeIDs := t.round.listSilentNodes(t.config.ReplicaID, t.config.IsLost)
+	if len(nodeIDs) == 0 && t.round.awaitsMembership {
+		return []uint64{0}
+	}
+	return nodeIDs
 }
 
 // updateRound ignores another nonce: an answer to an earlier run lacks what was promised since.
@@ -202,13 +241,18 @@ func (t *Tracker) updateRound(nonce uint64, update func(*round)) Output {
 	if t.round == nil || t.round.nonce != nonce {
 		return Output{}
 	}
-	if update(t.round); !t.round.isComplete(t.config.ReplicaID, t.config.IsLost) {
+	if update(t.round); !t.isRoundComplete() {
 		return Output{}
 	}
 	return t.finishRound()
 }
 
 func (t *Tracker) finishRound() Output {
+	if t.config.CheckLostWrites != nil && !t.IsRecovered() && t.round.hasQuorumOfLostVoters(t.config.ReplicaID, t.config.IsLost) {
+		if err := t.config.CheckLostWrites(); err != nil {
+			return Output{Failure: err}
+		}
+	}
 	replies, bounds := t.round.replies, t.round.getBounds()
 	t.round = nil
 	if t.IsRecovered() {

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -11,8 +13,11 @@ type round struct {
 	tickCount int
 	// replies has the last of each replica.
 	replies map[uint64]*pb.RecoveryReply
-	// membership is the newest that any replica has reported.
-	membership *pb.Membership
+	// membership is the newest that any replica or the source has reported.
+	membership                          *pb.Membership
+	awaitsMembership, hasReadMembership bool
+	// lostNodeIDs has the voters that were lost before the first query.
+	lostNodeIDs []uint64
 	// wonTerm is the greatest of the replies'. registeredTerm is zero until it is known.
 	wonTerm, registeredTerm uint64
 	hasReadRegistry         bool
@@ -43,6 +48,33 @@ func (r *round) listSilentNodes(self uint64, isLost func(nodeID uint64) bool) (n
 	return nodeIDs
 }
 
+// listLostVoters returns the nodes of the voters that are lost and have not replied.
+func (r *round) listLostVoters(isLost func(nodeID uint64) bool) (nodeIDs []uint64) {
+	for _, member := range r.membership.Members {
+		if !member.IsLearner && r.replies[member.ReplicaId] == nil && isLost(member.NodeId) {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
+}
+
+// hasNewLoss reports whether the replies may predate the loss of a voter, and so lack a quorum
+// that it has completed with a forgotten acknowledgement. With fewer than five voters, a loss
+// and a rollback together are no minority.
+func (r *round) hasNewLoss(isLost func(nodeID uint64) bool) bool {
+	return r.membership.CountVoters() >= 5 &&
+		slices.ContainsFunc(r.listLostVoters(isLost), func(nodeID uint64) bool { return !slices.Contains(r.lostNodeIDs, nodeID) })
+}
+
+// hasQuorumOfLostVoters reports whether self and the lost voters may alone have committed an entry.
+func (r *round) hasQuorumOfLostVoters(self uint64, isLost func(nodeID uint64) bool) bool {
+	own := r.membership.FindReplica(self)
+	lostNodeIDs := slices.DeleteFunc(r.listLostVoters(isLost), func(nodeID uint64) bool { return nodeID == own.NodeId })
+	return !own.IsLearner && !r.hasLastWinner() && len(lostNodeIDs)+1 > r.membership.CountVoters()/2
+}
+
+func (r *round) hasLastWinner() bool { return r.registeredTerm != 0 && r.wonTerm >= r.registeredTerm }
+
 // isComplete reports whether the replies cover every quorum that self was in. That holds
 // if every other voter has answered or is lost, given that only a minority of disks are
 // rolled back or lost. The winner of the last registered term covers them alone: no
@@ -68,9 +100,8 @@ func (r *round) isComplete(self uint64, isLost func(nodeID uint64) bool) bool {
 	own, voterCount := r.membership.FindReplica(self), r.membership.CountVoters()
 	majority := voterCount/2 + 1
 	hasAllVoters := presentCount >= majority && len(r.listSilentNodes(self, isLost)) == 0
-	hasLastWinner := r.registeredTerm != 0 && r.wonTerm >= r.registeredTerm
 	isCoveredLearner := own.GetIsLearner() && voterCount%2 == 1 && recoveredCount >= majority
-	return own != nil && (hasAllVoters || hasLastWinner || isCoveredLearner)
+	return own != nil && (hasAllVoters || r.hasLastWinner() || isCoveredLearner)
 }
 
 // getBounds returns the greatest values in the replies.

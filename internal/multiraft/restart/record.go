@@ -127,6 +127,22 @@ func (r *Record) TrackLog(kind LogKind) raftlog.TailRecorder {
 	}
 }
 
+// DetectLostWrites compares the tail with which a log opens to the recorded one, before the
+// recorder of TrackLog replaces that. If incarnation is not zero, the log may instead have been
+// continued by another run, and the loss is certain only if the witnesses know no later one.
+func (r *Record) DetectLostWrites(kind LogKind, tail raftlog.Tail) (isLost bool, incarnation uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch recorded := r.uncheckedTails[kind]; {
+	case recorded.Salt == 0 || tail.Continues(recorded):
+		return false, 0
+	case tail.Salt == recorded.Salt:
+		return true, 0
+	default:
+		return r.isClaimPending, r.incarnation
+	}
+}
+
 // IsClaimPending reports whether the result of ResolveClaim depends on the witnesses.
 func (r *Record) IsClaimPending() bool {
 	r.mutex.Lock()

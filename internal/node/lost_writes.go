@@ -1,0 +1,124 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+)
+
+// The restart record can show that a log lacks writes that this machine has synced. That
+// evidence moves to a file of the data directory, and so outlives restarts and reboots, until
+// every replica has caught up from its peers or an operator accepts the loss.
+
+const (
+	lostWritesFileName = "LOST_WRITES"
+	// acceptedLossFileName is the name that an operator gives that file to accept the loss.
+	acceptedLossFileName = lostWritesFileName + ".accepted"
+)
+
+// lostWrites is the content of lostWritesFileName.
+type lostWrites struct {
+	// Path is that of the last file of the log.
+	Path string `json:"path"`
+	// Incarnation is zero if the loss is certain. Otherwise the log may also have been continued
+	// on another machine, unless the witnesses hold this incarnation as the node's last.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+}
+
+func (n *Node) readLostWrites() error {
+	data, err := n.ReadFile(lostWritesFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	loss := &lostWrites{}
+	if err == nil {
+		err = json.Unmarshal(data, loss)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", n.GetPath(lostWritesFileName), err)
+	}
+	n.lostWrites.Store(loss)
+	return nil
+}
+
+func (n *Node) storeLostWrites(loss *lostWrites) error {
+	data, err := json.Marshal(loss)
+	if err != nil {
+		return err
+	}
+	n.lostWrites.Store(loss)
+	return n.WriteFile(lostWritesFileName, append(data, '\n'))
+}
+
+// recordLostWrites stores the evidence for the log in logDirectory, unless it has evidence
+// that is as certain.
+func (n *Node) recordLostWrites(logDirectory string, incarnation uint64) error {
+	if known := n.lostWrites.Load(); known != nil && (known.Incarnation == 0 || incarnation != 0) {
+		return nil
+	}
+	names, err := n.FS.List(logDirectory)
+	if err != nil {
+		return err
+	}
+	segmentNames := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	return n.storeLostWrites(&lostWrites{Path: n.FS.PathJoin(logDirectory, slices.Max(append(segmentNames, ""))), Incarnation: incarnation})
+}
+
+// resolveLostWrites confirms or discards uncertain evidence, given the witnesses' incarnations.
+func (n *Node) resolveLostWrites(witnessed []uint64) error {
+	loss := n.lostWrites.Load()
+	if loss == nil {
+		return nil
+	}
+	if loss.Incarnation != 0 && loss.Incarnation != slices.Max(append([]uint64{0}, witnessed...)) {
+		return n.discardLostWrites()
+	}
+	n.Logger.Warn("the log lacks writes that this node had synced; its replicas must recover them from their peers", "path", loss.Path)
+	return n.storeLostWrites(&lostWrites{Path: loss.Path})
+}
+
+func (n *Node) discardLostWrites() error {
+	if n.lostWrites.Swap(nil) == nil {
+		return nil
+	}
+	return n.removeFile(lostWritesFileName)
+}
+
+func (n *Node) removeFile(name string) error {
+	if err := n.FS.Remove(n.GetPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return n.SyncDirectory(n.DataDirectory)
+}
+
+// checkLostWrites is multiraft.Config.CheckLostWrites.
+func (n *Node) checkLostWrites() error {
+	loss := n.lostWrites.Load()
+	if loss == nil {
+		return nil
+	}
+	remedy := "rebuild the coordinators with --rebuild-from"
+	if n.identity.Role == "store" {
+		remedy = fmt.Sprintf("restore a backup or, to go on without those commits in a new history, rename %s to %s and start the store again",
+			n.GetPath(lostWritesFileName), acceptedLossFileName)
+	}
+	return fmt.Errorf("%s lacks writes that this node had synced; put the current data directory back if it exists; otherwise %s", loss.Path, remedy)
+}
+
+// FinishAcceptedLoss calls startHistory if an operator has accepted a loss of writes, and then
+// deletes that acceptance. It must precede the recovery of every replica.
+func (n *Node) FinishAcceptedLoss(startHistory func() error) error {
+	if _, err := n.FS.Stat(n.GetPath(acceptedLossFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := startHistory(); err != nil {
+		return err
+	}
+	n.Logger.Warn("a loss of commits was accepted, and a new history has started; run verify --repair, and ingest the recent input again")
+	return errors.Join(n.discardLostWrites(), n.removeFile(acceptedLossFileName))
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// registerShards is a multiraft.MembershipSource that first registers the applied descriptors
+// of the shards. Like registerTerms, it repeats even a call that the coordinators refuse.
+func (s *store) registerShards(shardIDs []uint64) (map[uint64]*pb.Membership, error) {
+	if err := s.FinishAcceptedLoss(s.startHistory); err != nil {
+		if s.ctx.Err() == nil {
+			s.Fail(err)
+		}
+		return nil, err
+	}
+	slices.Sort(shardIDs)
+	request := &pb.RegisteredShards{}
+	for _, r := range s.listReplicas() {
+		if _, isRequested := slices.BinarySearch(shardIDs, r.id.Group); isRequested {
+			request.Shards = append(request.Shards, r.getShard())
+		}
+	}
+	for {
+		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterShards, request)
+		if err == nil {
+			return getCurrentMemberships(request.Shards, response.Shards), nil
+		}
+		if rpc.Sleep(s.ctx, heartbeatInterval) != nil {
+			return nil, err
+		}
+	}
+}
+
+// startHistory fences no store, so that its only effect is the new history.
+func (s *store) startHistory() error {
+	_, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{})
+	return err
+}
+
+// getCurrentMemberships compares each local descriptor with the registered one of its first row.
+// It omits a shard whose split the registry has not seen: its membership has not changed since.
+func getCurrentMemberships(local, registered []*pb.ShardDescriptor) map[uint64]*pb.Membership {
+	memberships := map[uint64]*pb.Membership{}
+	for index, current := range registered {
+		if shard := local[index]; current.Id == shard.Id {
+			memberships[shard.Id] = current.Membership
+		} else if isMergedAway(shard, current) {
+			memberships[shard.Id] = multiraft.NewFinalMembership()
+		}
+	}
+	return memberships
+}

@@ -1,0 +1,146 @@
+package replication
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const lostWritesPath = "/data/LOST_WRITES"
+
+// zeroLogTail kills the store, and zeroes its log from the first occurrence of value on. It
+// returns the path of that file.
+func (f *fixture) zeroLogTail(store *clustertest.Node, value string) string {
+	f.t.Helper()
+	store.Kill()
+	paths := listFiles(f.t, store.Disk, logDirectory, ".log")
+	path := paths[len(paths)-1]
+	content := readFile(f.t, store.Disk, path)
+	offset := bytes.Index(content, []byte(value))
+	require.Positive(f.t, offset)
+	overwriteFile(f.t, store.Disk, path, offset, make([]byte, len(content)-offset))
+	return path
+}
+
+func (f *fixture) getHistoryStart() uint64 {
+	f.t.Helper()
+	response, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.LocateShards, &pb.LocateShardsRequest{Limit: 1})
+	require.NoError(f.t, err)
+	return response.History.GetStartTimestamp()
+}
+
+// Failure: the only replica serves without its last commits, in the same history.
+func TestSoleReplicaWithLostWritesServesOnlyInNewHistory(t *testing.T) {
+	t.Parallel()
+	// Each case commits "lost" and loses it, and returns a path that the error must name.
+	for name, loseWrites := range map[string]func(*fixture, *clustertest.Node) string{
+		"zeroed tail": func(f *fixture, store *clustertest.Node) string {
+			f.setCell(leftRow, "lost")
+			return f.zeroLogTail(store, "lost")
+		},
+		"copy of the stopped store": func(f *fixture, store *clustertest.Node) string {
+			store.Stop()
+			disk := store.CopyDisk()
+			store.Start()
+			f.setCell(leftRow, "lost")
+			store.Stop()
+			store.Disk = disk
+			return logDirectory
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 1})
+				store, historyStart := f.StoreNodes[0], f.getHistoryStart()
+				f.setCell(leftRow, "kept")
+				path := loseWrites(f, store)
+				for _, memory := range []*vfs.MemFS{store.Memory, store.Memory, vfs.NewMem()} {
+					store.Memory = memory
+					store.Start()
+					err := f.waitForExit(store)
+					require.ErrorContains(t, err, path)
+					require.ErrorContains(t, err, "rename "+lostWritesPath)
+				}
+				require.NoError(t, store.Disk.Rename(lostWritesPath, lostWritesPath+".accepted"))
+				store.Start()
+				require.Equal(t, "kept", f.getCell(leftRow))
+				require.Greater(t, f.getHistoryStart(), historyStart)
+
+				historyStart = f.getHistoryStart()
+				restartWithDisk(store, store.Disk)
+				f.setCell(leftRow, "new")
+				require.Equal(t, historyStart, f.getHistoryStart())
+			})
+		})
+	}
+}
+
+// Failure: a directory that ran on another machine and returns is taken for an old copy.
+func TestSoleReplicaReturnsFromAnotherMachine(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		memory := store.Memory
+		restartWithDisk(store, store.Disk)
+		f.setCell(leftRow, "value")
+		store.Stop()
+		store.Memory = memory
+		store.Start()
+		require.Equal(t, "value", f.getCell(leftRow))
+	})
+}
+
+func TestReplicaRecoversLostWritesFromItsPeers(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		store := f.StoreNodes[0]
+		f.transferLeader(leftRow, store)
+		f.setCell(leftRow, "committed")
+		f.zeroLogTail(store, "committed")
+		store.Start()
+		f.transferLeader(leftRow, store)
+		require.Equal(t, "committed", f.getCell(leftRow))
+		f.waitUntil("the evidence is deleted", func() bool {
+			_, err := store.Disk.Stat(lostWritesPath)
+			return err != nil
+		})
+	})
+}
+
+// commitWithoutThirdStore returns the disk of the second store from before a commit that only it
+// and the first hold. It stops the two, and declares the first lost.
+func (f *fixture) commitWithoutThirdStore() *vfs.MemFS {
+	lost, rolledBack := f.StoreNodes[0], f.StoreNodes[1]
+	f.transferLeader(leftRow, lost)
+	disk := f.copyCurrentDisk(rolledBack)
+	reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
+	f.setCell(leftRow, "committed")
+	lost.Kill()
+	rolledBack.Kill()
+	reconnect()
+	f.retryUntilSuccess("declare the store lost", func() error {
+		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: lost.Name, IsLost: true})
+		return err
+	})
+	return disk
+}
+
+// Failure: a store that knows its disk to be an old copy excuses a store that was declared
+// lost, and elects a leader that lacks what only those two had.
+func TestStoreWithLostWritesExcusesNoLostStore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		rolledBack := f.StoreNodes[1]
+		rolledBack.Disk = f.commitWithoutThirdStore()
+		rolledBack.Start()
+		require.ErrorContains(t, f.waitForExit(rolledBack), "lacks writes")
+		f.StoreNodes[0].Start()
+		require.Equal(t, "committed", f.getCell(leftRow))
+	})
+}
