@@ -19,7 +19,7 @@ import (
 
 // FormatVersion is the version of everything in a data directory. docs/format.md says
 // how to change it.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // minFormatVersion is the oldest version that this release reads.
 const minFormatVersion = 3

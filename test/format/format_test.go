@@ -26,7 +26,7 @@ import (
 // dataDirectory is where a node of package clustertest keeps its data.
 const dataDirectory = "/data"
 
-// releasedClusterPath is the fixture of the newest version that has been released.
+// releasedClusterPath is the fixture of the oldest version that has been released.
 const releasedClusterPath = "testdata/cluster-3.zip"
 
 var (
@@ -58,7 +58,7 @@ func extractArchive(t *testing.T, path string) (directory string) {
 
 func TestEveryStoredClusterOpens(t *testing.T) {
 	t.Parallel()
-	forEachFixture(t, "testdata/cluster-*.zip", []string{releasedClusterPath, currentClusterPath}, func(t *testing.T, path string) {
+	forEachFixture(t, "testdata/cluster-*.zip", []string{releasedClusterPath, "testdata/cluster-4.zip", currentClusterPath}, func(t *testing.T, path string) {
 		directory := extractArchive(t, path)
 		s := startSystem(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: storeCount, GetDisk: func(nodeName string) *vfs.MemFS {
 			disk := vfs.NewCrashableMem()
