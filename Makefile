@@ -35,10 +35,14 @@ GENERATORS := $(foreach tool,$(BUF) $(PROTOC_PLUGINS),$(call get_tool_binary,$(t
 LINTER := $(call get_tool_binary,$(GOLANGCI_LINT))
 VENV := bin/tools/venv
 CLIENTS_VENV := bin/tools/clients-venv
+OXLINT := bin/tools/oxlint@1.101.0
+LINT_VENV := bin/tools/lint-venv
+# The packages whose goroutines share the most state. Their tests run in virtual time or in memory.
+RACE_PACKAGES := ./client ./observer ./combine ./internal/coordinator ./internal/link ./internal/multiraft/... ./internal/routing ./internal/store/... ./test/protocol ./test/replication
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-race fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-race check-race lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -56,6 +60,9 @@ test: ## Run the Go tests.
 test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 	CGO_ENABLED=1 $(GO) test -race -timeout 40m $(TEST_FLAGS) $(PACKAGES)
 
+check-race: ## Run the tests of the core packages with the race detector.
+	$(MAKE) --no-print-directory test-race PACKAGES="$(RACE_PACKAGES)"
+
 check-links: $(VENV)/installed ## Compare link extraction with Python libraries on the WARC files in CUTWATER_CORPUS_DIR.
 	$(VENV)/bin/python test/linkcheck/compare.py "$${CUTWATER_CORPUS_DIR:?set it to a directory of WARC files}"
 
@@ -67,7 +74,8 @@ check-crawlers: build $(CLIENTS_VENV)/installed ## Crawl and recrawl a local sit
 
 $(VENV)/installed: test/linkcheck/requirements.txt
 $(CLIENTS_VENV)/installed: test/clients/requirements.txt
-$(VENV)/installed $(CLIENTS_VENV)/installed:
+$(LINT_VENV)/installed: tools/lint-requirements.txt
+$(VENV)/installed $(CLIENTS_VENV)/installed $(LINT_VENV)/installed:
 	$(PYTHON) -m venv $(@D)
 	$(@D)/bin/python -m pip install --quiet --disable-pip-version-check -r $<
 	touch $@
@@ -110,6 +118,19 @@ lint: $(LINTER) ## Run golangci-lint on all code, tests included.
 	$(LINTER) run $(PACKAGES)
 	$(if $(EXAMPLE),cd $(EXAMPLE) && "$(CURDIR)/$(LINTER)" run)
 
+$(OXLINT)/node_modules:
+	npm install --silent --prefix $(OXLINT) $(notdir $(OXLINT))
+
+lint-scripts: $(LINT_VENV)/installed $(OXLINT)/node_modules ## Lint all Python, JavaScript and shell code, which needs npm.
+	$(OXLINT)/node_modules/.bin/oxlint --deny-warnings $$(git ls-files '*.js')
+	$(LINT_VENV)/bin/ruff check $$(git ls-files '*.py')
+	$(LINT_VENV)/bin/shellcheck --exclude SC1090,SC1091 .ci/run $$(git ls-files '*.sh')
+
+check-types: $(LINT_VENV)/installed $(CLIENTS_VENV)/installed ## Run mypy on the Python code that is not a test.
+	for paths in examples/scrapy 'bench/*.py' bench/peers; do \
+		$(LINT_VENV)/bin/mypy --cache-dir /dev/null --python-executable $(CLIENTS_VENV)/bin/python --disallow-untyped-defs $$paths || exit 1; \
+	done
+
 vet: ## Run go vet.
 	$(GO) vet $(PACKAGES)
 
@@ -129,7 +150,7 @@ check-generated: ## Fail if "make generate" changes a file.
 
 tools: $(GENERATORS) $(LINTER) ## Install the pinned tools under bin/tools.
 
-python-environments: $(VENV)/installed $(CLIENTS_VENV)/installed ## Install the Python packages of the checks under bin/tools.
+python-environments: $(VENV)/installed $(CLIENTS_VENV)/installed $(LINT_VENV)/installed ## Install the Python packages of the checks under bin/tools.
 
 clean: ## Remove the binary, the tools and the archives.
 	rm -rf bin dist

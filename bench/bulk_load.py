@@ -54,9 +54,10 @@ def measure_freshness(lines: list[bytes], scheduled_time: float) -> float:
 
 def send_live_changes(rate: int, seed: int, stop: threading.Event) -> list[float]:
     """Return the freshness of each request, in seconds."""
-    command = [BINARY_PATH, "generate", "--seed", str(seed), "--changes", str(10**9)]
+    command = [str(BINARY_PATH), "generate", "--seed", str(seed), "--changes", str(10**9)]
     probes: list[Future[float]] = []
     with subprocess.Popen(command, stdout=subprocess.PIPE) as generator, ThreadPoolExecutor(MAX_PENDING_REQUESTS) as executor:
+        assert generator.stdout is not None
         for scheduled_time in itertools.count(time.monotonic() + 0.1, 1 / REQUESTS_PER_SECOND):
             lines = list(itertools.islice(generator.stdout, max(1, rate // REQUESTS_PER_SECOND)))
             if stop.wait(scheduled_time - time.monotonic()):

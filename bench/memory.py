@@ -72,7 +72,7 @@ def run_cluster(arguments: argparse.Namespace) -> Iterator[list[Node]]:
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         nodes = []
         for port, role in enumerate(ROLES, arguments.base_port):
-            command = [BINARY_PATH, role, f"--memory={getattr(arguments, role)}", f"--coordinators=127.0.0.1:{arguments.base_port + 1}"]
+            command = [str(BINARY_PATH), role, f"--memory={getattr(arguments, role)}", f"--coordinators=127.0.0.1:{arguments.base_port + 1}"]
             command += [f"--monitor-listen=127.0.0.1:{port + MONITOR_PORT_OFFSET}", "--debug", "--log-level=error"]
             command += [] if role == "worker" else [f"--listen=127.0.0.1:{port}"]
             command += [f"--data-dir={directory}/{port}"] if role in ("coordinator", "store") else []
@@ -147,8 +147,8 @@ def run_load(scenario: Scenario, nodes: list[Node], port: int, seconds: float) -
 
 def measure_peak_share(node: Node) -> float:
     """Return the peak resident memory of node as a fraction of its budget."""
-    peak_kibibytes = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]
-    budget_bytes = re.search(rb"\ncutwater_memory_budget_bytes (\S+)", send_request(node.monitor_port, "/metrics")[1])[1]
+    peak_kibibytes = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[0]
+    budget_bytes = re.findall(rb"\ncutwater_memory_budget_bytes (\S+)", send_request(node.monitor_port, "/metrics")[1])[0]
     return 1024 * int(peak_kibibytes) / float(budget_bytes)
 
 

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 
-def run_client(arguments, client_index):
+def run_client(arguments: argparse.Namespace, client_index: int) -> list[float]:
     """Returns the latency of each request, in seconds."""
     connection = http.client.HTTPConnection(urlsplit(arguments.endpoint).netloc)
     latencies, deadline = [], time.monotonic() + arguments.seconds
@@ -28,7 +28,7 @@ def run_client(arguments, client_index):
     return latencies
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--endpoint", default=os.environ.get("CUTWATER_ENDPOINT", "http://127.0.0.1:7400"))
     parser.add_argument("--clients", type=int, default=1)

@@ -38,7 +38,7 @@ start_nodes() {
   mkdir -p "$directory"
   rm -f "$directory/stopped"
   for argument in "${@:4}"; do
-    IFS== read -r role count <<<"$argument"
+    IFS='=' read -r role count <<<"$argument"
     [[ -n ${first_ports[$role]:-} ]] || { echo "unknown role: $role" >&2; exit 2; }
     flags_variable=${role^^}_FLAGS
     read -ra extra_flags <<<"${!flags_variable:-}"

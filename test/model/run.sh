@@ -34,7 +34,7 @@ check_case() {
 		if grep -q 'errors: 0$' output.txt && ! grep -qi 'search not completed' output.txt && ((state_count > 10000)); then
 			result="holds in $state_count states"
 		fi
-	elif grep 'assertion violated' output.txt | grep -qv 'invalid array index'; then
+	elif grep -qv 'invalid array index' < <(grep 'assertion violated' output.txt); then
 		result="violates $expected"
 	fi
 	if [[ -z ${result:-} ]]; then
