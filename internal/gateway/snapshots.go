@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/observer"
 )
+
+// snapshotRetryDelay lets a lagging stable timestamp pass the safe point or the start of a history.
+const snapshotRetryDelay = 50 * time.Millisecond
 
 // monotonicTimestamp is a timestamp that never decreases.
 type monotonicTimestamp struct{ value atomic.Uint64 }
@@ -115,6 +119,13 @@ func (s *service) readViews(ctx context.Context, options api.ReadOptions, read f
 			return api.Snapshot{}, err
 		}
 		snapshot, err := s.readViewsOnce(ctx, options, read)
+		// The request has named no snapshot, so a later one serves it too.
+		if options.Exact == 0 && errors.Is(err, client.ErrSnapshotTooOld) {
+			if err := rpc.Sleep(ctx, snapshotRetryDelay); err != nil {
+				return snapshot, fmt.Errorf("each snapshot was collected before the query had ended: %w", err)
+			}
+			continue
+		}
 		// In a new history, read may have relied on a stale suffix list or watermark.
 		if err != nil || s.index.GetCreationTimestamp() == creation {
 			return snapshot, err
