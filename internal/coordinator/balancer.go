@@ -78,6 +78,7 @@ func (b *balancer) plan() {
 	b.markSplitPieces(shards, indexes)
 	b.forgetMergedReports(indexes)
 	b.weighDisks(stores, shards)
+	b.cancelMovesWithoutSpace(stores)
 	operations, survey := b.planner.Plan(time.Now(), stores, shards, running)
 	for _, operation := range operations {
 		b.startOperation(operation, statuses[indexes[operation.Shard]:])

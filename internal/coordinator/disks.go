@@ -27,9 +27,24 @@ func (b *balancer) weighDisks(stores []placement.Store, shards []placement.Shard
 	}
 	for index := range stores {
 		if store, disk := &stores[index], disks[stores[index].ID]; disk != nil {
-			store.SpareBytes = new(disk.SpareBytes)
+			store.SpareBytes, store.IsFull = new(disk.SpareBytes), disk.Level > pb.DiskStatus_LOW
 			// A store that the cluster does not wait for may soon be unable to append.
 			store.IsSlow = store.IsSlow || disk.Level > max(limiting.GetLevel(), pb.DiskStatus_LOW)
+		}
+	}
+}
+
+// cancelMovesWithoutSpace ends the moves to a store that has run low on space, and so may
+// refuse their snapshots. The planner then decides whether their learners stay.
+func (b *balancer) cancelMovesWithoutSpace(stores []placement.Store) {
+	for _, store := range stores {
+		if store.SpareBytes == nil || *store.SpareBytes >= 0 {
+			continue
+		}
+		for _, operation := range b.running {
+			if operation.Kind != placement.TransferLeader && slices.Contains(operation.ListTargets(), store.ID) {
+				operation.cancel()
+			}
 		}
 	}
 }

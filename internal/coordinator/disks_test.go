@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -50,4 +51,18 @@ func TestPinYieldsOnlyToADiskThatIsLowAndFilling(t *testing.T) {
 		require.Equal(t, step.expected.Holder, table.listHolding()[0].Holder, "step %d", index)
 	}
 	require.ErrorContains(t, table.update(older, now), "below the garbage collection fence")
+}
+
+func TestMoveIsCancelledOnceItsTargetRunsLowOnSpace(t *testing.T) {
+	t.Parallel()
+	b := &balancer{}
+	for _, planned := range []placement.Operation{{Kind: placement.MoveReplica, To: 1}, {Kind: placement.MoveReplica, From: 1, To: 2}, {Kind: placement.TransferLeader, To: 1}} {
+		operation := &runningOperation{Operation: planned}
+		operation.ctx, operation.cancel = context.WithCancel(t.Context())
+		b.running = append(b.running, operation)
+	}
+	b.cancelMovesWithoutSpace([]placement.Store{{ID: 1, SpareBytes: new(int64(-1))}, {ID: 2, SpareBytes: new(int64(0))}, {ID: 3}})
+	require.Error(t, b.running[0].ctx.Err())
+	require.NoError(t, b.running[1].ctx.Err())
+	require.NoError(t, b.running[2].ctx.Err())
 }

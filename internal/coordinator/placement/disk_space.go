@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 // optionalSpaceFactor is how many times a shard must fit on a store for a move that only
 // balances. The margin keeps a replica from returning to the store that it left for space.
 const optionalSpaceFactor = 2
@@ -16,6 +18,7 @@ func (p *round) hasSpace(s *shardView, to storeIndex, limit int) bool {
 }
 
 // planDiskRelief moves replicas off the stores that are low on space, until they no longer are.
+// A shard gives up a failure domain only for a disk that is full.
 func (p *round) planDiskRelief() {
 	for i := range p.shards {
 		s := &p.shards[i]
@@ -28,8 +31,16 @@ func (p *round) planDiskRelief() {
 				from = voter
 			}
 		}
-		if p.stores[from].spareBytes < 0 {
+		if p.stores[from].spareBytes < 0 && (p.stores[from].isFull || p.hasTarget(s, from, p.countConflicts(s, from, from), maxUrgentMoveCost)) {
 			p.planReplacement(s, from, maxUrgentMoveCost)
 		}
 	}
+}
+
+// hasTarget reports whether a live store has space for the replica on from, for a move under
+// limit, in a failure domain with at most maxConflicts other voters of s.
+func (p *round) hasTarget(s *shardView, from storeIndex, maxConflicts, limit int) bool {
+	return slices.ContainsFunc(p.liveStores, func(store storeIndex) bool {
+		return !s.hasReplica(store) && p.hasSpace(s, store, limit) && p.countConflicts(s, from, store) <= maxConflicts
+	})
 }

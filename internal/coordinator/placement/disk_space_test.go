@@ -32,3 +32,29 @@ func TestMovesFollowSpareBytes(t *testing.T) {
 		require.ElementsMatch(t, test.expected, moves, name)
 	}
 }
+
+// planMoves plans for one shard of 10 bytes, on stores with the given spare bytes.
+func planMoves(stores []Store, spareBytes []int64, shard Shard) []Operation {
+	for index := range stores {
+		stores[index].SpareBytes = &spareBytes[index]
+	}
+	shard.DiskBytes = 10
+	return slices.DeleteFunc(planOnce(stores, []Shard{shard}, nil), func(operation Operation) bool { return operation.Kind != MoveReplica })
+}
+
+func TestLearnerWithoutSpaceIsRemovedIfAnotherStoreHasSpace(t *testing.T) {
+	shard := addLearner(newShard(1, 1, 2, 3), 4)
+	require.Equal(t, []Operation{{Kind: MoveReplica, Shard: 1, From: 4}}, planMoves(newStores("llxll"), []int64{50, 50, 50, -5, 50}, shard))
+	require.Equal(t, []Operation{{Kind: MoveReplica, Shard: 1, From: 3, To: 4}}, planMoves(newStores("llxll"), []int64{50, 50, 50, -5, 5}, shard))
+}
+
+func TestLowDiskNeitherCostsFailureDomainNorCausesEndlessMoves(t *testing.T) {
+	stores, spareBytes := newStores("lllll"), []int64{50, 50, 50, 50, -5}
+	for index, domain := range "aabbc" {
+		stores[index].FailureDomain = string(domain)
+	}
+	require.Empty(t, planMoves(stores, spareBytes, newShard(1, 1, 2, 3)), "no store with space improves the diversity")
+	require.Empty(t, planMoves(stores, spareBytes, newShard(1, 1, 3, 5)), "the low store is the only one in its domain")
+	stores[4].IsFull = true
+	require.Equal(t, []Operation{{Kind: MoveReplica, Shard: 1, From: 5, To: 2}}, planMoves(stores, spareBytes, newShard(1, 1, 3, 5)))
+}

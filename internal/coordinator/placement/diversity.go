@@ -21,7 +21,7 @@ func (p *round) planDiversity() {
 	}
 }
 
-// canImproveDiversity reports whether a domain with an unused live store holds
+// canImproveDiversity reports whether a domain with an unused live store that has space holds
 // at least two voters fewer than another domain. s must be healthy.
 func (p *round) canImproveDiversity(s *shardView, liveDomains []int) bool {
 	maxConflicts := 0
@@ -39,7 +39,7 @@ func (p *round) canImproveDiversity(s *shardView, liveDomains []int) bool {
 	}
 	for _, domain := range liveDomains {
 		if count := p.countDomainVoters(s, domain, noStore); count < maxConflicts && count < p.liveCounts[domain] {
-			return true
+			return p.hasTarget(s, noStore, maxConflicts-1, maxOptionalMoveCost)
 		}
 	}
 	return false

@@ -84,10 +84,15 @@ func (p *round) chooseLeastUsefulVoter(s *shardView) storeIndex {
 // planVoterAddition adds a voter to a shard that has too few on live and
 // suspect stores. A live learner is promoted, since it may already have the
 // data. It replaces a dead voter; a draining one is then removed as a surplus.
+// A learner without space is removed instead, if another store has space.
 func (p *round) planVoterAddition(s *shardView) {
 	from := p.findStore(s.voters, StoreDead)
 	if learner := p.findStore(s.learners, StoreLive); learner != noStore {
-		p.planMove(s, from, learner, maxUrgentMoveCost)
+		if p.stores[learner].spareBytes < s.DiskBytes && p.hasTarget(s, from, len(s.voters), maxUrgentMoveCost) {
+			p.planMove(s, learner, noStore, maxUrgentMoveCost)
+		} else {
+			p.planMove(s, from, learner, maxUrgentMoveCost)
+		}
 		s.occupied = true // Keep the learner even if its promotion has to wait.
 		return
 	}
