@@ -82,7 +82,7 @@ func (g *Group) findDeadVoter(move Move) *pb.Member {
 	for _, member := range g.membership.Members {
 		isFrom := member.NodeId == move.FromNodeID
 		isDead := (isFrom && move.IsFromDead) || g.host.config.Owner.IsLost(member.NodeId)
-		if isDead && !member.IsLearner && !g.probe.IsActive(member.ReplicaId) && (deadVoter == nil || isFrom) {
+		if isDead && !member.IsLearner && member.ReplicaId != g.id.Replica && (deadVoter == nil || isFrom) {
 			deadVoter = member
 		}
 	}

@@ -76,6 +76,8 @@ func TestShardSurvivesLossOfReplacementAtItsPromotion(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := startFixture(t, clustertest.Options{DeadStoreTimeout: time.Second})
 				f.transferLeader(leftRow, f.StoreNodes[0])
+				// With a balancer that has started, a namesake is promoted before Raft notices the silence.
+				f.advanceTime(3 * time.Second)
 				replacement := f.StoreNodes[2]
 				replacedID := f.getStoreID(replacement)
 				if replacement.Stop(); isNamesake {
