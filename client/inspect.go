@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -80,45 +80,51 @@ func inspectRows[T any](ctx context.Context, router *routing.Router, subject pb.
 // ListSubscriptions returns the subscriptions that any shard has, by observer. Passing
 // them to Subscribe recreates them, and starts each unfinished backfill again.
 func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) {
-	subscriptions := map[Subscription]Subscription{}
-	request := &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}}
-	err := c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(response *pb.Response) {
-		for _, column := range response.Inspect.GetObservedColumns() {
-			identity := Subscription{Observer: column.Observer, Table: decodeKey(column.TablePrefix, nil).Table, Column: string(column.Column)}
-			combined := cmp.Or(subscriptions[identity], identity)
-			combined.BackfillTimestamp = max(combined.BackfillTimestamp, Timestamp(column.BackfillTimestamp))
-			combined.BackfillColumn = cmp.Or(combined.BackfillColumn, string(column.BackfillColumn))
-			combined.ThrottlesWrites = combined.ThrottlesWrites || column.ThrottlesWrites
-			subscriptions[identity] = combined
-		}
-	})
+	shards, joined, err := c.collectRegistrations(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, err
 	}
-	for identity, combined := range subscriptions {
-		if combined.BackfillTimestamp != 0 {
-			if combined.IsBackfilling, err = c.isBackfilling(ctx, identity); err != nil {
+	var removed notification.Registrations
+	for _, shard := range shards {
+		removed = removed.Join(notification.Registrations{Columns: slices.DeleteFunc(shard.Columns, func(column *pb.ObservedColumn) bool {
+			return notification.FindColumn(joined.Columns, column.Observer) != nil
+		})})
+	}
+	var subscriptions []Subscription
+	for _, column := range slices.Concat(joined.Columns, removed.Columns) {
+		subscription := Subscription{
+			Observer: column.Observer, Table: decodeKey(column.TablePrefix, nil).Table, Column: string(column.Column),
+			BackfillTimestamp: Timestamp(notification.GetNotificationTimestamp(column)), BackfillColumn: string(column.BackfillColumn),
+			ThrottlesWrites: column.ThrottlesWrites, IsRemoving: joined.IsRemoved(column),
+		}
+		if subscription.BackfillTimestamp != 0 {
+			if err := c.inspectBackfill(ctx, &subscription, joined); err != nil {
 				return nil, err
 			}
-			subscriptions[identity] = combined
 		}
+		subscriptions = append(subscriptions, subscription)
 	}
-	return slices.SortedFunc(maps.Values(subscriptions), func(first, second Subscription) int {
+	slices.SortFunc(subscriptions, func(first, second Subscription) int {
 		return cmp.Or(cmp.Compare(first.Observer, second.Observer), cmp.Compare(first.Table, second.Table), cmp.Compare(first.Column, second.Column))
-	}), nil
+	})
+	return subscriptions, nil
 }
 
-// isBackfilling reports whether a shard of the table has yet to notify all its rows, which
-// includes one that the registration has not reached.
-func (c *Client) isBackfilling(ctx context.Context, subscription Subscription) (isBackfilling bool, _ error) {
+// inspectBackfill sets IsBackfilling if a shard of the table has yet to notify all its rows,
+// which includes one that the registration has not reached. joined has all registrations.
+func (c *Client) inspectBackfill(ctx context.Context, subscription *Subscription, joined notification.Registrations) error {
 	start, end, err := subscription.getSpan()
 	if err != nil {
-		return false, err
+		return err
 	}
-	err = c.router.CallSpan(ctx, start, end, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}}, func(response *pb.Response) {
-		isBackfilling = isBackfilling || !slices.ContainsFunc(response.Inspect.GetObservedColumns(), func(column *pb.ObservedColumn) bool {
-			return column.Observer == subscription.Observer && column.BackfillTimestamp != 0 && len(column.BackfillRow) == 0
-		})
-	})
-	return isBackfilling, convertError(err)
+	shards, _, err := c.collectRegistrations(ctx, start, end, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}})
+	for _, shard := range shards {
+		column := notification.FindColumn(shard.Remove(joined.Removals...).Columns, subscription.Observer)
+		subscription.IsBackfilling = subscription.IsBackfilling || column.GetBackfillTimestamp() == 0 || len(column.BackfillRow) > 0
+		// A removal from a data directory of version 4 has left only the absence of the column.
+		if column == nil && notification.FindColumn(joined.Columns, subscription.Observer).GetRegistrationTimestamp() == 0 {
+			subscription.IsRemoving = true
+		}
+	}
+	return err
 }

@@ -167,7 +167,6 @@ func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptio
 		if _, _, err := subscription.getSpan(); err != nil {
 			return fmt.Errorf("%w: %w", ErrMalformedBackup, err)
 		}
-		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn())
 	}
 	if err := c.startRestoredHistory(ctx, backupID); err != nil {
 		return err
@@ -182,6 +181,9 @@ func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptio
 	}
 	if err != nil {
 		return err
+	}
+	for _, subscription := range subscriptions {
+		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn(now))
 	}
 	return c.sendRestoreStep(ctx, step)
 }

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -24,6 +26,9 @@ type Subscription struct {
 	// ThrottlesWrites makes writes to the column fail while the backlog is at its limit.
 	// The last call of Subscribe decides.
 	ThrottlesWrites bool
+	// IsRemoving is set by ListSubscriptions if Unsubscribe has reached only some shards.
+	// Either it or Subscribe must be called again.
+	IsRemoving bool
 }
 
 func (s Subscription) getSpan() (start, end []byte, err error) {
@@ -37,19 +42,65 @@ func (s Subscription) getSpan() (start, end []byte, err error) {
 }
 
 // Subscribe makes every later commit to the column write a notification, by any
-// client. It is safe to repeat: a shard starts a backfill only if it has had none.
+// client. It needs every shard, also those of other tables. It is safe to repeat: a shard
+// starts a backfill only if it has had none.
 func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error {
-	start, end, err := subscription.getSpan()
-	if err != nil {
+	if _, _, err := subscription.getSpan(); err != nil {
 		return err
 	}
-	return convertError(c.router.CallSpan(ctx, start, end, &pb.Request{Body: &pb.Request_Observe{Observe: subscription.buildColumn()}}, nil))
+	now, err := c.AllocateTimestamp(ctx)
+	if err == nil {
+		err = c.checkAllocated(ctx, subscription.BackfillTimestamp)
+	}
+	for column := subscription.buildColumn(now); err == nil && column != nil; {
+		column, err = c.sendRegistration(ctx, column)
+	}
+	return err
 }
 
-func (s Subscription) buildColumn() *pb.ObservedColumn {
+// sendRegistration registers column in every shard. It returns nil if they then agree, and
+// otherwise the column that brings each what the others know.
+func (c *Client) sendRegistration(ctx context.Context, column *pb.ObservedColumn) (next *pb.ObservedColumn, _ error) {
+	shards, joined, err := c.collectRegistrations(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Observe{Observe: column}})
+	if err != nil {
+		return nil, err
+	}
+	next = column.CloneVT()
+	next.RemovalTimestamp = joined.GetRemovalTimestamp(column.Observer)
+	registered := notification.FindColumn(joined.Columns, column.Observer)
+	if registered == nil {
+		// The removal is later than column.
+		next.RegistrationTimestamp, err = c.router.AllocateTimestamp(ctx)
+	} else if next.RegistrationTimestamp = registered.RegistrationTimestamp; next.BackfillTimestamp == 0 && registered.BackfillTimestamp != 0 {
+		next.BackfillTimestamp, next.BackfillColumn, next.BackfillRow = registered.BackfillTimestamp, registered.BackfillColumn, next.TablePrefix
+	}
+	if next.BackfillTimestamp != 0 {
+		next.BackfillTimestamp = max(next.BackfillTimestamp, next.RegistrationTimestamp)
+	}
+	for _, shard := range shards {
+		if isChange, conflict := shard.CheckRegistration(next); isChange || conflict != nil {
+			return next, cmp.Or(err, convertError(conflict))
+		}
+	}
+	return nil, err
+}
+
+// collectRegistrations returns the registrations with which each shard of [start, end)
+// answers request, and what they know together.
+func (c *Client) collectRegistrations(ctx context.Context, start, end []byte, request *pb.Request) (shards []notification.Registrations, joined notification.Registrations, err error) {
+	err = c.router.CallSpan(ctx, start, end, request, func(response *pb.Response) {
+		shard := notification.Registrations{Columns: response.Inspect.GetObservedColumns(), Removals: response.Inspect.GetObserverRemovals()}
+		shards, joined = append(shards, shard), joined.Join(shard)
+	})
+	return shards, joined, convertError(err)
+}
+
+// buildColumn returns the column of a registration at now, or at BackfillTimestamp if that is set.
+func (s Subscription) buildColumn(now Timestamp) *pb.ObservedColumn {
 	column := &pb.ObservedColumn{
 		Observer: s.Observer, TablePrefix: encodeRowKey(s.Table, ""), Column: []byte(s.Column),
 		BackfillTimestamp: uint64(s.BackfillTimestamp), BackfillColumn: []byte(s.BackfillColumn), ThrottlesWrites: s.ThrottlesWrites,
+		RegistrationTimestamp: uint64(cmp.Or(s.BackfillTimestamp, now)),
 	}
 	if s.IsBackfilling && s.BackfillTimestamp != 0 {
 		column.BackfillRow = column.TablePrefix
@@ -57,9 +108,13 @@ func (s Subscription) buildColumn() *pb.ObservedColumn {
 	return column
 }
 
-// Unsubscribe removes an observer and its notifications. It is safe to repeat.
+// Unsubscribe removes an observer and its notifications. It needs every shard. It is safe
+// to repeat.
 func (c *Client) Unsubscribe(ctx context.Context, observer string) error {
-	// A split leaves the subscription in shards outside the table, and a merge would bring it back.
-	request := &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: &pb.RemoveObserverCommand{Observer: observer}}}
+	timestamp, err := c.router.AllocateTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	request := &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: &pb.RemoveObserverCommand{Observer: observer, Timestamp: timestamp}}}
 	return convertError(c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, nil))
 }

@@ -69,8 +69,8 @@ func (o Observer) listClaimedColumns() []string {
 }
 
 // Register makes every later commit to the observers' columns notify them,
-// whichever client commits. It is safe to repeat. Cells written before it
-// returned are observed only with Backfill, or if they change again.
+// whichever client commits. It needs every shard, and is safe to repeat. Cells written
+// before it returned are observed only with Backfill, or if they change again.
 //
 // An observer without a worker falls behind, and catches up once one runs.
 func Register(ctx context.Context, c *client.Client, observers ...Observer) error {

@@ -106,7 +106,7 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 	return nil
 }
 
-// registerOnActivation waits because registration asks every shard of the table,
+// registerOnActivation waits because registration asks every shard,
 // which a standby worker has no reason to connect to. An unavailable shard is
 // registered later, and does not stop work on the others.
 func registerOnActivation(ctx context.Context, c *client.Client, observer Observer, activated <-chan struct{}) error {

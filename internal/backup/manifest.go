@@ -18,6 +18,10 @@ const FormatVersion = 1
 // such a directory for a whole backup refuses it.
 const partitionFormatVersion = 2
 
+// observerNameFormatVersion is either of the others with an api.Observer.NameBase64. A release
+// that would restore that observer under another name refuses it.
+const observerNameFormatVersion = 3
+
 const (
 	manifestFileName = "manifest.json"
 	// checksumFileName is written last, in the format of sha256sum.
@@ -72,8 +76,8 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 		FormatVersion int `json:"format_version"`
 	}
 	manifest := &Manifest{}
-	if json.Unmarshal(encoded, &header) == nil && header.FormatVersion != FormatVersion && header.FormatVersion != partitionFormatVersion {
-		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d and %d", header.FormatVersion, FormatVersion, partitionFormatVersion)
+	if json.Unmarshal(encoded, &header) == nil && (header.FormatVersion < FormatVersion || header.FormatVersion > observerNameFormatVersion) {
+		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d to %d", header.FormatVersion, FormatVersion, observerNameFormatVersion)
 	}
 	if err := json.Unmarshal(encoded, manifest); err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)
@@ -81,6 +85,12 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	for _, file := range manifest.Files {
 		if file.ByteCount < 0 {
 			return nil, fmt.Errorf("the backup is damaged: %s gives %s a size of %d", manifestFileName, file.Name, file.ByteCount)
+		}
+	}
+	// The last step of a restore would refuse it, and leave the cluster closed.
+	for _, observer := range manifest.Observers {
+		if _, err := observer.DecodeSubscription(); err != nil {
+			return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)
 		}
 	}
 	return manifest, nil

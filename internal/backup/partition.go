@@ -41,16 +41,32 @@ type Summary struct {
 // JoinSummaries returns the observers of a backup, from the summaries of all its
 // partitions in order. They are valid also if it fails with ErrInconsistent.
 func JoinSummaries(summaries []Summary) ([]api.Observer, error) {
-	tally, observers := new(linkindex.Tally), slices.Clone(summaries[0].Observers)
+	tally, observers := new(linkindex.Tally), summaries[0].Observers
 	for _, summary := range summaries {
 		tally.AddTotals(summary.Totals)
-		// A partition lacks the notifications of an observer that was removed before its end.
-		observers = slices.DeleteFunc(observers, func(observer api.Observer) bool {
-			return !slices.ContainsFunc(summary.Observers, func(other api.Observer) bool {
-				other.IsBackfilling = observer.IsBackfilling
-				return other == observer
-			})
-		})
+		observers = joinObservers(observers, summary.Observers)
 	}
 	return observers, checkTotals(tally, false)
+}
+
+// joinObservers returns those of observers that another partition lists too. A partition
+// lacks the notifications of an observer that was removed before its end. If that was
+// registered again, the backfill of the later registration replaces them.
+func joinObservers(observers, others []api.Observer) (joined []api.Observer) {
+	for _, observer := range observers {
+		index := slices.IndexFunc(others, func(other api.Observer) bool {
+			return other.Name == observer.Name && other.NameBase64 == observer.NameBase64 && other.Table == observer.Table && other.Column == observer.Column
+		})
+		if index < 0 {
+			continue
+		}
+		if other := others[index]; other.BackfillTimestamp != observer.BackfillTimestamp {
+			if other.BackfillTimestamp > observer.BackfillTimestamp {
+				observer = other
+			}
+			observer.IsBackfilling = true
+		}
+		joined = append(joined, observer)
+	}
+	return joined
 }

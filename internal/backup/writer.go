@@ -109,6 +109,9 @@ func (w *Writer) Finish(snapshot client.Timestamp, schemaVersion string, observe
 		manifest.FormatVersion, manifest.Partition = partitionFormatVersion, w.checkpoint.Share.Partition
 		manifest.ID = fmt.Sprintf("%s-%s", w.checkpoint.Plan.IndexID, snapshot)
 	}
+	if slices.ContainsFunc(observers, func(observer api.Observer) bool { return observer.NameBase64 != "" }) {
+		manifest.FormatVersion = observerNameFormatVersion
+	}
 	encoded, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return nil, err

@@ -34,11 +34,10 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)
 	response := api.BackupResponse{Snapshot: snapshot.Timestamp(), SchemaVersion: linkindex.SchemaVersion, Observers: []api.Observer{}}
 	for _, subscription := range subscriptions {
-		response.Observers = append(response.Observers, api.Observer{
-			Name: subscription.Observer, Table: subscription.Table, Column: base64.StdEncoding.EncodeToString([]byte(subscription.Column)),
-			BackfillTimestamp: subscription.BackfillTimestamp, IsBackfilling: subscription.IsBackfilling,
-			BackfillColumn: base64.StdEncoding.EncodeToString([]byte(subscription.BackfillColumn)),
-		})
+		// Some shards have dropped its notifications. A new registration has a backfill of its own.
+		if !subscription.IsRemoving {
+			response.Observers = append(response.Observers, api.NewObserver(subscription))
+		}
 	}
 	for _, cursor := range cursors {
 		response.Cursors = append(response.Cursors, base64.RawURLEncoding.EncodeToString(cursor))
@@ -140,15 +139,11 @@ func (s *service) handleFinishRestore(ctx context.Context, incoming *request) (a
 	}
 	var subscriptions []client.Subscription
 	for _, observer := range body.Observers {
-		column, columnErr := base64.StdEncoding.DecodeString(observer.Column)
-		backfillColumn, backfillErr := base64.StdEncoding.DecodeString(observer.BackfillColumn)
-		if err := cmp.Or(columnErr, backfillErr); err != nil {
-			return nil, newInvalidRequestError("a column of observer %.100q is not in base64: %v", observer.Name, err)
+		subscription, err := observer.DecodeSubscription()
+		if err != nil {
+			return nil, newInvalidRequestError("%v", err)
 		}
-		subscriptions = append(subscriptions, client.Subscription{
-			Observer: observer.Name, Table: observer.Table, Column: string(column),
-			BackfillTimestamp: observer.BackfillTimestamp, BackfillColumn: string(backfillColumn), IsBackfilling: observer.IsBackfilling,
-		})
+		subscriptions = append(subscriptions, subscription)
 	}
 	if err := s.cluster.FinishRestore(ctx, backupID, subscriptions); err != nil {
 		return nil, err

@@ -40,6 +40,8 @@ func (s *service) listObservers(ctx context.Context, excludedName string) ([]api
 		// An interrupted registration or removal leaves an observer in only some shards.
 		if err != nil {
 			observers[index].Error = err.Error()
+		} else if subscription.IsRemoving {
+			observers[index].Error = "the removal is incomplete: repeat it, or register the observer again"
 		}
 	}
 	return observers, nil

@@ -1379,6 +1379,7 @@ components:
       required: [name, table, column_base64]
       properties:
         name: {type: string}
+        name_base64: {type: string, description: Replaces a name that is not UTF-8.}
         table: {type: string}
         column_base64: {type: string}
         backfill_timestamp: {$ref: "#/components/schemas/Timestamp"}

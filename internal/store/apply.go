@@ -10,7 +10,6 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
-	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -148,9 +147,9 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 	case *pb.Command_Maintenance:
 		entry.Result = a.applyMaintenance(effect.Maintenance)
 	case *pb.Command_Observe:
-		a.setObservedColumns(notification.AddColumn(a.state.ObservedColumns, effect.Observe.CloneVT()))
+		a.applyObserve(effect.Observe.CloneVT())
 	case *pb.Command_RemoveObserver:
-		a.applyRemoveObserver(effect.RemoveObserver.CloneVT().Observer)
+		a.applyRemoveObserver(effect.RemoveObserver.CloneVT())
 	case *pb.Command_Backfill:
 		a.applyBackfill(effect.Backfill)
 	case *pb.Command_Spill:

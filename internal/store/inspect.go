@@ -27,7 +27,7 @@ func (l *leader) inspect(c call, request *pb.InspectRequest) (*pb.InspectRespons
 			return nil, err
 		}
 	default:
-		return &pb.InspectResponse{ObservedColumns: l.replica.state.Load().ObservedColumns}, nil
+		return l.inspectRegistrations(), nil
 	}
 	page := selectEntryPage(entries, request)
 	if page.ResumeEntry == nil && resumeRow != nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -191,7 +190,7 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	}
 	a.writer.Absorb(&stored)
 	absorbed, state := stored.State, a.state
-	state.ObservedColumns, state.Spills = notification.MergeColumns(state, absorbed), notification.MergeSpills(state.Spills, absorbed.Spills)
+	a.mergeObservers(absorbed)
 	state.Gaps = slices.Concat(state.Gaps, absorbed.Gaps)
 	shard := a.advanceEpoch()
 	shard.End, shard.Epoch = absorbed.Shard.End, max(shard.Epoch, absorbed.Shard.Epoch+1)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -105,6 +106,9 @@ func (l *leader) addProgress(totals map[string]observerProgress, now time.Time) 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, column := range l.notifications.Columns {
+		if !notification.HasTableRows(l.shard, column) {
+			continue
+		}
 		total, progress := totals[column.Observer], l.computeProgress(column, l.shard.Start, l.shard.End)
 		total.backlog += progress.Backlog + progress.BlockedCount - progress.QuarantinedCount
 		total.blockedCount += progress.BlockedCount
@@ -133,7 +137,11 @@ func (s *store) readProgressMetrics(scrape monitor.Scrape, now time.Time, leader
 	}
 	// The watermark of a shard stops when it loses its leader.
 	for r, since := range leaderlessSince {
-		for _, column := range r.state.Load().ObservedColumns {
+		state := r.state.Load()
+		for _, column := range state.ObservedColumns {
+			if !notification.HasTableRows(state.Shard, column) {
+				continue
+			}
 			total := totals[column.Observer]
 			total.watermarkAge = max(total.watermarkAge, now.Sub(since))
 			totals[column.Observer] = total

@@ -94,7 +94,7 @@ func (a *applier) applyRestoreStep(step *pb.RestoreState) error {
 	case isSameBackup && step.Phase == pb.RestoreState_FINISHED && current.Phase == pb.RestoreState_IMPORTING:
 		a.state.Restore = &pb.RestoreState{Phase: step.Phase, BackupId: step.BackupId, Timestamp: current.Timestamp}
 		a.hasFinishedRestore = true
-		a.setObservedColumns(notification.RestoreColumns(a.state, step.ObservedColumns, current.Timestamp))
+		a.setRegistrations(notification.RestoreRegistrations(a.state, step.ObservedColumns, current.Timestamp))
 		// No shard has an older lock, so the safe point need not wait for the fence.
 		a.state.Fence, a.state.SafePoint = max(a.state.Fence, current.Timestamp), max(a.state.SafePoint, current.Timestamp)
 	default:

@@ -6,7 +6,6 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -100,6 +99,7 @@ func (s *store) replaceBySalvagedShards(source *replica, request *pb.SalvageRequ
 	// The outcome of an older lock may have been collected, so nothing could release it.
 	stored.Locks = slices.DeleteFunc(stored.Locks, func(lock *pb.LockRecord) bool { return lock.StartTimestamp < request.SafePoint })
 	writer := mvcc.NewWriter(nil, stored)
+	adoptRegistrations(stored.State, writer, request)
 	for _, shard := range request.Shards {
 		lower, upper := getDataSpan(shard)
 		_, shardRuns, err := runs.Split(lower)
@@ -134,6 +134,5 @@ func newSalvagedState(source *pb.ShardState, shard *pb.ShardDescriptor, request 
 	state.Shard, state.Merge, state.Freeze, state.PendingSplit = shard.CloneVT(), nil, nil, nil
 	state.AppliedTerm, state.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
 	state.Fence, state.SafePoint = max(state.Fence, request.Fence), max(state.SafePoint, request.SafePoint)
-	state.ObservedColumns = notification.AdoptColumns(state.ObservedColumns, request.ObservedColumns)
 	return state
 }

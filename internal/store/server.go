@@ -129,7 +129,7 @@ func (l *leader) serve(c call, response *pb.Response) error {
 	case *pb.Request_Progress:
 		response.Progress, err = l.getProgress(c, body.Progress)
 	case *pb.Request_Observe:
-		err = l.observe(body.Observe)
+		response.Inspect, err = l.observe(body.Observe)
 	case *pb.Request_RemoveObserver:
 		err = l.propose(&pb.Command{Effect: &pb.Command_RemoveObserver{RemoveObserver: body.RemoveObserver}}, nil)
 	case *pb.Request_Inspect:

@@ -176,27 +176,25 @@ func TestWorkerStartsWhileObservedShardIsUnavailable(t *testing.T) {
 	})
 }
 
-// Two programs can register one name for tables that share no shard. A worker
+// A data directory of version 4 can have one name for tables that share no shard. A worker
 // must not take the rows of the other table for its own.
 func TestWorkerIgnoresRowsOfAnotherTable(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		f.splitAt("m:")
-		var foreignRow atomic.Pointer[string]
-		duplicate := observer.Observer{Name: subscription.Observer, Table: "a_long_table_name", Column: column}
-		duplicate.Observe = func(_ context.Context, _ client.ReadWriter, rows []string) error {
-			if index := slices.IndexFunc(rows, func(row string) bool { return !strings.HasPrefix(row, "own") }); index >= 0 {
-				foreignRow.Store(&rows[index])
-			}
-			return nil
+		duplicate := client.Subscription{Observer: subscription.Observer, Table: "a_long_table_name", Column: column}
+		for _, prefix := range []string{"t:", duplicate.Table + ":"} {
+			observed := &pb.ObservedColumn{Observer: subscription.Observer, TablePrefix: []byte(prefix), Column: []byte(column)}
+			f.callRow(prefix, &pb.Request{Body: &pb.Request_Observe{Observe: observed}})
 		}
-		f.subscribe()
+		require.ErrorContains(t, f.client.Subscribe(f.ctx, duplicate), "already registered")
 		f.setCells("x", "t:a", "t:"+strings.Repeat("b", 40))
+		commitTimestamp := f.setCells("x", duplicate.Table+":own")
 		f.waitForAllStable()
-		f.startWorker(f.client, duplicate)
-		f.setCells("x", duplicate.Table+":own")
-		f.waitForObserver(duplicate)
-		require.Nil(t, foreignRow.Load())
+		claim, err := f.client.ClaimRows(f.ctx, client.StoreID(f.findShard("t:a").Membership.Members[0].NodeId), duplicate, 10)
+		require.NoError(t, err)
+		require.Equal(t, []client.NotifiedRow{{Row: "own", Timestamp: commitTimestamp}}, claim.Rows)
+		f.reportResult(claim, client.RowResult{Row: "own", ProcessedThrough: commitTimestamp})
 		require.Equal(t, 2, f.getObserverProgress().Backlog)
 	})
 }

@@ -2,13 +2,16 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -55,13 +58,47 @@ type BackupResponse struct {
 
 // Observer is a client.Subscription.
 type Observer struct {
-	Name  string `json:"name"`
-	Table string `json:"table"`
+	Name string `json:"name"`
+	// NameBase64 is set, and replaces Name, if the name is not UTF-8, which JSON would alter.
+	NameBase64 string `json:"name_base64,omitempty"`
+	Table      string `json:"table"`
 	// The columns are in base64, since they may have any bytes.
 	Column            string           `json:"column_base64"`
 	BackfillTimestamp client.Timestamp `json:"backfill_timestamp,omitempty"`
 	BackfillColumn    string           `json:"backfill_column_base64,omitempty"`
 	IsBackfilling     bool             `json:"backfilling,omitempty"`
+}
+
+// NewObserver returns the encoding of subscription.
+func NewObserver(subscription client.Subscription) Observer {
+	observer := Observer{
+		Name: subscription.Observer, Table: subscription.Table, Column: base64.StdEncoding.EncodeToString([]byte(subscription.Column)),
+		BackfillTimestamp: subscription.BackfillTimestamp, IsBackfilling: subscription.IsBackfilling,
+		BackfillColumn: base64.StdEncoding.EncodeToString([]byte(subscription.BackfillColumn)),
+	}
+	if !utf8.ValidString(observer.Name) {
+		observer.NameBase64 = base64.StdEncoding.EncodeToString([]byte(observer.Name))
+	}
+	return observer
+}
+
+// DecodeSubscription is the inverse of NewObserver.
+func (o Observer) DecodeSubscription() (client.Subscription, error) {
+	name, nameErr := base64.StdEncoding.DecodeString(o.NameBase64)
+	column, columnErr := base64.StdEncoding.DecodeString(o.Column)
+	backfillColumn, backfillErr := base64.StdEncoding.DecodeString(o.BackfillColumn)
+	subscription := client.Subscription{
+		Observer: cmp.Or(string(name), o.Name), Table: o.Table, Column: string(column),
+		BackfillTimestamp: o.BackfillTimestamp, BackfillColumn: string(backfillColumn), IsBackfilling: o.IsBackfilling,
+	}
+	if err := cmp.Or(nameErr, columnErr, backfillErr); err != nil {
+		return subscription, fmt.Errorf("the name or a column of observer %.100q is not in base64: %w", o.Name, err)
+	}
+	if len(subscription.Observer) > client.MaxTableLength {
+		return subscription, fmt.Errorf("observer name %.100q has %d bytes, and the limit is %d; if it was not UTF-8, give its bytes in name_base64",
+			subscription.Observer, len(subscription.Observer), client.MaxTableLength)
+	}
+	return subscription, nil
 }
 
 // FinishRestoreRequest is the body of the request that ends a restore.

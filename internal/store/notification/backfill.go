@@ -2,7 +2,6 @@ package notification
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -67,7 +66,7 @@ func GetNotificationTimestamp(column *pb.ObservedColumn) uint64 {
 	if column.GetBackfillTimestamp() == 0 {
 		return 0
 	}
-	return cmp.Or(column.RegistrationTimestamp, column.BackfillTimestamp)
+	return GetRegistrationTimestamp(column)
 }
 
 // ApplyBackfill stores the notifications of command, and returns the next columns and the
@@ -98,7 +97,8 @@ func GetBackfillSpan(shard *pb.ShardDescriptor, tablePrefix, firstRow []byte) (s
 	return getMaxRow(shard.Start, tablePrefix, firstRow), getMinRow(shard.End, GetTableEnd(tablePrefix))
 }
 
-func hasTableRows(shard *pb.ShardDescriptor, column *pb.ObservedColumn) bool {
+// HasTableRows reports whether the range of shard has a row of the table of column.
+func HasTableRows(shard *pb.ShardDescriptor, column *pb.ObservedColumn) bool {
 	start, end := GetBackfillSpan(shard, column.TablePrefix, nil)
 	return bytes.Compare(start, end) < 0
 }

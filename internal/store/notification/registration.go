@@ -2,13 +2,147 @@ package notification
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// The functions of this file compute the observed columns of a shard's next state. None
-// modifies its arguments.
+// Every shard has every registration and the last removal of each observer, also outside
+// the observer's table. They arrive in any order, and their timestamps decide:
+//
+//   - A removal ends the registrations with an earlier timestamp.
+//   - Those that remain are one registration, with the earliest of their timestamps.
+//
+// So a merge, a salvage, a backup and a client all derive the same from the same shards.
+// A column without a registration timestamp is from data directory version 4. Commands
+// with only such columns have that version's effect, since replicas may replay them.
+//
+// No function of this file modifies its arguments.
+
+// Registrations is what one shard knows of the observers, or several shards together.
+type Registrations struct {
+	// Columns has none that Removals has ended.
+	Columns []*pb.ObservedColumn
+	// Removals is sorted by observer.
+	Removals []*pb.RemoveObserverCommand
+}
+
+// GetRegistrations returns those of a shard.
+func GetRegistrations(state *pb.ShardState) Registrations {
+	return Registrations{state.ObservedColumns, state.ObserverRemovals}
+}
+
+// GetRegistrationTimestamp returns a timestamp below each ack of the registration of column.
+// It returns zero if column is nil, or has none.
+func GetRegistrationTimestamp(column *pb.ObservedColumn) uint64 {
+	return cmp.Or(column.GetRegistrationTimestamp(), column.GetBackfillTimestamp())
+}
+
+// joinRegistrationTimestamps returns the RegistrationTimestamp of two columns together. Either may be nil.
+func joinRegistrationTimestamps(first, second *pb.ObservedColumn) uint64 {
+	if first.GetRegistrationTimestamp() == 0 && second.GetRegistrationTimestamp() == 0 {
+		return 0
+	}
+	firstTimestamp, secondTimestamp := GetRegistrationTimestamp(first), GetRegistrationTimestamp(second)
+	return min(cmp.Or(firstTimestamp, secondTimestamp), cmp.Or(secondTimestamp, firstTimestamp))
+}
+
+func (r Registrations) findRemoval(observer string) (index int, exists bool) {
+	return slices.BinarySearchFunc(r.Removals, observer, func(removal *pb.RemoveObserverCommand, name string) int { return cmp.Compare(removal.Observer, name) })
+}
+
+// GetRemovalTimestamp returns the timestamp of the last removal of observer, or zero.
+func (r Registrations) GetRemovalTimestamp(observer string) uint64 {
+	if index, exists := r.findRemoval(observer); exists {
+		return r.Removals[index].Timestamp
+	}
+	return 0
+}
+
+// IsRemoved reports whether a removal has ended the registration of column.
+func (r Registrations) IsRemoved(column *pb.ObservedColumn) bool {
+	timestamp := r.GetRemovalTimestamp(column.Observer)
+	return timestamp != 0 && GetRegistrationTimestamp(column) <= timestamp
+}
+
+// Remove returns r after removals.
+func (r Registrations) Remove(removals ...*pb.RemoveObserverCommand) Registrations {
+	r.Columns, r.Removals = slices.Clone(r.Columns), slices.Clone(r.Removals)
+	for _, removal := range removals {
+		switch index, exists := r.findRemoval(removal.Observer); {
+		case removal.Timestamp == 0:
+			r.Columns = slices.DeleteFunc(r.Columns, func(column *pb.ObservedColumn) bool { return column.Observer == removal.Observer })
+		case !exists:
+			r.Removals = slices.Insert(r.Removals, index, removal)
+		case removal.Timestamp > r.Removals[index].Timestamp:
+			r.Removals[index] = removal
+		}
+	}
+	r.Columns = slices.DeleteFunc(r.Columns, r.IsRemoved)
+	return r
+}
+
+// Register returns r after the registration of requested. That starts a backfill only if
+// there has been none.
+func (r Registrations) Register(requested *pb.ObservedColumn) Registrations {
+	if requested.RemovalTimestamp != 0 {
+		r = r.Remove(&pb.RemoveObserverCommand{Observer: requested.Observer, Timestamp: requested.RemovalTimestamp})
+	}
+	if r.IsRemoved(requested) {
+		return r
+	}
+	existing, column := findSubscription(r.Columns, requested), requested.CloneVT()
+	if existing != nil && (existing.BackfillTimestamp != 0 || requested.BackfillTimestamp == 0) {
+		column = existing.CloneVT()
+	}
+	column.RegistrationTimestamp = joinRegistrationTimestamps(existing, requested)
+	column.ThrottlesWrites, column.RemovalTimestamp = requested.ThrottlesWrites, 0
+	r.Columns = putColumn(r.Columns, column)
+	return r
+}
+
+// CheckRegistration reports whether Register would change r. It fails if the observer
+// follows another column.
+func (r Registrations) CheckRegistration(requested *pb.ObservedColumn) (isChange bool, err error) {
+	next := r.Register(requested)
+	if existing := FindColumn(next.Columns, requested.Observer); existing != nil && !isSameSubscription(existing, requested) {
+		return false, pb.NewFailure(pb.Failure_INVALID, "observer %q is already registered for column %q of %q", requested.Observer, existing.Column, existing.TablePrefix)
+	}
+	return !findSubscription(next.Columns, requested).EqualVT(findSubscription(r.Columns, requested)) ||
+		next.GetRemovalTimestamp(requested.Observer) != r.GetRemovalTimestamp(requested.Observer), nil
+}
+
+// Join returns what r and other know together. The columns have no BackfillRow, which
+// holds only for one shard.
+func (r Registrations) Join(other Registrations) Registrations {
+	r, other = r.Remove(other.Removals...), other.Remove(r.Removals...)
+	joined := Registrations{Removals: r.Removals}
+	for _, column := range slices.Concat(r.Columns, other.Columns) {
+		first, second := findSubscription(r.Columns, column), findSubscription(other.Columns, column)
+		combined := &pb.ObservedColumn{
+			Observer: column.Observer, TablePrefix: column.TablePrefix, Column: column.Column,
+			RegistrationTimestamp: joinRegistrationTimestamps(first, second), ThrottlesWrites: first.GetThrottlesWrites() || second.GetThrottlesWrites(),
+		}
+		for _, own := range [...]*pb.ObservedColumn{first, second} {
+			if own.GetBackfillTimestamp() > combined.BackfillTimestamp {
+				combined.BackfillTimestamp, combined.BackfillColumn = own.BackfillTimestamp, own.BackfillColumn
+			}
+		}
+		joined.Columns = putColumn(joined.Columns, combined)
+	}
+	return joined
+}
+
+// ListRemoved returns the observers that have a column in one of previous, and none in r.
+func (r Registrations) ListRemoved(previous ...[]*pb.ObservedColumn) (observers []string) {
+	for _, column := range slices.Concat(previous...) {
+		if FindColumn(r.Columns, column.Observer) == nil && !slices.Contains(observers, column.Observer) {
+			observers = append(observers, column.Observer)
+		}
+	}
+	return observers
+}
 
 // FindColumn returns the column of observer, or nil.
 func FindColumn(columns []*pb.ObservedColumn, observer string) *pb.ObservedColumn {
@@ -37,94 +171,65 @@ func putColumn(columns []*pb.ObservedColumn, column *pb.ObservedColumn) []*pb.Ob
 	return append(slices.DeleteFunc(slices.Clone(columns), func(other *pb.ObservedColumn) bool { return isSameSubscription(column, other) }), column)
 }
 
-// updateColumn returns existing, which may be nil, after a registration of requested. That
-// starts a backfill only if there has been none.
-func updateColumn(existing, requested *pb.ObservedColumn) *pb.ObservedColumn {
-	if existing == nil || (existing.BackfillTimestamp == 0 && requested.BackfillTimestamp != 0) {
-		return requested
-	}
-	updated := existing.CloneVT()
-	updated.ThrottlesWrites = requested.ThrottlesWrites
-	return updated
-}
-
-// CheckRegistration reports whether AddColumn would change columns. It fails if the
-// observer follows another column.
-func CheckRegistration(columns []*pb.ObservedColumn, requested *pb.ObservedColumn) (isChange bool, err error) {
-	existing := FindColumn(columns, requested.Observer)
-	if existing != nil && !isSameSubscription(existing, requested) {
-		return false, pb.NewFailure(pb.Failure_INVALID, "observer %q is already registered for column %q of %q", requested.Observer, existing.Column, existing.TablePrefix)
-	}
-	return !updateColumn(existing, requested).EqualVT(existing), nil
-}
-
-// AddColumn returns the columns after a registration.
-func AddColumn(columns []*pb.ObservedColumn, requested *pb.ObservedColumn) []*pb.ObservedColumn {
-	return putColumn(columns, updateColumn(findSubscription(columns, requested), requested))
-}
-
-// RemoveColumn returns the columns without those of observer.
-func RemoveColumn(columns []*pb.ObservedColumn, observer string) []*pb.ObservedColumn {
-	return slices.DeleteFunc(slices.Clone(columns), func(column *pb.ObservedColumn) bool { return column.Observer == observer })
-}
-
-// MergeColumns returns the columns of two shards that merge. A backfill continues
+// MergeRegistrations returns those of two shards that merge. A backfill continues
 // from the first row that either has not notified.
-func MergeColumns(left, right *pb.ShardState) (merged []*pb.ObservedColumn) {
-	for _, column := range slices.Concat(left.ObservedColumns, right.ObservedColumns) {
-		combined := &pb.ObservedColumn{Observer: column.Observer, TablePrefix: column.TablePrefix, Column: column.Column}
-		var pendingRows [][]byte
-		for _, side := range [...]*pb.ShardState{left, right} {
-			own := findSubscription(side.ObservedColumns, column)
-			if own.GetBackfillTimestamp() > combined.BackfillTimestamp {
-				combined.BackfillTimestamp, combined.BackfillColumn = own.BackfillTimestamp, own.BackfillColumn
-			}
-			// Registrations do not reach a side outside the table, so its setting may be stale.
-			combined.ThrottlesWrites = combined.ThrottlesWrites || (own.GetThrottlesWrites() && hasTableRows(side.Shard, column))
+func MergeRegistrations(left, right *pb.ShardState) Registrations {
+	merged := GetRegistrations(left).Join(GetRegistrations(right))
+	for _, column := range merged.Columns {
+		column.ThrottlesWrites = false
+		for _, side := range [...]*pb.ShardState{right, left} {
+			own := findSubscription(slices.DeleteFunc(slices.Clone(side.ObservedColumns), merged.IsRemoved), column)
+			// Without a registration timestamp, the setting of a side outside the table may be stale.
+			column.ThrottlesWrites = column.ThrottlesWrites || (own.GetThrottlesWrites() && (own.RegistrationTimestamp != 0 || HasTableRows(side.Shard, column)))
 			// The registration has not reached a side that has no backfill timestamp.
-			if own.GetBackfillTimestamp() == 0 || len(own.BackfillRow) > 0 {
+			if column.BackfillTimestamp != 0 && (own.GetBackfillTimestamp() == 0 || len(own.BackfillRow) > 0) {
 				if start, end := GetBackfillSpan(side.Shard, column.TablePrefix, own.GetBackfillRow()); bytes.Compare(start, end) < 0 {
-					pendingRows = append(pendingRows, start)
+					column.BackfillRow = start
 				}
 			}
 		}
-		if combined.BackfillTimestamp != 0 && len(pendingRows) > 0 {
-			combined.BackfillRow = pendingRows[0]
-		}
-		merged = putColumn(merged, combined)
 	}
 	return merged
 }
 
-// RestoreColumns returns the columns after a restore at timestamp of a backup that has the
+// RestoreRegistrations returns those after a restore at timestamp of a backup that has the
 // columns restored. Any other observer has not seen the imported cells, and so gets a backfill.
-func RestoreColumns(state *pb.ShardState, restored []*pb.ObservedColumn, timestamp uint64) (columns []*pb.ObservedColumn) {
+func RestoreRegistrations(state *pb.ShardState, restored []*pb.ObservedColumn, timestamp uint64) (r Registrations) {
 	for _, column := range state.ObservedColumns {
 		if FindColumn(restored, column.Observer) == nil {
 			column = column.CloneVT()
 			column.BackfillTimestamp, column.BackfillRow = timestamp, column.TablePrefix
-			columns = append(columns, column)
+			if column.RegistrationTimestamp != 0 {
+				column.RegistrationTimestamp = timestamp
+			}
+			r.Columns = append(r.Columns, column)
 		}
 	}
 	for _, column := range restored {
 		// A backup lacks this setting, which each worker registers as it starts.
 		column = column.CloneVT()
 		column.ThrottlesWrites = findSubscription(state.ObservedColumns, column).GetThrottlesWrites()
-		columns = append(columns, column)
+		r.Columns = append(r.Columns, column)
 	}
-	return slices.DeleteFunc(columns, func(column *pb.ObservedColumn) bool { return !hasTableRows(state.Shard, column) })
+	r.Columns = slices.DeleteFunc(r.Columns, func(column *pb.ObservedColumn) bool {
+		return column.RegistrationTimestamp == 0 && !HasTableRows(state.Shard, column)
+	})
+	// The timestamps of this cluster's removals do not compare with those of the backup.
+	r.Removals = slices.DeleteFunc(slices.Clone(state.ObserverRemovals), func(removal *pb.RemoveObserverCommand) bool { return FindColumn(restored, removal.Observer) != nil })
+	return r
 }
 
-// AdoptColumns adds to columns those of other shards that it lacks. Their unfinished
-// backfills start again, since a cursor holds only for its own shard.
-func AdoptColumns(columns, others []*pb.ObservedColumn) []*pb.ObservedColumn {
-	for _, column := range others {
-		if FindColumn(columns, column.Observer) == nil {
-			if column = column.CloneVT(); len(column.BackfillRow) > 0 {
-				column.BackfillRow = column.TablePrefix
-			}
-			columns = putColumn(columns, column)
+// Adopt returns r after the registrations and removals of others, a result of Join. Each
+// backfill that r has missed starts.
+func (r Registrations) Adopt(others Registrations) Registrations {
+	r = r.Remove(others.Removals...)
+	for _, column := range others.Columns {
+		if column = column.CloneVT(); column.BackfillTimestamp != 0 {
+			column.BackfillRow = column.TablePrefix
+		}
+		if _, err := r.CheckRegistration(column); err == nil {
+			r = r.Register(column)
 		}
 	}
-	return columns
+	return r
 }

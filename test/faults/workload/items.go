@@ -26,9 +26,7 @@ const (
 )
 
 const (
-	itemColumn = "item"
-	// countedColumn makes a second run for an item harmless. A merge during a backfill may cause one.
-	countedColumn    = "counted"
+	itemColumn       = "item"
 	itemKeyCount     = 16
 	additionsPerItem = 2
 	queueInterval    = 2 * time.Second
@@ -47,18 +45,15 @@ func (s *Storage) countItems(ctx context.Context, writer client.ReadWriter, rows
 	transaction := &recordedTransaction{storage: s, writer: writer, intent: history.Intent{Observer: "items", ObservedRows: rows}}
 	var keys []history.Key
 	for _, row := range rows {
-		keys = append(keys, history.Key{Table: lastReceiptTable.name, Row: row, Column: countedColumn}, history.Key{Table: lastReceiptTable.name, Row: row, Column: itemColumn})
+		keys = append(keys, history.Key{Table: lastReceiptTable.name, Row: row, Column: itemColumn})
 	}
 	results, err := transaction.getCells(ctx, keys...)
 	if err != nil {
 		return err
 	}
 	updates := map[string]int64{}
-	for index, result := range results {
-		if result.Column == itemColumn && (index == 0 || results[index-1].Row != result.Row) {
-			updates[result.Value]++
-			transaction.setCell(history.Key{Table: result.Table, Row: result.Row, Column: countedColumn}, nil)
-		}
+	for _, result := range results {
+		updates[result.Value]++
 	}
 	if err := itemQueue.Add(writer, updates); err != nil {
 		return err
