@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -34,6 +35,10 @@ const (
 	// segmentDuration. Deleted updates slow a scan until garbage collection, so a scan
 	// of a whole bucket would cost as much as the retention period's traffic.
 	segmentDuration = 4 * time.Second
+	// A run reads cells of updates until it has maxRunBytes, and applies at most maxRunKeys
+	// keys and about maxRunBytes of values. The rest of a transaction is for OnChange.
+	maxRunBytes = 8 << 20
+	maxRunKeys  = 16 << 10
 
 	segmentTerminator = "\x00"
 	updateTableSuffix = "_updates"
@@ -57,8 +62,7 @@ type Queue[Value any] struct {
 	// commit together with those values. As an observer, it may be called again.
 	OnChange func(ctx context.Context, transaction client.ReadWriter, changes []Change[Value]) error
 	// BucketCount is the number of parts into which keys are hashed, to be combined in
-	// parallel. The default is 32, and it may change at any time. One transaction must be
-	// able to apply the updates that a bucket receives in 4 seconds.
+	// parallel. The default is 32, and it may change at any time.
 	BucketCount int
 }
 
@@ -136,7 +140,7 @@ func (q Queue[Value]) Scan(ctx context.Context, reader client.Reader, prefix str
 // Observer returns the observer that applies the updates. upstream has the observers
 // that call Add, if any, for observer.Wait.
 //
-// It needs no ack: two runs for one update both delete it, so at most one commits. Its
+// It needs no ack: two runs for one update both write its cell, so at most one commits. Its
 // backfill finds the updates that were added while it was not registered.
 func (q Queue[Value]) Observer(upstream ...observer.Observer) observer.Observer {
 	return observer.Observer{
@@ -151,70 +155,110 @@ func (q Queue[Value]) applySegments(ctx context.Context, transaction client.Read
 	for index, row := range rows {
 		segments[index], _, _ = strings.Cut(row, segmentTerminator)
 	}
-	updates, err := q.takeUpdates(ctx, transaction, slices.Compact(segments))
+	updateCells, isComplete, err := q.readUpdateCells(ctx, transaction, slices.Compact(segments))
 	if err != nil {
 		return err
 	}
-	keys := make([]client.Key, 0, len(updates))
-	for _, key := range slices.Sorted(maps.Keys(updates)) {
-		keys = append(keys, q.getValueKey(key))
+	updates, err := q.decodeUpdates(updateCells)
+	if err != nil {
+		return err
 	}
-	cells, err := transaction.BatchGet(ctx, keys)
+	cells, err := q.readValues(ctx, transaction, slices.Sorted(maps.Keys(updates)))
 	if err != nil {
 		return err
 	}
 	var changes []Change[Value]
-	for _, cell := range cells {
-		change, isChanged, err := q.applyUpdates(transaction, cell, updates[cell.Row])
+	for byteCount := 0; len(cells) > 0 && byteCount < maxRunBytes; cells = cells[1:] {
+		change, writtenBytes, err := q.applyUpdates(transaction, cells[0], updates[cells[0].Row])
 		if err != nil {
 			return err
 		}
-		if isChanged {
-			changes = append(changes, change)
+		if delete(updates, cells[0].Row); writtenBytes > 0 {
+			changes, byteCount = append(changes, change), byteCount+writtenBytes
 		}
 	}
-	if q.OnChange == nil || len(changes) == 0 {
-		return nil
+	retainUpdates(transaction, updateCells, func(key string) bool { return updates[key] != nil })
+	if q.OnChange != nil && len(changes) > 0 {
+		err = q.OnChange(ctx, transaction, changes)
 	}
-	return q.OnChange(ctx, transaction, changes)
+	if err == nil && (!isComplete || len(updates) > 0) {
+		return observer.ErrIncomplete
+	}
+	return err
 }
 
-// takeUpdates deletes the updates of segments, and returns them by key.
-func (q Queue[Value]) takeUpdates(ctx context.Context, transaction client.ReadWriter, segments []string) (map[string][]Value, error) {
-	updates := map[string][]Value{}
-	var taken []client.Key
+// readUpdateCells returns the first cells of updates in segments, and whether those are all.
+func (q Queue[Value]) readUpdateCells(ctx context.Context, reader client.Reader, segments []string) (cells []client.Cell, isComplete bool, _ error) {
+	byteCount := 0
 	for _, segment := range segments {
-		for cell, err := range transaction.Scan(ctx, client.NewPrefixRange(q.Name+updateTableSuffix, segment+segmentTerminator)) {
+		for cell, err := range reader.Scan(ctx, client.NewPrefixRange(q.Name+updateTableSuffix, segment+segmentTerminator)) {
+			if err != nil || byteCount >= maxRunBytes {
+				return cells, false, err
+			}
+			cells, byteCount = append(cells, cell), byteCount+len(cell.Row)+len(cell.Value)
+		}
+	}
+	return cells, true, nil
+}
+
+// decodeUpdates returns the updates of cells by key.
+func (q Queue[Value]) decodeUpdates(cells []client.Cell) (map[string][]Value, error) {
+	updates := map[string][]Value{}
+	for _, cell := range cells {
+		// A decoded update may share these bytes, and Combine may modify it.
+		for packed := bytes.Clone(cell.Value); len(packed) > 0; {
+			key, encoded, rest, isValid := cutUpdate(packed)
+			if !isValid {
+				return nil, fmt.Errorf("queue %q: the updates in cell %s are malformed", q.Name, cell.Key)
+			}
+			update, err := q.decodeValue(key, encoded)
 			if err != nil {
 				return nil, err
 			}
-			for packed := cell.Value; len(packed) > 0; {
-				key, encoded, rest, isValid := cutUpdate(packed)
-				if !isValid {
-					return nil, fmt.Errorf("queue %q: the updates in cell %s are malformed", q.Name, cell.Key)
-				}
-				update, err := q.decodeValue(key, encoded)
-				if err != nil {
-					return nil, err
-				}
-				updates[key], packed = append(updates[key], update), rest
-			}
-			taken = append(taken, cell.Key)
+			updates[key], packed = append(updates[key], update), rest
 		}
-	}
-	// Each scan would sort the writes before it.
-	for _, key := range taken {
-		transaction.Delete(key)
 	}
 	return updates, nil
 }
 
-// applyUpdates writes the next value of cell, unless it is the same.
-func (q Queue[Value]) applyUpdates(transaction client.ReadWriter, cell client.Cell, values []Value) (change Change[Value], isChanged bool, err error) {
+// readValues returns the cells of as many of the first keys as one run can apply.
+func (q Queue[Value]) readValues(ctx context.Context, reader client.Reader, keys []string) ([]client.Cell, error) {
+	valueKeys := make([]client.Key, min(len(keys), maxRunKeys))
+	for index := range valueKeys {
+		valueKeys[index] = q.getValueKey(keys[index])
+	}
+	for ; ; valueKeys = valueKeys[:len(valueKeys)/2] {
+		if cells, err := reader.BatchGet(ctx, valueKeys); !errors.Is(err, client.ErrTooLarge) || len(valueKeys) <= 1 {
+			return cells, err
+		}
+	}
+}
+
+// retainUpdates removes from cells, which decodeUpdates has accepted, the updates whose key
+// is not pending. It deletes a cell that has no other.
+func retainUpdates(transaction client.ReadWriter, cells []client.Cell, isPending func(key string) bool) {
+	for _, cell := range cells {
+		var retained []byte
+		for packed := cell.Value; len(packed) > 0; {
+			key, encoded, rest, _ := cutUpdate(packed)
+			if packed = rest; isPending(key) {
+				retained = appendUpdate(retained, key, encoded)
+			}
+		}
+		if len(retained) == 0 {
+			transaction.Delete(cell.Key)
+		} else if len(retained) < len(cell.Value) {
+			transaction.Set(cell.Key, retained)
+		}
+	}
+}
+
+// applyUpdates writes the next value of cell, unless it is the same. writtenBytes is then zero.
+func (q Queue[Value]) applyUpdates(transaction client.ReadWriter, cell client.Cell, values []Value) (change Change[Value], writtenBytes int, err error) {
 	change = Change[Value]{Key: cell.Row, Existed: cell.Exists}
 	if cell.Exists {
 		if change.Old, err = q.decodeValue(cell.Row, cell.Value); err != nil {
-			return change, false, err
+			return change, 0, err
 		}
 		// Combine gets a value of its own, which it may modify.
 		stored, _ := q.decodeValue(cell.Row, bytes.Clone(cell.Value))
@@ -224,19 +268,20 @@ func (q Queue[Value]) applyUpdates(transaction client.ReadWriter, cell client.Ce
 	if !exists {
 		if cell.Exists {
 			transaction.Delete(cell.Key)
+			writtenBytes = len(cell.Row) + 1
 		}
-		return change, cell.Exists, nil
+		return change, writtenBytes, nil
 	}
 	encoded, err := q.Codec.Encode(combined)
 	if err != nil {
-		return change, false, fmt.Errorf("queue %q: encode the value of key %.100q: %w", q.Name, cell.Row, err)
+		return change, 0, fmt.Errorf("queue %q: encode the value of key %.100q: %w", q.Name, cell.Row, err)
 	}
 	if cell.Exists && bytes.Equal(encoded, cell.Value) {
-		return change, false, nil
+		return change, 0, nil
 	}
 	transaction.Set(cell.Key, encoded)
 	change.New, change.Exists = combined, true
-	return change, true, nil
+	return change, len(cell.Row) + len(encoded) + 1, nil
 }
 
 func (q Queue[Value]) getValueKey(key string) client.Key {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
@@ -156,8 +157,17 @@ func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows 
 		return results, nil
 	}
 	startTime := time.Now()
-	if err := r.callObserver(ctx, transaction, slices.Clone(changedRows)); err != nil {
+	switch err := r.callObserver(ctx, transaction, slices.Clone(changedRows)); {
+	case r.observer.Weak && errors.Is(err, ErrIncomplete):
+		for index := range results {
+			results[index].ProcessedThrough = 0
+		}
+	case err != nil:
 		r.isObserverBound.Store(false)
+		// A read that has waited for a lock is no failure of the row.
+		if errors.Is(err, routing.ErrPending) {
+			err = classifyClusterError(err)
+		}
 		return nil, err
 	}
 	observeTime := time.Since(startTime)

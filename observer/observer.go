@@ -9,12 +9,17 @@ package observer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cutwater/cutwater/client"
 )
 
 const defaultMaxBatchRows = 512
+
+// ErrIncomplete is the result with which the Observe of a weak observer commits a part of
+// its work. Its rows stay notified and hold the watermark back, so it is called again.
+var ErrIncomplete = errors.New("observer has processed only a part of its rows")
 
 // Observer is a named function that follows one column of one table.
 type Observer struct {

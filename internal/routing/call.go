@@ -13,6 +13,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// ErrPending accompanies the error of a context that ended while a store made the call wait.
+var ErrPending = errors.New("waiting for a lock or a shard operation")
+
 // maxParallelCalls bounds the requests that one fan-out has in flight. It exceeds the
 // shards of a thousand stores, so that a phase of a commit goes to all of them at once.
 const maxParallelCalls = 4096
@@ -38,7 +41,13 @@ func (r *Router) Call(ctx context.Context, start []byte, build func(shardEnd []b
 
 // continueCall is Call. If attempt is not nil, it is the finished first attempt.
 func (r *Router) continueCall(ctx context.Context, start []byte, build func(shardEnd []byte) *pb.Request, attempt *exchange) (*pb.Response, error) {
-	backoff := newBackoff()
+	backoff, hasBeenPending := newBackoff(), false
+	getContextError := func() error {
+		if hasBeenPending {
+			return fmt.Errorf("%w: %w", ErrPending, context.Cause(ctx))
+		}
+		return context.Cause(ctx)
+	}
 	for failureCount := 0; ; attempt = nil {
 		if attempt == nil {
 			route, err := r.findRoute(ctx, start)
@@ -52,8 +61,9 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 		failure, isFailure := errors.AsType[*pb.Failure](err)
 		switch {
 		case ctx.Err() != nil && err != nil && !isFailure:
-			return nil, fmt.Errorf("call shard %d: %w", route.shard.Id, context.Cause(ctx))
+			return nil, fmt.Errorf("call shard %d: %w", route.shard.Id, getContextError())
 		case failure.GetCode() == pb.Failure_PENDING:
+			hasBeenPending = true
 			route.recordSuccess()
 		case err == nil || (isFailure && failure.Code != pb.Failure_WRONG_STORE):
 			route.recordSuccess()
@@ -71,6 +81,9 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 			}
 		}
 		if cause := r.wait(ctx, &backoff); cause != nil {
+			if ctx.Err() != nil {
+				cause = getContextError()
+			}
 			return nil, fmt.Errorf("call shard %d (last error: %s): %w", route.shard.Id, err.Error(), cause)
 		}
 	}
