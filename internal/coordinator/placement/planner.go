@@ -129,6 +129,8 @@ func listMemberIDs(stores []Store) (ids []uint64) {
 			ids = append(ids, store.ID)
 		}
 	}
+	// A store moves to the end of the directory whenever its record changes.
+	slices.Sort(ids)
 	return ids
 }
 
