@@ -1,7 +1,7 @@
 """A Scrapy item pipeline that commits each fetched response to Cutwater.
 
-Each response is sent as one WARC record, so the gateway applies its own rules for
-statuses, charsets and robots directives. The setting CUTWATER_ENDPOINT, or the
+Each response is sent with its request as WARC records, so the gateway applies its own rules
+for methods, statuses, charsets and robots directives. The setting CUTWATER_ENDPOINT, or the
 environment variable of that name, is the URL of the gateway. For a gateway with TLS,
 the environment has a write token in CUTWATER_TOKEN, and a path in CUTWATER_CA_FILE.
 """
@@ -9,24 +9,49 @@ the environment has a write token in CUTWATER_TOKEN, and a path in CUTWATER_CA_F
 import asyncio
 import ipaddress
 import os
+import time
 import uuid
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Any, Self
+from weakref import WeakKeyDictionary
 
 import urllib3
+from scrapy import Request, signals
 from scrapy.crawler import Crawler
 from scrapy.exceptions import DropItem
 from scrapy.http import Response
 
 DEFAULT_ENDPOINT = "http://127.0.0.1:7400"
-# A replay has no effect, so POST is safe to retry. The delays add up to about 5 minutes.
-RETRY_POLICY = urllib3.Retry(
-    total=64, allowed_methods=None, status_forcelist=[429, 503, 504], backoff_factor=0.1, backoff_max=5
-)
+# A replay has no effect, so POST is safe to retry. A proxy answers 408 and 502.
+RETRY_STATUSES = {408, 429, 502, 503, 504}
+RETRY_TIMEOUT_SECONDS = 300
+MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.2, 5.0
 REQUEST_TIMEOUT_SECONDS = 120
 # The default executor of asyncio has at most this many threads.
 MAX_CONNECTION_COUNT = 32
+FAILURE_REASON = "cutwater_failed"
+# These show that a request is not for a whole page. Others, such as Cookie, are not sent.
+FORWARDED_REQUEST_HEADERS = ("Sec-Fetch-Mode", "X-Requested-With", "X-PJAX", "HX-Request", "Turbo-Frame", "X-Up-Target")
+# Scrapy sets these on a response whose download ended early.
+INCOMPLETE_FLAGS = {"dataloss", "download_stopped"}
+
+# Scrapy decompresses as much of a damaged body as it can, and reports no error. The gateway
+# therefore gets the Content-Encoding values and the body as they were downloaded.
+encoded_body_by_request: WeakKeyDictionary[Request, tuple[list[bytes], bytes]] = WeakKeyDictionary()
+
+
+def retain_encoded_body(response: Response, request: Request) -> None:
+    if encodings := response.headers.getlist("Content-Encoding"):
+        encoded_body_by_request[request] = (list(encodings), response.body)
+    else:
+        encoded_body_by_request.pop(request, None)
+
+
+def format_http_header(start_line: str, values_by_name: Mapping[bytes, list[bytes]]) -> bytes:
+    lines = b"".join(b"%s: %s\r\n" % (name, value) for name, values in values_by_name.items() for value in values)
+    return b"%s\r\n%s\r\n" % (start_line.encode(), lines)
 
 
 @dataclass
@@ -36,29 +61,45 @@ class FetchedPage:
     url: str
     fetched_at: datetime
     block: bytes = field(repr=False)
+    request_block: bytes = field(default=b"GET / HTTP/1.1\r\n\r\n", repr=False)
+    is_incomplete: bool = False
 
     @classmethod
     def from_response(cls, response: Response) -> Self:
-        headers = response.headers.copy()
-        # Scrapy has already checked the length of the body, and removed its chunk framing and compression.
+        request = response.request or Request(response.url)
+        headers, body = response.headers.copy(), response.body
+        # Scrapy has already checked the length of the body, and removed its chunk framing.
         headers.pop("Transfer-Encoding", None)
         headers.pop("Content-Length", None)
-        header_lines = b"".join(b"%s: %s\r\n" % (name, value) for name, values in headers.items() for value in values)
-        block = b"HTTP/1.1 %d \r\n%s\r\n%s" % (response.status, header_lines, response.body)
-        return cls(response.url, datetime.now(UTC), block)
+        if request in encoded_body_by_request:
+            headers["Content-Encoding"], body = encoded_body_by_request[request]
+        request_headers = {name.encode(): request.headers.getlist(name) for name in FORWARDED_REQUEST_HEADERS}
+        return cls(
+            response.url,
+            datetime.now(UTC),
+            block=format_http_header(f"HTTP/1.1 {response.status} ", headers) + body,
+            request_block=format_http_header(f"{request.method} {response.url} HTTP/1.1", request_headers),
+            is_incomplete=not INCOMPLETE_FLAGS.isdisjoint(response.flags),
+        )
 
 
 def format_warc_record(page: FetchedPage) -> bytes:
-    header = (
-        "WARC/1.1\r\n"
-        "WARC-Type: response\r\n"
-        f"WARC-Record-ID: <{uuid.uuid4().urn}>\r\n"
-        f"WARC-Target-URI: {page.url}\r\n"
-        f"WARC-Date: {page.fetched_at.astimezone(UTC):%Y-%m-%dT%H:%M:%S.%fZ}\r\n"
-        "Content-Type: application/http; msgtype=response\r\n"
-        f"Content-Length: {len(page.block)}\r\n\r\n"
-    )
-    return header.encode() + page.block + b"\r\n\r\n"
+    """Return the request record of page, followed by its response record."""
+
+    def format_record(record_type: str, fields: str, block: bytes) -> bytes:
+        header = (
+            "WARC/1.1\r\n"
+            f"WARC-Type: {record_type}\r\n"
+            f"WARC-Record-ID: <{uuid.uuid4().urn}>\r\n"
+            f"WARC-Target-URI: {page.url}\r\n"
+            f"WARC-Date: {page.fetched_at.astimezone(UTC):%Y-%m-%dT%H:%M:%S.%fZ}\r\n"
+            f"Content-Type: application/http; msgtype={record_type}\r\n"
+            f"{fields}Content-Length: {len(block)}\r\n\r\n"
+        )
+        return header.encode() + block + b"\r\n\r\n"
+
+    response_fields = "WARC-Truncated: disconnect\r\n" if page.is_incomplete else ""
+    return format_record("request", "", page.request_block) + format_record("response", response_fields, page.block)
 
 
 def is_loopback(host: str | None) -> bool:
@@ -98,9 +139,11 @@ class CutwaterPipeline:
             headers=build_headers(endpoint),
             ca_certs=os.environ.get("CUTWATER_CA_FILE") or None,
             maxsize=MAX_CONNECTION_COUNT,
-            retries=RETRY_POLICY,
+            retries=False,
             timeout=REQUEST_TIMEOUT_SECONDS,
         )
+        crawler.signals.connect(retain_encoded_body, signals.response_downloaded)
+        crawler.signals.connect(self.report_failure, signals.spider_closed)
 
     @classmethod
     def from_crawler(cls, crawler: Crawler) -> Self:
@@ -111,20 +154,41 @@ class CutwaterPipeline:
             return item
         try:
             result = await asyncio.to_thread(self.post_record, format_warc_record(item))
-        except urllib3.exceptions.HTTPError:
+        except (urllib3.exceptions.HTTPError, ValueError):
             # Later pages would be lost too. The engine waits for this item, so it cannot be awaited here.
             self.closing_task = self.closing_task or asyncio.create_task(
-                self.crawler.engine.close_spider_async(reason="cutwater_failed", error=True)
+                self.crawler.engine.close_spider_async(reason=FAILURE_REASON, error=True)
             )
             raise
+        result["skipped"] -= 1  # The request record.
         for outcome in ("committed", "skipped", "rejected"):
             self.crawler.stats.inc_value(f"cutwater/{outcome}", result[outcome])
         if result["rejections"]:
             raise DropItem(f"Cutwater rejected {item.url}: {result['rejections'][0]['cause']}")
         return item
 
+    def report_failure(self) -> None:
+        """Make Scrapy exit with 1, even if the spider was already closing for another reason."""
+        if self.closing_task:
+            self.crawler.stats.set_value("finish_reason", FAILURE_REASON)
+            self.crawler.stats.set_value("finish_reason_error", True)
+
     def post_record(self, record: bytes) -> dict[str, Any]:
-        response = self.connections.request("POST", self.ingest_url, body=record, redirect=False)
-        if response.status != 200:
-            raise urllib3.exceptions.ResponseError(f"{self.ingest_url}: HTTP {response.status}: {response.data[:500]!r}")
-        return response.json()
+        """Retry for RETRY_TIMEOUT_SECONDS, however long an attempt takes, or until another item has failed."""
+        deadline, backoff_seconds = time.monotonic() + RETRY_TIMEOUT_SECONDS, MIN_BACKOFF_SECONDS
+        while True:
+            is_retryable = True
+            try:
+                response = self.connections.request("POST", self.ingest_url, body=record, redirect=False)
+                if response.status == 200:
+                    result: dict[str, Any] = response.json()
+                    return result
+                is_retryable = response.status in RETRY_STATUSES
+                raise urllib3.exceptions.ResponseError(f"{self.ingest_url}: HTTP {response.status}: {response.data[:500]!r}")
+            except urllib3.exceptions.LocationValueError:
+                raise
+            except urllib3.exceptions.HTTPError:
+                if not is_retryable or self.closing_task or time.monotonic() >= deadline:
+                    raise
+            time.sleep(backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)

@@ -47,8 +47,8 @@ class SiteSpider(scrapy.Spider):
                 yield scrapy.Request(url)
 
     def list_targets(self, response: Response) -> list[str]:
-        if response.status // 100 == 3 and "Location" in response.headers:
-            return [response.urljoin(response.headers["Location"].decode("latin-1"))]
+        if response.status // 100 == 3 and (location := response.headers.get("Location")):
+            return [response.urljoin(location.decode("latin-1"))]
         if response.status // 100 == 2 and isinstance(response, HtmlResponse):
             return [link.url for link in self.link_extractor.extract_links(response)]
         return []

@@ -1,0 +1,133 @@
+"""Check what the Scrapy pipeline sends, and how it fails, against a site and a gateway on loopback."""
+
+import gzip
+import hashlib
+import runpy
+import sys
+import tempfile
+import threading
+import unittest
+from collections import Counter
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from unittest import mock
+
+import urllib3
+from local_cluster import REPOSITORY_ROOT, run_cluster
+from scrapy.settings import Settings
+from test_crawlers import run_crawler
+
+EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "examples" / "scrapy"
+LINK_COUNT = 100
+DOCUMENT = "".join(f'<a href="/{index}">{hashlib.sha256(bytes([index])).hexdigest()}</a>' for index in range(LINK_COUNT)).encode()
+SECOND_REQUESTS = {
+    "/post": {"method": "POST"},
+    "/head": {"method": "HEAD"},
+    "/fragment": {"headers": {"X-Requested-With": "XMLHttpRequest"}},
+    "/cut-length": {"meta": {"download_fail_on_dataloss": False}},
+    "/cut-gzip": {},
+}
+REFETCH_SPIDER = f"""
+import scrapy
+from cutwater_pipeline import FetchedPage
+
+class RefetchSpider(scrapy.Spider):
+    name = "refetch"
+    custom_settings = {{
+        "ITEM_PIPELINES": {{"cutwater_pipeline.CutwaterPipeline": 900}},
+        "TELNETCONSOLE_ENABLED": False,
+        "REMOTE_CONTROL_ENABLED": False,
+    }}
+
+    async def start(self):
+        for path, options in {SECOND_REQUESTS!r}.items():
+            yield scrapy.Request(self.site_url + path, cb_kwargs={{"options": options}})
+
+    def parse(self, response, options=None):
+        yield FetchedPage.from_response(response)
+        if options is not None:
+            yield scrapy.Request(response.url, dont_filter=True, **options)
+"""
+
+
+class Handler(BaseHTTPRequestHandler):
+    """Serves DOCUMENT at the first fetch of a path, and /v1/ingest with the statuses of server.ingest_statuses."""
+
+    def send_body(self, body, headers, status=200):
+        self.send_response(status)
+        for name, value in ({"Content-Type": "text/html"} | headers).items():
+            self.send_header(name, str(value))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_GET(self):
+        self.server.request_counts[self.path] += 1
+        if self.server.request_counts[self.path] == 1:
+            self.send_body(gzip.compress(DOCUMENT), {"Content-Encoding": "gzip"})
+        elif self.path == "/cut-gzip":
+            self.send_body(gzip.compress(DOCUMENT)[:1000], {"Content-Encoding": "gzip"})
+        else:
+            self.send_body(DOCUMENT[:1000], {"Content-Length": len(DOCUMENT)} if self.path == "/cut-length" else {})
+
+    def do_HEAD(self):
+        self.send_body(b"", {})
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        status = self.server.ingest_statuses.pop(0) if self.server.ingest_statuses else 200
+        self.send_body(b"{}", {"Content-Type": "application/json", "Retry-After": 1}, status)
+
+    def log_message(self, *arguments):
+        pass
+
+
+class PipelineTest(unittest.TestCase):
+    def setUp(self):
+        self.server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        self.server.request_counts, self.server.ingest_statuses = Counter(), []
+        threading.Thread(target=self.server.serve_forever).start()
+        self.addCleanup(self.server.shutdown)
+        self.site_url = f"http://127.0.0.1:{self.server.server_port}"
+        self.work_directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def run_spider(self, spider_path, endpoint, arguments, expected_exit_code):
+        command = [sys.executable, "-m", "scrapy", "runspider", spider_path, "-s", f"CUTWATER_ENDPOINT={endpoint}", *arguments]
+        run_crawler(command, self.work_directory, (expected_exit_code,), PYTHONPATH=str(EXAMPLE_DIRECTORY))
+
+    def post_in_virtual_time(self):
+        """Return the result or error of one record, and the seconds that it has waited."""
+        pipeline_class = runpy.run_path(str(EXAMPLE_DIRECTORY / "cutwater_pipeline.py"))["CutwaterPipeline"]
+        pipeline = pipeline_class(mock.Mock(settings=Settings({"CUTWATER_ENDPOINT": self.site_url})))
+        delays = []
+        with mock.patch("time.sleep", delays.append), mock.patch("time.monotonic", lambda: sum(delays)):
+            try:
+                return pipeline.post_record(b"record"), sum(delays)
+            except urllib3.exceptions.HTTPError as error:
+                return error, sum(delays)
+
+    def test_only_complete_answer_to_get_replaces_page(self):
+        cluster = self.enterContext(run_cluster())
+        spider_path = self.work_directory / "spider.py"
+        spider_path.write_text(REFETCH_SPIDER)
+        self.run_spider(spider_path, cluster.endpoint, ["-a", f"site_url={self.site_url}"], 0)
+        self.assertEqual(self.server.request_counts["/cut-gzip"], 2)
+        cluster.run_command("wait")
+        link_counts = {path: cluster.run_command("page", self.site_url + path).get("link_count") for path in SECOND_REQUESTS}
+        self.assertEqual(link_counts, dict.fromkeys(SECOND_REQUESTS, LINK_COUNT))
+
+    def test_refusal_fails_spider_that_is_already_closing(self):
+        self.server.ingest_statuses = [403] * (LINK_COUNT + 1)
+        (self.work_directory / "urls.txt").write_text(self.site_url + "/")
+        arguments = ["-a", "url_file=urls.txt", "-s", "CLOSESPIDER_PAGECOUNT=1", "-s", "ROBOTSTXT_OBEY=False"]
+        self.run_spider(EXAMPLE_DIRECTORY / "site_spider.py", self.site_url, arguments, 1)
+
+    def test_errors_of_gateway_and_proxy_are_retried(self):
+        self.server.ingest_statuses = [408, 429, 502, 503, 504]
+        result, _ = self.post_in_virtual_time()
+        self.assertEqual((result, self.server.ingest_statuses), ({}, []))
+
+    def test_retries_last_five_minutes_despite_retry_after(self):
+        self.server.ingest_statuses = [503] * 1000
+        error, elapsed_seconds = self.post_in_virtual_time()
+        self.assertIn("503", str(error))
+        self.assertAlmostEqual(elapsed_seconds, 300, delta=10)
