@@ -11,6 +11,7 @@ import (
 	whatwg "github.com/nlnwa/whatwg-url/url"
 	"golang.org/x/net/idna"
 	"golang.org/x/text/unicode/norm"
+	"golang.org/x/text/unicode/rangetable"
 )
 
 // The library's handling of domains differs from the URL Standard: it refuses
@@ -63,12 +64,29 @@ func convertDomainToASCII(rawHost string) (host string, ok bool) {
 		return "", false
 	}
 	if strings.ContainsFunc(host, isNonASCII) {
+		if strings.ContainsFunc(host, isNewerCharacter) {
+			return "", false
+		}
 		if host, err = idnaProfile.ToASCII(norm.NFC.String(strings.Map(applyNewerIDNAMapping, host))); err != nil {
+			return "", false
+		}
+		// A label that was already in Punycode has been validated too.
+		if decoded, _ := idna.Punycode.ToUnicode(host); strings.ContainsFunc(decoded, isNewerCharacter) {
 			return "", false
 		}
 	}
 	isForbidden := func(character rune) bool { return whatwg.ForbiddenDomainCodePoint.Test(uint(character)) } //nolint:gosec // Runes are not negative.
 	return strings.ToLower(host), host != "" && !strings.ContainsFunc(host, isForbidden)
+}
+
+// unicode15Characters are those that the tables of every supported Go release know.
+var unicode15Characters = rangetable.Assigned("15.0.0")
+
+// isNewerCharacter reports whether UTS #46 allows character in a host only after Unicode 15.0.
+// Such a host has no key, whichever tables x/net/idna is built with.
+func isNewerCharacter(character rune) bool {
+	const mongolianTodoSoftHyphen = 0x1806
+	return character == mongolianTodoSoftHyphen || !unicode.Is(unicode15Characters, character)
 }
 
 // applyNewerIDNAMapping applies the changes to existing characters that UTS #46
