@@ -22,6 +22,15 @@ func TestDeclarations(t *testing.T) {
 		{`"deleted":true,"noindex":true,"metadata":"m"`, `"deleted":true`},
 		{`"links":[],"metadata":"` + longestMetadata + `"`, `"metadata":"` + longestMetadata + `","links":[]`},
 		{`"links":[],"metadata":"m` + longestMetadata + `"`, crawl.ReasonMetadataTooLong},
+		{`"links":[],"html":false,"redirect_to":false,"content_hash":false,"declared_canonical_url":false,"last_seen_at":false,"metadata":false`, `"links":[]`},
+		{`"links":false,"deleted":true`, `"deleted":true`},
+		{`"links":[{"url":"/a","anchor":false,"rel":false,"text":false}]`, `"links":[{"url":"http://a.com/a","anchor":"","rel":[]}]`},
+		{`"links":false`, crawl.ReasonMissingField},
+		{`"links":[],"metadata":7`, `"metadata":"7","links":[]`},
+		{`"links":[],"metadata":1e-05`, `"metadata":"1e-05","links":[]`},
+		{`"links":[],"metadata":"7.0"`, `"metadata":"7.0","links":[]`},
+		{`"links":[],"metadata":7.0`, crawl.ReasonInvalidField},
+		{`"links":[],"metadata":1.234567890e+19`, crawl.ReasonInvalidField},
 		{`"links":[],"noindex":"yes"`, crawl.ReasonInvalidField},
 	} {
 		change, _, err := ParseLine([]byte(prefix+test.fields+"}"), time.Now())

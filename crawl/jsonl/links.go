@@ -45,7 +45,7 @@ func (p *Parser) decodeLinkObject() (crawl.Link, error) {
 		if err != nil {
 			return err
 		}
-		if p.scanner.peekByte() == 'n' {
+		if next := p.scanner.peekByte(); next == 'n' || next == 'f' { // null or false
 			return p.scanner.skipValue()
 		}
 		switch name {

@@ -161,6 +161,9 @@ func (p *Parser) decodeField() error {
 	if p.fields&field != 0 {
 		return crawl.NewRejection(crawl.ReasonConflictingFields, "field %q occurs twice", name)
 	}
+	if valueType == jx.Bool && p.scanner.skipText("false") {
+		return nil
+	}
 	isPresent := true
 	switch field {
 	case fieldURL:
@@ -195,7 +198,10 @@ func (p *Parser) decodeField() error {
 	case fieldDeclaredCanonicalURL:
 		p.canonical, err = p.decodeString("declared_canonical_url")
 	case fieldMetadata:
-		p.metadata, err = p.decodeOpaqueValue("metadata")
+		if p.metadata, err = p.decodeOpaqueValue("metadata"); valueType == jx.Number && convertedIntegerPattern.MatchString(p.metadata) {
+			err = crawl.NewRejection(crawl.ReasonInvalidField,
+				`field "metadata" is %.40s, a whole number in floating point that may have lost digits; write it as a string, which pandas keeps with read_json(dtype=False)`, p.metadata)
+		}
 	case fieldTruncated:
 		isPresent, err = p.decodeBool("truncated")
 	}

@@ -2,11 +2,16 @@ package jsonl
 
 import (
 	"encoding/json"
+	"regexp"
 	"strings"
 	"unsafe"
 
 	"github.com/cutwater/cutwater/crawl"
 )
+
+// convertedIntegerPattern matches what pandas writes for a string of digits in a column
+// with missing values, such as 7.0 for "007" or 1.234567890e+19.
+var convertedIntegerPattern = regexp.MustCompile(`^-?\d+\.0$|[eE]\+?\d+$`)
 
 // decodeBytes returns the content of a string, which may alias the line.
 func (p *Parser) decodeBytes(fieldName string) ([]byte, error) {
