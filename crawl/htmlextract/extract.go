@@ -95,6 +95,8 @@ type extractor struct {
 	hiddenElement atom.Atom
 	templateDepth int
 	isInNoscript  bool
+	// noscriptDepth differs from isInNoscript in nested elements, which only a browser without scripts has.
+	noscriptDepth int
 	isInBody      bool
 
 	link openLink
@@ -197,7 +199,9 @@ func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
 			e.hiddenElement = element
 		}
 	case atom.Noscript:
-		e.isInNoscript = !isEmpty
+		if e.isInNoscript = !isEmpty; !isEmpty {
+			e.noscriptDepth++
+		}
 	case atom.Template:
 		if !isEmpty {
 			e.templateDepth++
@@ -242,7 +246,7 @@ func (e *extractor) handleEndTag() {
 	case element == atom.A:
 		e.closeLink()
 	case element == atom.Noscript:
-		e.isInNoscript = false
+		e.isInNoscript, e.noscriptDepth = false, max(0, e.noscriptDepth-1)
 	case element == atom.Template:
 		e.templateDepth = max(0, e.templateDepth-1)
 	case element == atom.Br:
@@ -263,7 +267,7 @@ func (e *extractor) handleMeta() {
 	values, _ := readAttributes(e.tokenizer, "name", "content", "http-equiv")
 	e.options.Robots.AddMeta(string(values[0]), string(values[1]))
 	// In noscript, a refresh is the fallback of a page that browsers do show.
-	if !e.isInNoscript && bytes.EqualFold(values[2], []byte("refresh")) {
+	if e.noscriptDepth == 0 && bytes.EqualFold(values[2], []byte("refresh")) {
 		e.refresh.AddDirective(string(values[1]), e.base)
 	}
 }

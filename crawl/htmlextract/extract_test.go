@@ -135,20 +135,21 @@ func TestShortTextIsHashedWithTitleImagesAndScripts(t *testing.T) {
 func TestRefresh(t *testing.T) {
 	formatMeta := func(content string) string { return `<meta http-equiv=Refresh content="` + content + `">` }
 	for markup, expectedTarget := range map[string]string{
-		formatMeta("0; url=/new"):                               "/new",
-		formatMeta(" 00.5 , URL = '/new' rest"):                 "/new",
-		formatMeta("0;new?a=1&amp;b=2"):                         "/a/new?a=1&b=2",
-		"<base href=/d/>" + formatMeta("0 url=new"):             "/d/new",
-		formatMeta("0;url=new") + "<a href=x><base href=/d/>":   "/a/new",
-		formatMeta("soon") + formatMeta("0;url=/new"):           "/new",
-		formatMeta("5;url=/later") + formatMeta("0;url=/new"):   "",
-		formatMeta("10;url=/new"):                               "",
-		formatMeta("0"):                                         "",
-		formatMeta("0x;url=/new"):                               "",
-		formatMeta("0;url=#top"):                                "",
-		formatMeta("0;url=app://open"):                          "",
-		"<noscript>" + formatMeta("0;url=/new") + "</noscript>": "",
-		"<template>" + formatMeta("0;url=/new") + "</template>": "",
+		formatMeta("0; url=/new"):                                                    "/new",
+		formatMeta(" 00.5 , URL = '/new' rest"):                                      "/new",
+		formatMeta("0;new?a=1&amp;b=2"):                                              "/a/new?a=1&b=2",
+		"<base href=/d/>" + formatMeta("0 url=new"):                                  "/d/new",
+		formatMeta("0;url=new") + "<a href=x><base href=/d/>":                        "/a/new",
+		formatMeta("soon") + formatMeta("0;url=/new"):                                "/new",
+		formatMeta("5;url=/later") + formatMeta("0;url=/new"):                        "",
+		formatMeta("10;url=/new"):                                                    "",
+		formatMeta("0"):                                                              "",
+		formatMeta("0x;url=/new"):                                                    "",
+		formatMeta("0;url=#top"):                                                     "",
+		formatMeta("0;url=app://open"):                                               "",
+		"<noscript>" + formatMeta("0;url=/new") + "</noscript>":                      "",
+		"<noscript><noscript></noscript>" + formatMeta("0;url=/new") + "</noscript>": "",
+		"<template>" + formatMeta("0;url=/new") + "</template>":                      "",
 	} {
 		change := extractBody(markup+"<a href=/1>text</a>", "")
 		if expectedTarget == "" {
@@ -175,13 +176,20 @@ func TestLargeTagDoesNotChangeHowTheRestIsRead(t *testing.T) {
 
 func TestNofollowDirectives(t *testing.T) {
 	for directives, expected := range map[string]bool{
-		"NOFOLLOW":                 true,
-		"noindex,nofollow":         true,
-		"noindex nofollow":         true,
-		"max-snippet: -1, none":    true,
-		"noindex, follow":          false,
-		"max-image-preview: none":  false,
-		"googlebot: noindex, none": false,
+		"NOFOLLOW":         true,
+		"noindex,nofollow": true,
+		"noindex nofollow": true,
+		"noindex nofollow max-image-preview:large":                      true,
+		"max-snippet:-1 noindex nofollow":                               true,
+		"max-image-preview: none noindex":                               false,
+		"unavailable_after: 25 Jun 2010 15:00:00 GMT+01:00 nofollow":    true,
+		"unavailable_after: 2010-06-25T15:00:00Z, nofollow":             true,
+		"nofollow googlebot: noindex":                                   true,
+		"noindex 360spider: noarchive, nofollow":                        false,
+		"max-snippet: -1, none":                                         true,
+		"noindex, follow":                                               false,
+		"max-image-preview: none":                                       false,
+		"googlebot: noindex, none":                                      false,
 		"unavailable_after: Friday, 25 Jun 2027 15:00:00 GMT, nofollow": true,
 	} {
 		var robots Robots

@@ -1,6 +1,16 @@
 package htmlextract
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
+
+var (
+	// wordPattern matches a word, and the colon after it if there is one.
+	wordPattern = regexp.MustCompile(`([^\s:]+)\s*(:?)`)
+	// timePattern matches what precedes a colon in the date of unavailable_after.
+	timePattern = regexp.MustCompile(`^(?:[\d-]+t)?\d\d?$|[+-]\d\d?$`)
+)
 
 // Robots holds the directives of a page that address all crawlers.
 type Robots struct{ Nofollow, Noindex bool }
@@ -17,19 +27,20 @@ func (r *Robots) AddMeta(name, content string) {
 // crawler alone.
 func (r *Robots) AddDirectives(directives string) {
 	for directive := range strings.FieldsFuncSeq(strings.ToLower(directives), isDirectiveSeparator) {
-		if name, value, hasColon := strings.Cut(directive, ":"); hasColon {
-			switch name = strings.TrimSpace(name); {
-			case name == "*" || name == "robots":
-				directive = value
-			case strings.HasPrefix(name, "max-") || name == "unavailable_after" || strings.Contains(name, " "):
-				continue // A directive with a value, or the rest of a date.
-			default:
+		isValue := false
+		for _, match := range wordPattern.FindAllStringSubmatch(directive, -1) {
+			word, hasColon := match[1], match[2] != ""
+			switch {
+			case isValue:
+				isValue = false
+			case !hasColon:
+				r.Nofollow = r.Nofollow || word == "nofollow" || word == "none"
+				r.Noindex = r.Noindex || word == "noindex" || word == "none"
+			case strings.HasPrefix(word, "max-"):
+				isValue = true
+			case word != "*" && word != "robots" && word != "unavailable_after" && !timePattern.MatchString(word):
 				return
 			}
-		}
-		for word := range strings.FieldsSeq(directive) {
-			r.Nofollow = r.Nofollow || word == "nofollow" || word == "none"
-			r.Noindex = r.Noindex || word == "noindex" || word == "none"
 		}
 	}
 }
