@@ -29,6 +29,10 @@ type Options struct {
 	// VisitWARC, if not nil, is called on any goroutine with each intact WARC record,
 	// in input order. The record must not be modified.
 	VisitWARC func(*warc.Record)
+	// FindRequest, if not nil, is called on the calling goroutine for a response whose request is
+	// not in the pairing window, just before its delivery. It returns warc.RequestUnrecorded if
+	// that is not in the rest of the input either. With it, no response has a timeout.
+	FindRequest func(response *warc.Exchange) (warc.RequestKind, error)
 	// Now returns the current time, which bounds fetch times. It is called from
 	// several goroutines. nil means time.Now.
 	Now func() time.Time

@@ -16,11 +16,16 @@ const (
 	requestTimeout      = time.Minute
 )
 
+var errLateRequest = crawl.NewRejection(crawl.ReasonInvalidWARC,
+	"request arrived more than %s after its response, which was ingested as a page although this is not a GET of a page; fetch the URL again", firstRequestTimeout)
+
 // delivery passes records to the handler in order, each once the method of its request is
 // known or cannot be known.
 type delivery struct {
 	handle func(Record) error
-	pairer warc.Pairer[Record]
+	// findRequest may be nil.
+	findRequest func(*warc.Exchange) (warc.RequestKind, error)
+	pairer      warc.Pairer[Record]
 	// discardCount is the number of records still to be paired but not delivered.
 	discardCount int64
 	// timeout is nil unless records are held back. It applies to the first timedCount.
@@ -32,15 +37,16 @@ func (d *delivery) addRecord(record Record) error {
 	if record.Position.Line > 0 && d.pairer.IsEmpty() {
 		return d.handleRecord(record)
 	}
-	exchange := record.exchange
-	record.exchange = nil
-	d.pairer.PushItem(record, record.countBytes(), exchange, record.dependsOnMethod())
+	if record.Err != nil && record.exchange == nil {
+		d.pairer.NoteGap()
+	}
+	d.pairer.PushItem(record, record.countBytes(), record.exchange, record.dependsOnMethod())
 	return d.handleReleased()
 }
 
 // startTimeout returns the channel after which to call releaseTimedOut.
 func (d *delivery) startTimeout() <-chan time.Time {
-	if d.timeout == nil && !d.pairer.IsEmpty() {
+	if d.timeout == nil && d.findRequest == nil && !d.pairer.IsEmpty() {
 		duration := firstRequestTimeout
 		if d.pairer.HasRequests() {
 			duration = requestTimeout
@@ -57,18 +63,18 @@ func (d *delivery) releaseTimedOut() error {
 }
 
 func (d *delivery) releaseAll() error {
-	d.pairer.ReleaseItems(d.pairer.CountPushed())
+	d.pairer.FinishStream()
 	return d.handleReleased()
 }
 
 func (d *delivery) handleReleased() error {
 	for {
-		record, skipReason, ok := d.pairer.PopItem()
+		record, pairing, ok := d.pairer.PopItem()
 		if !ok {
 			break
 		}
-		if skipReason != "" && record.dependsOnMethod() {
-			record = Record{Position: record.Position, SkipReason: skipReason}
+		if err := d.applyPairing(&record, pairing); err != nil {
+			return err
 		}
 		if err := d.handleRecord(record); err != nil {
 			return err
@@ -76,6 +82,33 @@ func (d *delivery) handleReleased() error {
 	}
 	if d.pairer.IsEmpty() {
 		d.timeout = nil
+	}
+	return nil
+}
+
+// applyPairing replaces the outcome of record if its request voids it.
+func (d *delivery) applyPairing(record *Record, pairing warc.Pairing) error {
+	exchange, request := record.exchange, pairing.Request
+	record.exchange = nil
+	if pairing.IsLate && d.findRequest == nil {
+		*record = Record{Position: record.Position, Err: errLateRequest}
+		return nil
+	}
+	if exchange == nil || !record.dependsOnMethod() || d.discardCount > 0 {
+		return nil
+	}
+	if !request.IsKnown() && d.findRequest != nil {
+		found, err := d.findRequest(exchange)
+		if err != nil {
+			return err
+		} else if found != warc.RequestUnrecorded || request == warc.RequestOutOfReach {
+			request = found
+		}
+	}
+	if skipReason := exchange.ClassifyResponse(request); skipReason != "" {
+		*record = Record{Position: record.Position, SkipReason: skipReason}
+	} else if record.Revisit != nil {
+		record.Request = request
 	}
 	return nil
 }

@@ -61,6 +61,7 @@ type pipeline struct {
 	now                      func() time.Time
 	keepsLines, ignoresLines bool
 	visitWARC                func(*warc.Record)
+	findRequest              func(*warc.Exchange) (warc.RequestKind, error)
 	// handleInline, unless nil, receives each record from addTask, and no batch is formed.
 	handleInline func(Record) error
 	// skipCount is the number of tasks still to discard.
@@ -76,6 +77,7 @@ func newPipeline(options Options) *pipeline {
 	return &pipeline{
 		Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, ignoresLines: options.ignoresLines, visitWARC: options.VisitWARC,
 		skipCount: options.SkipCount - contextCount, contextCount: contextCount, batches: make(chan *batch, 2*options.Budget.parallelism),
+		findRequest: options.FindRequest,
 	}
 }
 
@@ -169,7 +171,7 @@ func countLinkBytes(change *crawl.Change) (byteCount int) {
 
 // deliverRecords calls handle for every record until p.batches is closed.
 func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error) error {
-	output := &delivery{handle: handle, discardCount: p.contextCount}
+	output := &delivery{handle: handle, findRequest: p.findRequest, discardCount: p.contextCount}
 	for {
 		var timeout <-chan time.Time
 		if len(p.batches) == 0 {

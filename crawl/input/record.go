@@ -41,6 +41,8 @@ type Record struct {
 	Err error
 	// Revisit is the record itself if SkipReason is warc.SkipUnresolvedRevisit.
 	Revisit *warc.Record
+	// Request is the kind of the request of Revisit.
+	Request warc.RequestKind
 	// LinkStats counts the links that were left out of Change.
 	LinkStats crawl.LinkStats
 	// AppendOriginal appends the line or WARC record itself to a buffer, as a complete

@@ -2,13 +2,13 @@
 // their originals: the records whose content they repeat, wherever those are in the set.
 //
 // A first pass over the inputs ingests everything else and collects the revisits. Only if
-// there are any, a second pass picks out their originals. All state is in temporary files.
+// there are any, a second pass picks out their originals. The same pass finds the requests
+// that are far from their responses. All state is in temporary files.
 package revisit
 
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -24,8 +24,15 @@ const (
 	// revisitPrefix and a sequence number map to a storedRevisit.
 	revisitPrefix = "r"
 	// referencePrefix and a key of warc.ListRevisitKeys map to the greatest rank among the
-	// originals with that key, which is empty while there is none.
+	// originals with that key, or to their number unless the key determines the payload. The
+	// value is empty while there is none.
 	referencePrefix = "k"
+	// candidatePrefix, an index below that number and the key map to a rank.
+	candidatePrefix = "c"
+	// requestPrefix and a key of warc.Exchange.ListIndexKeys map to a warc.RequestKind.
+	requestPrefix = "q"
+	// originalRequestPrefix and a rank map to the warc.RequestKind of that original.
+	originalRequestPrefix = "m"
 	// originalPrefix and a rank map to a WARC record.
 	originalPrefix = "o"
 )
@@ -34,12 +41,13 @@ type storedRevisit struct {
 	InputIndex int
 	Position   input.Position
 	Record     []byte
+	Request    warc.RequestKind
 }
 
 // Resolver resolves the revisits of one set of inputs. The zero value is ready for use,
 // and creates no file until it needs one. Its phases are in this order:
 //
-//  1. AddRevisit and RetainRecord, concurrently.
+//  1. AddRevisit, RetainRecord, IndexRequests and FindRequest, concurrently.
 //  2. FindOriginals for each input that can be read again, concurrently.
 //  3. ReadRecords.
 //
@@ -49,7 +57,7 @@ type Resolver struct {
 	table        table
 	spool        spool
 	revisitCount atomic.Int64
-	// rankMutex makes the comparison and replacement of a rank atomic.
+	// rankMutex makes the comparison and replacement of a rank or a request kind atomic.
 	rankMutex sync.Mutex
 }
 
@@ -77,7 +85,7 @@ func (r *Resolver) AddRevisit(inputIndex int, record input.Record) error {
 			return err
 		}
 	}
-	value, err := json.Marshal(storedRevisit{inputIndex, record.Position, record.Revisit.AppendTo(nil)})
+	value, err := json.Marshal(storedRevisit{inputIndex, record.Position, record.Revisit.AppendTo(nil), record.Request})
 	if err != nil {
 		return err
 	}
@@ -100,46 +108,7 @@ func (r *Resolver) RetainRecord(record *warc.Record) {
 
 // FindOriginals reads an input for the records that the revisits refer to.
 func (r *Resolver) FindOriginals(ctx context.Context, reader io.Reader) error {
-	return input.ScanWARC(ctx, reader, r.addCandidate)
-}
-
-// addCandidate stores record if it is the best original so far for a key of some revisit.
-// The rank depends on record alone, so the order of the candidates does not matter.
-func (r *Resolver) addCandidate(record *warc.Record) error {
-	keys, hasWholeContent := warc.DescribeOriginal(record)
-	var referencedKeys []string
-	for _, key := range keys {
-		if _, found, err := r.table.getValue(referencePrefix + key); err != nil {
-			return err
-		} else if found {
-			referencedKeys = append(referencedKeys, referencePrefix+key)
-		}
-	}
-	if len(referencedKeys) == 0 {
-		return nil
-	}
-	encoded := record.AppendTo(nil)
-	// "true" sorts after "false".
-	return r.storeOriginal(referencedKeys, fmt.Appendf(nil, "%t%x", hasWholeContent, sha256.Sum256(encoded)), encoded)
-}
-
-func (r *Resolver) storeOriginal(keys []string, rank, encoded []byte) error {
-	r.rankMutex.Lock()
-	defer r.rankMutex.Unlock()
-	isBest := false
-	for _, key := range keys {
-		bestRank, _, err := r.table.getValue(key)
-		if err == nil && bytes.Compare(rank, bestRank) > 0 {
-			isBest, err = true, r.table.setValue(key, rank)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if !isBest {
-		return nil
-	}
-	return r.table.setValue(originalPrefix+string(rank), encoded)
+	return r.scanInput(ctx, reader, r.addCandidate)
 }
 
 // ReadRecords calls handle with the outcome of each revisit, at the position and in the
@@ -160,7 +129,12 @@ func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle
 	defer func() { _ = reader.Close() }()
 	go func() { writer.CloseWithError(r.writeResolved(writer)) }()
 	var sequenceNumber int64
-	return input.ReadRecords(ctx, reader, input.Options{Budget: budget}, func(record input.Record) error {
+	// It is called just before the record is delivered.
+	findRequest := func(*warc.Exchange) (warc.RequestKind, error) {
+		revisit, err := r.loadRevisit(sequenceNumber)
+		return revisit.Request, err
+	}
+	return input.ReadRecords(ctx, reader, input.Options{Budget: budget, FindRequest: findRequest}, func(record input.Record) error {
 		revisit, err := r.loadRevisit(sequenceNumber)
 		if err != nil {
 			return err
@@ -179,7 +153,7 @@ func (r *Resolver) writeResolved(writer io.Writer) error {
 		if err != nil {
 			return err
 		}
-		resolved, err := r.resolveRevisit(revisit.Record)
+		resolved, err := r.resolveRevisit(revisit)
 		if err != nil {
 			return err
 		}
@@ -189,37 +163,6 @@ func (r *Resolver) writeResolved(writer io.Writer) error {
 		}
 	}
 	return nil
-}
-
-func (r *Resolver) resolveRevisit(encoded []byte) (*warc.Record, error) {
-	revisit, err := decodeRecord(encoded)
-	if err != nil {
-		return nil, err
-	}
-	for _, key := range warc.ListRevisitKeys(revisit) {
-		original, found, err := r.loadOriginal(key)
-		if err != nil {
-			return nil, err
-		} else if !found {
-			continue
-		}
-		if resolved, ok := warc.ResolveRevisit(revisit, original); ok {
-			return resolved, nil
-		}
-	}
-	return revisit, nil
-}
-
-func (r *Resolver) loadOriginal(key string) (original *warc.Record, found bool, err error) {
-	rank, _, err := r.table.getValue(referencePrefix + key)
-	if len(rank) == 0 {
-		return nil, false, err
-	}
-	encoded, _, err := r.table.getValue(originalPrefix + string(rank))
-	if err == nil {
-		original, err = decodeRecord(encoded)
-	}
-	return original, err == nil, err
 }
 
 func (r *Resolver) loadRevisit(sequenceNumber int64) (revisit storedRevisit, err error) {

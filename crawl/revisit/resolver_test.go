@@ -124,6 +124,83 @@ func TestRevisitsResolveInEitherOrder(t *testing.T) {
 	}
 }
 
+// formatFetch returns a response of /old/ on day, and after it a request with requestLine.
+func formatFetch(day int, requestLine, block string) string {
+	recordID := fmt.Sprintf("<urn:%d:%.3s>\r\n", day, requestLine)
+	fields := fmt.Sprintf("WARC-Date: 2020-01-%02dT00:00:00Z\r\n%s", day, sameURLField)
+	return formatRecord("WARC-Type: response\r\nWARC-Record-ID: "+recordID+fields, block) +
+		formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: "+recordID+fields, requestLine+"\r\n\r\n")
+}
+
+// readRevisitOutcome returns the outcome of revisit, which is the first record, among others.
+func readRevisitOutcome(t *testing.T, revisit string, others ...string) string {
+	t.Helper()
+	outcomes, err := readOutcomes(t, revisit+strings.Join(others, ""))
+	require.NoError(t, err)
+	return outcomes[1]
+}
+
+func TestNotModifiedConfirmsLatestCompleteAnswerToGET(t *testing.T) {
+	const get, validator = "GET /old/ HTTP/1.1", "Last-Modified: Wed, 01 Jan 2020 00:00:00 GMT\r\n"
+	formatPage := func(fields, path string) string {
+		return "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n" + validator + fields + "\r\n<a href=/" + path + ">"
+	}
+	revisit := formatRevisit(notModifiedField+sameURLField+"WARC-Date: 2020-01-20T00:00:00Z\r\n", "HTTP/1.1 304\r\nETag: \"1\"\r\n"+validator+"\r\n")
+	others := []string{
+		formatFetch(10, get, formatPage("", "latest")),
+		formatFetch(11, "HEAD /old/ HTTP/1.1", formatPage("", "head")),
+		formatFetch(12, get+"\r\nX-Requested-With: XMLHttpRequest", formatPage("", "fragment")),
+		formatFetch(13, get, formatPage("Content-Length: 99\r\n", "cut")),
+		formatFetch(14, get, "HTTP/1.1 404\r\n"+validator+"\r\n"),
+		formatFetch(15, get, formatPage("ETag: \"2\"\r\n", "variant")),
+		formatFetch(21, get, formatPage("", "later")),
+	}
+	require.Equal(t, unresolved, readRevisitOutcome(t, revisit, others[1:]...))
+	for day := 1; day < 10; day++ {
+		others = append(others, formatFetch(day, get, formatPage("", "earlier")))
+	}
+	for range 2 {
+		require.Equal(t, "live /old/ 01-20 /latest", readRevisitOutcome(t, revisit, others...))
+		slices.Reverse(others)
+	}
+}
+
+func TestDigestOfEmptyBodyIdentifiesNoOriginal(t *testing.T) {
+	for _, status := range []string{"200\r\nContent-Type: text/html", "302\r\nLocation: /login", "404", "503"} {
+		empty := formatOriginal(otherDigestField, "HTTP/1.1 "+status+"\r\n\r\n")
+		for _, revisit := range []string{
+			formatRevisit(notModifiedField+sameURLField+otherDigestField, ""),
+			formatRevisit(sameURLField+otherDigestField, ""),
+			formatRevisit(otherDigestField, notModified),
+		} {
+			require.Equal(t, unresolved, readRevisitOutcome(t, revisit, empty), status)
+		}
+	}
+}
+
+func TestStreamKeepsTextOfAnyTypeForRevisits(t *testing.T) {
+	for block, expected := range map[string]string{
+		"application/octet-stream\r\n\r\n" + pageBody: resolvedPage,
+		"image/png\r\n\r\n" + pageBody:                resolvedPage,
+		"image/gif\r\n\r\nGIF89a\x00" + pageBody:      "non_html",
+	} {
+		require.Equal(t, expected, readRevisitOutcome(t, formatRevisit(digestField, htmlHeader), formatOriginal("", "HTTP/1.1 200 OK\r\nContent-Type: "+block)), block)
+	}
+}
+
+func TestRequestOfScriptVoidsResolvedRevisit(t *testing.T) {
+	revisit := formatRevisit("WARC-Record-ID: <urn:revisit>\r\n"+digestField, "")
+	for _, field := range []string{"X-Requested-With: XMLHttpRequest", "Sec-Fetch-Mode: cors"} {
+		request := formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:revisit>\r\n", "GET /new/ HTTP/1.1\r\n"+field+"\r\n\r\n")
+		for block, expected := range map[string]string{
+			"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{}": "non_html",
+			htmlHeader + pageBody: "script_request",
+		} {
+			require.Equal(t, expected, readRevisitOutcome(t, revisit, request, formatOriginal("", block)), field)
+		}
+	}
+}
+
 func TestOnlyRevisitsNeedTheTemporaryDirectory(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "absent")
 	t.Setenv("TMPDIR", directory)

@@ -30,6 +30,10 @@ const (
 	largeBodyBytes    = 2 << 20
 	maxLargeBodyCount = 2
 	maxCodingCount    = 4
+
+	gzipMagic        = "\x1F\x8B"
+	gzipTrailerBytes = 8
+	zstdMagic        = "\x28\xB5\x2F\xFD"
 )
 
 var (
@@ -59,6 +63,9 @@ func (c *Converter) withDecodedBody(response *response, isTruncated bool, use fu
 			return errIncompleteBody
 		}
 		return crawl.NewRejection(crawl.ReasonInvalidBody, "decode HTTP body: %w", err)
+	}
+	if !isTruncated && response.lacksLaterMembers() {
+		return errIncompleteBody
 	}
 	// Acquire cannot fail with this context, and waits only for other calls of use.
 	_ = c.bodyBytesInUse.Acquire(context.Background(), int64(len(body)))
@@ -145,7 +152,8 @@ func decompressBody(body []byte, coding string, byteLimit int) ([]byte, error) {
 	if len(decoded) > byteLimit {
 		return decoded, errBodyTooLarge
 	}
-	if errors.Is(err, io.ErrUnexpectedEOF) && lacksOnlyGzipTrailer(body, decoded) {
+	members, isGzip := decompressor.(*gzipBodyReader)
+	if isGzip && errors.Is(err, io.ErrUnexpectedEOF) && lacksOnlyGzipTrailer(body[members.memberOffset:], decoded[members.earlierDecodedBytes:]) {
 		return decoded, nil
 	}
 	return decoded, err
@@ -174,19 +182,13 @@ func isPlainText(body []byte, coding string) bool {
 	if coding == "br" || coding == "deflate" {
 		return bytes.HasPrefix(bytes.TrimLeft(body, "\uFEFF \t\r\n"), []byte("<"))
 	}
-	return !bytes.HasPrefix(body, []byte("\x28\xB5\x2F\xFD"))
+	return !bytes.HasPrefix(body, []byte(zstdMagic))
 }
 
 func openBodyDecompressor(body []byte, coding string) (io.ReadCloser, error) {
 	switch coding {
 	case "gzip", "x-gzip":
-		reader, err := gzip.NewReader(bytes.NewReader(body))
-		if err != nil {
-			return nil, err
-		}
-		// Like browsers, ignore what follows the first member: servers append junk.
-		reader.Multistream(false)
-		return reader, nil
+		return newGzipBodyReader(body)
 	case "deflate":
 		// The coding means zlib, but many servers send a raw DEFLATE stream.
 		if reader, err := zlib.NewReader(bytes.NewReader(body)); err == nil {
@@ -204,4 +206,44 @@ func openBodyDecompressor(body []byte, coding string) (io.ReadCloser, error) {
 		return decoder.IOReadCloser(), nil
 	}
 	return nil, errors.New("coding is not supported")
+}
+
+// lacksLaterMembers reports whether a body that decodes is shorter than its Content-Length
+// all the same. A gzip or zstd stream that is cut between two members looks complete.
+func (r *response) lacksLaterMembers() bool {
+	return r.countMissingBytes() > gzipTrailerBytes && !slices.Contains(r.listCodings(), "chunked") &&
+		(bytes.HasPrefix(r.body, []byte(gzipMagic)) || bytes.HasPrefix(r.body, []byte(zstdMagic)))
+}
+
+// gzipBodyReader reads every member of a body. Unlike gzip.Reader, it ignores other bytes
+// after the last, which some servers append.
+type gzipBodyReader struct {
+	*gzip.Reader
+	body   []byte
+	unread *bytes.Reader
+	// The current member starts at memberOffset of body, and earlierDecodedBytes of the content.
+	memberOffset, earlierDecodedBytes, decodedBytes int
+}
+
+func newGzipBodyReader(body []byte) (io.ReadCloser, error) {
+	unread := bytes.NewReader(body)
+	member, err := gzip.NewReader(unread)
+	if err != nil {
+		return nil, err
+	}
+	member.Multistream(false)
+	return &gzipBodyReader{Reader: member, body: body, unread: unread}, nil
+}
+
+func (r *gzipBodyReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.Reader.Read(buffer)
+	r.decodedBytes += byteCount
+	rest := r.body[len(r.body)-r.unread.Len():]
+	if !errors.Is(err, io.EOF) || len(rest) == 0 || !strings.HasPrefix(gzipMagic, string(rest[:min(len(rest), len(gzipMagic))])) {
+		return byteCount, err
+	}
+	r.memberOffset, r.earlierDecodedBytes = len(r.body)-len(rest), r.decodedBytes
+	err = r.Reset(r.unread)
+	r.Multistream(false)
+	return byteCount, convertEOF(err)
 }

@@ -32,6 +32,8 @@ const (
 	SkipSelfRedirect      = "self_redirect"
 	SkipIncomplete        = "incomplete_fetch"
 	SkipNonGET            = "non_get"
+	SkipScripted          = "script_request"
+	SkipMissingRequest    = "request_missing"
 	SkipUnparsedWATPage   = "wat_without_html_metadata"
 )
 
@@ -44,6 +46,8 @@ type Result struct {
 	// Exchange is the input of a Pairer, which may overrule the other fields. It is nil
 	// for a record that is no part of an HTTP exchange.
 	Exchange *Exchange
+
+	isFragment bool
 }
 
 // Converter interprets records. It is safe for concurrent use, and bounds the
@@ -78,7 +82,7 @@ func (c *Converter) ConvertRecord(record *Record, now time.Time) (Result, error)
 	if result.Change != nil && result.Change.RedirectTo == result.Change.URL {
 		result = Result{SkipReason: SkipSelfRedirect}
 	}
-	result.Exchange = capture.getExchange(result.Change)
+	result.Exchange = capture.getExchange(result)
 	return result, err
 }
 
@@ -189,6 +193,7 @@ func (c *Converter) convertPage(change *crawl.Change, capture *capture) (Result,
 	contentType := response.detectContentType()
 	err := c.withDecodedBody(response, capture.isTruncated(), func(body []byte) {
 		document, queryCharset := htmlextract.DecodeDocument(body, contentType)
+		result.isFragment = isFragment(document)
 		result.LinkStats = htmlextract.ExtractPage(change, document, htmlextract.Options{
 			QueryCharset:      queryCharset,
 			Robots:            response.parseRobots(),

@@ -154,3 +154,28 @@ func TestWATFollowsTheRulesOfWARC(t *testing.T) {
 	require.Equal(t, "sha1:BODY", convertToChange(t, page).ContentHash)
 	require.Empty(t, convertToChange(t, strings.Replace(page, `"50"`, `"00"`, 1)).ContentHash)
 }
+
+func TestEveryMemberOfGzipBodyIsRead(t *testing.T) {
+	const field, bothLinks = "Content-Encoding: gzip", pageResult + " /y|Y|[]"
+	first, second := compressBody(t, "gzip", pageBody), compressBody(t, "gzip", "<a href=/y>Y</a>")
+	for name, testCase := range map[string]struct{ httpFields, body, expected string }{
+		"two members":          {field, first + second, bothLinks},
+		"empty first member":   {field, compressBody(t, "gzip", "") + first, pageResult},
+		"junk after the last":  {field, first + second + "junk", bothLinks},
+		"last has no trailer":  {field, first + second[:len(second)-8], bothLinks},
+		"cut in second header": {field, first + second[:1], crawl.ReasonInvalidBody},
+		"cut in second member": {field, first + second[:15], crawl.ReasonInvalidBody},
+		"cut between members":  {fmt.Sprintf("%s\r\nContent-Length: %d", field, len(first+second)), first, SkipIncomplete},
+	} {
+		require.Equal(t, testCase.expected, convertText(formatEncodedPage("", testCase.httpFields, testCase.body)), name)
+	}
+}
+
+func TestXHTMLWithoutContentTypeIsSniffed(t *testing.T) {
+	const start = "HTTP/1.1 200 OK\r\n\r\n<?xml version=\"1.0\"?>\n"
+	for root, expected := range map[string]string{
+		"<!DOCTYPE html PUBLIC>": pageResult, "<!-- c --><html xmlns=x>": pageResult, "<rss><html>": "deleted",
+	} {
+		require.Equal(t, expected, convertText(formatRecord(pageFields, start+root+pageBody)), root)
+	}
+}

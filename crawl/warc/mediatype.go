@@ -1,6 +1,7 @@
 package warc
 
 import (
+	"bytes"
 	"net/http"
 	"regexp"
 	"strings"
@@ -18,6 +19,9 @@ var subresourcePattern = regexp.MustCompile(`^(?:(?:image|audio|video|font|model
 	`text/(?:css|vtt|xsl|event-stream|x-component)$|` +
 	`(?:application|text)/(?:x-)?(?:java|ecma|j|vb)script|` +
 	`application/(?:x-)?(?:font|woff|wasm|ogg|mp4|mpegurl|shockwave-flash|dash\+xml|xslt\+xml|vnd\.ms-fontobject|vnd\.apple\.mpegurl))`)
+
+// xhtmlRootPattern matches an XML document whose type or root element is html.
+var xhtmlRootPattern = regexp.MustCompile(`(?is)\A(?:\s|<\?[^>]*>|<!--.*?-->)*<(?:!doctype\s+)?html[\s>]`)
 
 // classifyMediaType decides what a complete 200 response says about its URL. A document
 // that is not HTML is no page, so it leaves a tombstone that ends any older version.
@@ -71,11 +75,26 @@ func (r *response) detectContentType() string {
 	if contentType := r.getContentType(); contentType != "" {
 		return contentType
 	}
-	const sniffBytes = 512
-	head, _ := decodeBody(r, sniffBytes) // On failure, head holds the bytes before it.
+	head := r.decodeHead()
 	mediaType := getMediaType(http.DetectContentType(head))
+	if mediaType == "text/xml" && xhtmlRootPattern.Match(head) {
+		return xhtmlMediaType
+	}
 	if mediaType == "text/plain" || mediaType == "application/octet-stream" {
 		return "" // No signature matched.
 	}
 	return mediaType
+}
+
+// decodeHead returns the start of the decoded body, as much as sniffing looks at.
+func (r *response) decodeHead() []byte {
+	const sniffBytes = 2 << 10
+	head, _ := decodeBody(r, sniffBytes) // On failure, head holds the bytes before it.
+	return head[:min(len(head), sniffBytes)]
+}
+
+// mayBeHTML reports whether the body is text or starts with a tag, whatever its declared type.
+func (r *response) mayBeHTML() bool {
+	head := r.decodeHead()
+	return strings.HasPrefix(http.DetectContentType(head), "text/") || bytes.HasPrefix(bytes.TrimSpace(head), []byte("<"))
 }

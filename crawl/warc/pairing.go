@@ -1,9 +1,7 @@
 package warc
 
 import (
-	"net/http"
 	"strings"
-	"time"
 
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -16,95 +14,102 @@ const (
 	pairingWindowBytes   = 16 << 20
 )
 
+// exchangeDateLayout is WARC-Date cut to whole seconds.
+const exchangeDateLayout = "2006-01-02T15:04:05"
+
 // Exchange identifies one half of an HTTP exchange. The response half is a response or a
 // revisit record.
 type Exchange struct {
-	isRequest bool
-	// isNonGET is set for a request with another method.
-	isNonGET bool
-	// isScripted is set for a request that a browser made for a script or a subresource.
-	isScripted bool
+	isRequest   bool
+	requestKind RequestKind
+	// changesPage is set for a response that replaces or deletes a page.
+	changesPage bool
 	// isOtherDocument is set for a response whose change says that its URL is not HTML.
 	isOtherDocument bool
-	// recordIDs are the record's own ID and those of its WARC-Concurrent-To fields. The two
-	// halves of an exchange share one, whichever of them names the other.
-	recordIDs []string
-	targetURI string
-	// date is cut to whole seconds.
-	date string
-	// namesOthers reports that the record has a WARC-Concurrent-To field.
-	namesOthers bool
+	// isFragment is set for a response whose HTML is not that of a whole page.
+	isFragment bool
+	recordID   string
+	// concurrentIDs are the other records that its WARC-Concurrent-To fields name.
+	concurrentIDs []string
+	targetURI     string
+	date          string
 }
 
-func (c *capture) getExchange(change *crawl.Change) *Exchange {
+func (c *capture) getExchange(result Result) *Exchange {
 	if c.recordType != typeRequest && c.recordType != typeResponse && c.recordType != typeRevisit {
 		return nil
 	}
-	exchange := &Exchange{isRequest: c.recordType == typeRequest}
 	// The strings are cloned, so that they do not retain the whole header.
-	concurrentIDs := c.header.listValues("WARC-Concurrent-To")
-	exchange.namesOthers = len(concurrentIDs) > 0
-	for _, recordID := range append(concurrentIDs, c.header.getValue("WARC-Record-ID")) {
-		if recordID != "" {
-			exchange.recordIDs = append(exchange.recordIDs, strings.Clone(trimURI(recordID)))
+	exchange := &Exchange{isRequest: c.recordType == typeRequest, recordID: strings.Clone(c.header.getURI("WARC-Record-ID"))}
+	for _, value := range c.header.listValues("WARC-Concurrent-To") {
+		if recordID := trimURI(value); recordID != "" && recordID != exchange.recordID {
+			exchange.concurrentIDs = append(exchange.concurrentIDs, strings.Clone(recordID))
 		}
 	}
-	exchange.isNonGET = c.method != "" && !strings.EqualFold(c.method, http.MethodGet)
-	exchange.isScripted = isScriptedRequest(c.requestHeader)
-	exchange.isOtherDocument = change != nil && change.Kind == crawl.KindDeleted && hasContent(c.response.status)
+	if exchange.isRequest {
+		exchange.requestKind = c.classifyRequest()
+	} else if change := result.Change; change != nil {
+		exchange.changesPage, exchange.isFragment = change.Kind != crawl.KindNotModified, result.isFragment
+		exchange.isOtherDocument = change.Kind == crawl.KindDeleted && hasContent(c.response.status)
+	}
 	date := c.header.getValue("WARC-Date")
-	exchange.targetURI, exchange.date = strings.Clone(c.header.getURI("WARC-Target-URI")), strings.Clone(date[:min(len(date), len(time.DateTime))])
+	exchange.targetURI, exchange.date = strings.Clone(c.header.getURI("WARC-Target-URI")), strings.Clone(date[:min(len(date), len(exchangeDateLayout))])
 	return exchange
 }
 
-func isScriptedRequest(requestHeader header) bool {
-	mode := requestHeader.getValue("Sec-Fetch-Mode")
-	return mode != "" && mode != "navigate" || requestHeader.getValue("X-Requested-With") == "XMLHttpRequest"
-}
-
-// classifyExchange returns the reason why request voids the outcome of response, or "".
-func classifyExchange(request, response *Exchange) (skipReason string) {
-	switch {
-	case request.isNonGET:
-		return SkipNonGET
-	case request.isScripted && response.isOtherDocument:
-		return SkipNonHTML // Many sites answer a script with JSON at the URL of an HTML page.
-	}
-	return ""
-}
-
-// pairingKey indexes the halves of one direction by a record ID or, for those
-// that name no other record, by their target URI with and without their date.
+// pairingKey indexes the halves of one direction by the ID of the request or the response,
+// with and without their target URI, or by that URI with and without their date.
 type pairingKey struct {
-	isRequest                 bool
-	recordID, targetURI, date string
+	isRequest                              bool
+	requestID, responseID, targetURI, date string
 }
 
-// listKeys returns the keys of e for one direction, the most specific first.
-func (e *Exchange) listKeys(isRequest bool) []pairingKey {
-	var keys []pairingKey
-	for _, recordID := range e.recordIDs {
-		keys = append(keys, pairingKey{isRequest: isRequest, recordID: recordID})
-	}
-	if !e.namesOthers && e.targetURI != "" {
-		keys = append(keys, pairingKey{isRequest: isRequest, targetURI: e.targetURI, date: e.date}, pairingKey{isRequest: isRequest, targetURI: e.targetURI})
+// listIDKeys returns the keys of e for one direction, the most specific first. Two halves
+// share one if either names the other. The URI tells records apart that have the same ID.
+func (e *Exchange) listIDKeys(isRequest bool) (keys []pairingKey) {
+	for _, targetURI := range []string{e.targetURI, ""} {
+		addKey := func(recordID string, isRequestID bool) {
+			key := pairingKey{isRequest: isRequest, responseID: recordID, targetURI: targetURI}
+			if isRequestID {
+				key.requestID, key.responseID = recordID, ""
+			}
+			keys = append(keys, key)
+		}
+		for _, recordID := range e.concurrentIDs {
+			addKey(recordID, !e.isRequest)
+		}
+		if e.recordID != "" {
+			addKey(e.recordID, e.isRequest)
+		}
 	}
 	return keys
 }
 
+// listURIKeys is listIDKeys for halves of which neither names the other.
+func (e *Exchange) listURIKeys(isRequest bool) []pairingKey {
+	if e.targetURI == "" {
+		return nil
+	}
+	return []pairingKey{{isRequest: isRequest, targetURI: e.targetURI, date: e.date}, {isRequest: isRequest, targetURI: e.targetURI}}
+}
+
 func (e *Exchange) countBytes() int {
-	const keyOverheadBytes = 96 // A pairingKey and its map entry.
-	byteCount := len(e.targetURI) + len(e.date)
-	for _, recordID := range e.recordIDs {
+	const keyOverheadBytes = 192 // The two keys of an ID, and their map entries.
+	byteCount := len(e.targetURI) + len(e.date) + len(e.recordID) + keyOverheadBytes
+	for _, recordID := range e.concurrentIDs {
 		byteCount += len(recordID) + keyOverheadBytes
 	}
 	return byteCount
 }
 
 // Pairer is a queue of the outcomes of one stream's records, which holds the outcome of a
-// response back until the method of its request is known. It does no I/O and has no
+// response back until the kind of its request is known. It does no I/O and has no
 // clock. The zero value is an empty queue.
 type Pairer[Item any] struct {
+	// VisitDistant, unless nil, gets each request that is not shown to be next to its response,
+	// when it leaves the window or the stream ends.
+	VisitDistant func(request *Exchange)
+
 	// window holds the latest entries. Those before poppedCount have left the queue.
 	window      []*pairingEntry[Item]
 	poppedCount int
@@ -112,87 +117,198 @@ type Pairer[Item any] struct {
 	byteCount   int
 	entryByKey  map[pairingKey]*pairingEntry[Item]
 	hasRequests bool
+	// hasLostRequest reports that a request which can void a response has left the window unmatched.
+	hasLostRequest bool
+	// lastEntry is that of the latest exchange.
+	lastEntry  *pairingEntry[Item]
+	isFinished bool
 }
 
 type pairingEntry[Item any] struct {
 	exchange  Exchange
 	item      Item
 	itemBytes int
-	isHeld    bool
-	// skipReason is the result of classifyExchange for a response.
-	skipReason string
+	// index counts the earlier entries.
+	index                   int
+	dependsOnMethod, isHeld bool
+	// requestKind is that of the request of a response, which may be a guess.
+	requestKind RequestKind
+	// isMatched is set by a match that is final, and isNamed by one through an ID.
+	isMatched, isNamed bool
+	// isAdjacent reports that the other half of a final match is the next or previous record.
+	isAdjacent bool
+	// followsResponse is set for a request that was matched with an earlier response, and
+	// expectsRequest for the response after such a request.
+	followsResponse, expectsRequest bool
+	// isAssumedGET is set for a response that has left the queue without a request, and
+	// isLate for the request that would have voided it.
+	isAssumedGET, isLate bool
+}
+
+// Pairing is what a Pairer has found out about the record of an item.
+type Pairing struct {
+	// Request is the kind of the request of a response.
+	Request RequestKind
+	// IsLate is set for a request whose response has already left the queue as the answer to a
+	// GET, although the request voids it.
+	IsLate bool
 }
 
 // PushItem appends the outcome of the next record, which holds itemBytes of memory.
 // dependsOnMethod says that the item is void unless the record answers a GET. Call PopItem
 // until it fails before the next call.
 func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, dependsOnMethod bool) {
-	entry := &pairingEntry[Item]{item: item, itemBytes: itemBytes}
+	entry := &pairingEntry[Item]{item: item, itemBytes: itemBytes, index: p.pushedCount, dependsOnMethod: dependsOnMethod}
 	p.window = append(p.window, entry)
 	p.pushedCount++
-	p.byteCount += itemBytes
-	if exchange == nil {
-		return
+	if exchange != nil {
+		entry.exchange, entry.isHeld = *exchange, !exchange.isRequest && dependsOnMethod
+		entry.expectsRequest = !exchange.isRequest && p.lastEntry != nil && p.lastEntry.followsResponse
+		p.hasRequests, p.lastEntry = p.hasRequests || exchange.isRequest, entry
+		p.indexEntry(entry)
 	}
-	entry.exchange, entry.isHeld = *exchange, !exchange.isRequest && dependsOnMethod
-	p.byteCount += exchange.countBytes()
-	p.hasRequests = p.hasRequests || exchange.isRequest
-	isMatched := p.matchEntry(entry)
+	p.byteCount += itemBytes + entry.exchange.countBytes()
+}
+
+func (p *Pairer[Item]) indexEntry(entry *pairingEntry[Item]) {
+	exchange := &entry.exchange
+	// A match by target URI is a guess, so a later record can still name this one.
+	keys := exchange.listIDKeys(exchange.isRequest)
+	if !p.matchByID(entry) && !p.matchByURI(entry) {
+		keys = append(keys, exchange.listURIKeys(exchange.isRequest)...)
+	}
 	if p.entryByKey == nil {
 		p.entryByKey = map[pairingKey]*pairingEntry[Item]{}
 	}
-	for _, key := range exchange.listKeys(exchange.isRequest) {
-		// A match by target URI is a guess, so a later record can still name this one.
-		if !isMatched || key.recordID != "" {
-			p.entryByKey[key] = entry
-		}
+	for _, key := range keys {
+		p.entryByKey[key] = entry
 	}
 }
 
-// matchEntry pairs entry with the earlier half of its exchange, if there is one.
-func (p *Pairer[Item]) matchEntry(entry *pairingEntry[Item]) bool {
-	exchange := &entry.exchange
-	for _, key := range exchange.listKeys(!exchange.isRequest) {
+// matchByID pairs entry with the earlier half that it names or that names it.
+func (p *Pairer[Item]) matchByID(entry *pairingEntry[Item]) bool {
+	for _, key := range entry.exchange.listIDKeys(!entry.exchange.isRequest) {
 		other := p.entryByKey[key]
-		// A request that is dated after a response belongs to a later fetch of the URI.
-		if other == nil || key.recordID == "" && exchange.isRequest && exchange.date > other.exchange.date {
+		switch {
+		case other == nil || entry.isNamed && (!entry.exchange.isRequest || key.targetURI == ""):
+		case !other.isNamed:
+			p.pairEntries(other, entry, true)
+			other.isNamed, entry.isNamed = true, true
+		case other.exchange.isRequest && !entry.requestKind.IsKnown() && key.targetURI != "":
+			// Either the request has two responses, or the next request has the same ID.
+			entry.requestKind = other.exchange.requestKind
+		}
+	}
+	return entry.isNamed
+}
+
+// matchByURI pairs entry with an earlier half of its target URI. It reports false if a
+// later half can still do so.
+func (p *Pairer[Item]) matchByURI(entry *pairingEntry[Item]) bool {
+	exchange := &entry.exchange
+	for _, key := range exchange.listURIKeys(!exchange.isRequest) {
+		other := p.entryByKey[key]
+		if other == nil {
 			continue
 		}
-		p.removeKeys(other, func(key pairingKey) bool { return key.recordID == "" })
-		request, response := other, entry
-		if exchange.isRequest {
-			request, response = entry, other
+		isAdjacent := other.index+1 == entry.index
+		// A request that is dated after a response belongs to a later fetch of the URI.
+		if exchange.isRequest && (exchange.date > other.exchange.date || other.requestKind.IsKnown() && !isAdjacent) {
+			continue
 		}
-		response.isHeld, response.skipReason = false, classifyExchange(&request.exchange, &response.exchange)
-		return true
+		// A record that is named may yet follow. pywb names one that it has discarded.
+		isFinal := len(exchange.concurrentIDs)+len(other.exchange.concurrentIDs) == 0
+		p.pairEntries(other, entry, isFinal)
+		return isFinal || isAdjacent || exchange.isRequest
 	}
 	return false
 }
 
+// pairEntries gives the response the kind of the request. Unless isFinal, it stays held back.
+func (p *Pairer[Item]) pairEntries(earlier, later *pairingEntry[Item], isFinal bool) {
+	p.removeKeys(earlier, earlier.exchange.listURIKeys(earlier.exchange.isRequest))
+	request, response := earlier, later
+	if later.exchange.isRequest {
+		request, response = later, earlier
+		request.followsResponse = true
+		request.isLate = response.isAssumedGET && response.exchange.ClassifyResponse(request.exchange.requestKind) != ""
+	}
+	response.requestKind = request.exchange.requestKind
+	if isFinal {
+		response.isHeld, request.isMatched, request.isAdjacent = false, true, earlier.index+1 == later.index
+	}
+}
+
 // PopItem removes the oldest item, unless the queue is empty or that item is held back.
-// skipReason is set if the request of its record voids it.
-func (p *Pairer[Item]) PopItem() (item Item, skipReason string, ok bool) {
+func (p *Pairer[Item]) PopItem() (item Item, pairing Pairing, ok bool) {
 	for p.isFull() && p.poppedCount > 0 {
-		p.removeKeys(p.window[0], func(pairingKey) bool { return true })
-		p.byteCount -= p.window[0].exchange.countBytes()
-		p.window[0] = nil
-		p.window, p.poppedCount = p.window[1:], p.poppedCount-1
+		p.evictEntry()
 	}
 	if p.IsEmpty() {
-		return item, "", false
+		return item, pairing, false
 	}
 	entry := p.window[p.poppedCount]
 	// An item that fills the window alone still waits for the next record.
 	if entry.isHeld && (!p.isFull() || len(p.window) == 1) {
-		return item, "", false
+		return item, pairing, false
 	}
 	p.poppedCount++
 	p.byteCount -= entry.itemBytes
 	item, entry.item = entry.item, item
-	return item, entry.skipReason, true
+	pairing = Pairing{Request: p.getRequestKind(entry), IsLate: entry.isLate}
+	entry.isAssumedGET = entry.dependsOnMethod && pairing.Request == RequestUnrecorded
+	return item, pairing, true
 }
 
-// ReleaseItems assumes GET for the responses that are held back and were pushed before
+func (p *Pairer[Item]) getRequestKind(entry *pairingEntry[Item]) RequestKind {
+	switch {
+	case entry.requestKind != RequestUnrecorded || entry.exchange.isRequest || !p.hasRequests:
+		return entry.requestKind
+	case len(entry.exchange.concurrentIDs) > 0:
+		return RequestMissing
+	case !p.isFinished || p.hasLostRequest:
+		return RequestOutOfReach
+	}
+	return RequestUnrecorded
+}
+
+func (p *Pairer[Item]) evictEntry() {
+	entry := p.window[0]
+	exchange := &entry.exchange
+	p.removeKeys(entry, exchange.listIDKeys(exchange.isRequest))
+	p.removeKeys(entry, exchange.listURIKeys(exchange.isRequest))
+	p.hasLostRequest = p.hasLostRequest || exchange.requestKind > RequestPage && !entry.isMatched
+	p.visitIfDistant(entry)
+	p.byteCount -= exchange.countBytes()
+	p.window[0] = nil
+	p.window, p.poppedCount = p.window[1:], p.poppedCount-1
+}
+
+func (p *Pairer[Item]) visitIfDistant(entry *pairingEntry[Item]) {
+	if p.VisitDistant != nil && entry.exchange.isRequest && !entry.isAdjacent {
+		p.VisitDistant(&entry.exchange)
+	}
+}
+
+// NoteGap says that records may be missing at this point, as after a crash of the crawler.
+func (p *Pairer[Item]) NoteGap() {
+	if last := p.lastEntry; last != nil && last.expectsRequest && !last.requestKind.IsKnown() {
+		last.requestKind = RequestMissing
+	}
+}
+
+// FinishStream releases all items, since no record follows.
+func (p *Pairer[Item]) FinishStream() {
+	p.NoteGap()
+	p.isFinished = true
+	for _, entry := range p.window {
+		p.visitIfDistant(entry)
+	}
+	p.VisitDistant = nil
+	p.ReleaseItems(p.pushedCount)
+}
+
+// ReleaseItems ends the wait of the responses that are held back and were pushed before
 // CountPushed returned pushedCount.
 func (p *Pairer[Item]) ReleaseItems(pushedCount int) {
 	for _, entry := range p.window[:max(0, len(p.window)-(p.pushedCount-pushedCount))] {
@@ -213,9 +329,9 @@ func (p *Pairer[Item]) isFull() bool {
 	return len(p.window) > PairingWindowRecords || p.byteCount > pairingWindowBytes
 }
 
-func (p *Pairer[Item]) removeKeys(entry *pairingEntry[Item], isSelected func(pairingKey) bool) {
-	for _, key := range entry.exchange.listKeys(entry.exchange.isRequest) {
-		if isSelected(key) && p.entryByKey[key] == entry {
+func (p *Pairer[Item]) removeKeys(entry *pairingEntry[Item], keys []pairingKey) {
+	for _, key := range keys {
+		if p.entryByKey[key] == entry {
 			delete(p.entryByKey, key)
 		}
 	}

@@ -36,8 +36,8 @@ func convertToExchange(t *testing.T, text string) *Exchange {
 // popItems returns the items that leave pairer, each followed by "!" if it is void.
 func popItems(pairer *Pairer[string]) string {
 	var items strings.Builder
-	for item, skipReason, ok := pairer.PopItem(); ok; item, skipReason, ok = pairer.PopItem() {
-		if items.WriteString(item); skipReason == SkipNonGET {
+	for item, pairing, ok := pairer.PopItem(); ok; item, pairing, ok = pairer.PopItem() {
+		if items.WriteString(item); pairing.Request == RequestNonGET {
 			items.WriteString("!")
 		}
 	}
@@ -50,12 +50,18 @@ func TestPairing(t *testing.T) {
 		// expected has the indexes that are popped after each record, and after the end.
 		expected string
 	}{
-		"request first":   {[]string{"POST a - 0", "HTTP/1.1 b a 0", "GET c - 0", "HTTP/1.1 d c 0"}, "0 1! 2 3 "},
-		"response first":  {[]string{"HTTP/1.1 a - 0", "HEAD b a 0", "HTTP/1.1 c - 0", "GET d c 0"}, " 0!1  23 "},
-		"interleaved":     {[]string{"HTTP/1.1 a - 0", "HTTP/1.1 b - 0", "OPTIONS c a 0", "GET d b 0"}, "  0! 123 "},
-		"mutual IDs":      {[]string{"HTTP/1.1 a b 0", "PUT b a 1"}, " 0!1 "},
-		"no IDs":          {[]string{"HTTP/1.1 - - 0", "POST - - 0", "HTTP/1.1 - - 1", "HEAD - - 2", "HTTP/1.1 - - 3"}, " 0!1    234!"},
-		"orphaned halves": {[]string{"POST a x 0", "HTTP/1.1 b - 0"}, "0  1"},
+		"request first":  {[]string{"POST a - 0", "HTTP/1.1 b a 0", "GET c - 0", "HTTP/1.1 d c 0"}, "0 1! 2 3 "},
+		"response first": {[]string{"HTTP/1.1 a - 0", "HEAD b a 0", "HTTP/1.1 c - 0", "GET d c 0"}, " 0!1  23 "},
+		"interleaved":    {[]string{"HTTP/1.1 a - 0", "HTTP/1.1 b - 0", "OPTIONS c a 0", "GET d b 0"}, "  0! 123 "},
+		"mutual IDs":     {[]string{"HTTP/1.1 a b 0", "PUT b a 1"}, " 0!1 "},
+		"no IDs":         {[]string{"HTTP/1.1 - - 0", "POST - - 0", "HTTP/1.1 - - 1", "HEAD - - 2", "HTTP/1.1 - - 3"}, " 0!1    234!"},
+		"absent record named by the request before": {[]string{"POST a x 0", "HTTP/1.1 b - 0"}, "0  1!"},
+		"absent record named by the request after":  {[]string{"HTTP/1.1 a - 1", "POST b x 0", "HTTP/1.1 c - 1", "GET d y 1"}, "    0!123"},
+		"orphaned request before a pair":            {[]string{"POST a x 0", "HTTP/1.1 b - 0", "GET c b 0"}, "0  12 "},
+		"two requests that name absent records":     {[]string{"GET a x 0", "HTTP/1.1 b - 1", "GET c b 1", "HTTP/1.1 d - 1", "POST e y 1"}, "0  12   3!4"},
+		"one ID for all records":                    {[]string{"HTTP/1.1 a a 0", "GET a a 0", "HTTP/1.1 a a 1", "POST a a 1"}, " 01  2!3 "},
+		"one ID for all responses":                  {[]string{"HTTP/1.1 a - 0", "GET b a 0", "HTTP/1.1 a - 1", "POST c a 1"}, " 01  2!3 "},
+		"two responses to one request":              {[]string{"POST a - 0", "HTTP/1.1 b a 0", "HTTP/1.1 c a 0"}, "0 1!  2!"},
 	} {
 		var pairer Pairer[string]
 		var popped []string
@@ -73,15 +79,21 @@ func TestRequestsThatVoidAResponse(t *testing.T) {
 		return formatRecord("WARC-Type: request\r\n"+pageFields, "GET /a/b HTTP/1.1\r\n"+field+"\r\n\r\n")
 	}
 	watRequest := formatWAT("request", `},"HTTP-Request-Metadata":{"Request-Message":{"Method":"POST"}`)
-	for _, testCase := range []struct{ request, contentType, expected string }{
-		{formatRequest("Sec-Fetch-Mode: navigate"), "application/json", ""},
-		{formatRequest("sec-fetch-mode: cors"), "application/json", SkipNonHTML},
-		{formatRequest("X-Requested-With: XMLHttpRequest"), "application/json", SkipNonHTML},
-		{formatRequest("Sec-Fetch-Mode: cors"), "text/html", ""},
-		{watRequest, "text/html", SkipNonGET},
+	const document = "<!-- comment --><HTML lang=en>"
+	for _, testCase := range []struct{ request, contentType, body, expected string }{
+		{formatRequest("Sec-Fetch-Mode: navigate"), "application/json", "{}", ""},
+		{formatRequest("Sec-Fetch-Mode: navigate"), "text/html", pageBody, ""},
+		{formatRequest("sec-fetch-mode: cors"), "application/json", "{}", SkipNonHTML},
+		{formatRequest("X-Requested-With: XMLHttpRequest"), "application/json", "{}", SkipNonHTML},
+		{formatRequest("X-Requested-With: XMLHttpRequest"), "text/html", document, SkipScripted},
+		{formatRequest("X-Requested-With: com.example.browser"), "text/html", pageBody, ""},
+		{formatRequest("Turbo-Frame: items"), "text/html", document, SkipScripted},
+		{formatRequest("Sec-Fetch-Mode: cors"), "text/html", document, ""},
+		{formatRequest("Sec-Fetch-Mode: cors"), "text/html", "<header>" + pageBody, SkipScripted},
+		{watRequest, "text/html", "{}", SkipNonGET},
 	} {
-		response := formatRecord(pageFields, "HTTP/1.1 200 OK\r\nContent-Type: "+testCase.contentType+"\r\n\r\n{}")
-		require.Equal(t, testCase.expected, classifyExchange(convertToExchange(t, testCase.request), convertToExchange(t, response)), testCase)
+		response := formatRecord(pageFields, "HTTP/1.1 200 OK\r\nContent-Type: "+testCase.contentType+"\r\n\r\n"+testCase.body)
+		require.Equal(t, testCase.expected, convertToExchange(t, response).ClassifyResponse(convertToExchange(t, testCase.request).GetRequestKind()), testCase)
 	}
 }
 

@@ -1,6 +1,7 @@
 package warc
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base32"
 	"encoding/hex"
@@ -20,6 +21,8 @@ func classifyRevisit(revisit *capture) (kind crawl.Kind, skipReason string) {
 	switch {
 	case revisit.isAborted():
 		return 0, SkipIncomplete
+	case revisit.isNotModified() && isEmptyDigest(revisit.payloadDigest) && revisit.hasProfile("identical-payload-digest"):
+		return crawl.KindNotModified, "" // Its original is any other response without a body.
 	case !revisit.hasOwnStatus(), hasContent(revisit.response.status) && revisit.response.getContentType() == "":
 		return 0, SkipUnresolvedRevisit
 	}
@@ -32,6 +35,32 @@ func classifyRevisit(revisit *capture) (kind crawl.Kind, skipReason string) {
 // hasOwnStatus reports whether a revisit has the header of a full response.
 func (c *capture) hasOwnStatus() bool {
 	return c.response != nil && c.response.status != http.StatusNotModified
+}
+
+func (c *capture) hasProfile(name string) bool {
+	return strings.HasSuffix(c.header.getURI("WARC-Profile"), "/"+name)
+}
+
+// isNotModified reports whether a revisit stands for a 304.
+func (c *capture) isNotModified() bool {
+	if c.response != nil {
+		return c.response.status == http.StatusNotModified
+	}
+	return c.hasProfile("server-not-modified")
+}
+
+// hasWholeContent reports whether an original is a complete 200 or 203, or one cut on purpose.
+func (c *capture) hasWholeContent() bool {
+	return hasContent(c.response.status) && !c.isAborted() && (c.isTruncated() || !c.response.isIncomplete())
+}
+
+// getValidators returns the ETag and Last-Modified of a response or revisit.
+func (c *capture) getValidators() (entityTag, lastModified string) {
+	fields := c.header
+	if c.response != nil {
+		fields = slices.Concat(fields, c.response.header)
+	}
+	return cmp.Or(fields.getValue("WARC-Etag"), fields.getValue("ETag")), cmp.Or(fields.getValue("WARC-Last-Modified"), fields.getValue("Last-Modified"))
 }
 
 // reference holds what identifies an original: the record that a revisit refers to.
@@ -66,6 +95,22 @@ func (r *reference) listKeys() (keys []string) {
 	return keys
 }
 
+// DeterminesPayload reports whether all records with key, one of ListRevisitKeys, have the
+// same payload. A page can change while its validators stay, and within one second.
+func DeterminesPayload(key string) bool {
+	name, _, _ := strings.Cut(key, " ")
+	return name == "id" || strings.HasSuffix(name, "digest")
+}
+
+// isEmptyDigest reports whether digest is that of no bytes. It is SHA-1 if it names no algorithm.
+func isEmptyDigest(digest string) bool {
+	if !strings.Contains(digest, ":") {
+		digest = "sha1:" + digest
+	}
+	verifier := newDigestVerifier(digest)
+	return verifier != nil && verifier.isMatch()
+}
+
 // normalizeDigest gives one form to "sha1:" and "SHA-1:", and to base 16 and base 32.
 func normalizeDigest(digest string) string {
 	algorithm, value, hasAlgorithm := strings.Cut(strings.ToUpper(digest), ":")
@@ -89,34 +134,57 @@ func ListRevisitKeys(revisit *Record) []string {
 		date:          fields.getValue("WARC-Refers-To-Date"),
 		payloadDigest: capture.payloadDigest,
 	}
-	if !strings.HasSuffix(fields.getURI("WARC-Profile"), "/server-not-modified") {
+	if !capture.hasOwnStatus() && isEmptyDigest(original.payloadDigest) {
+		original.payloadDigest = "" // Every response without a body has it, whatever its status.
+	}
+	if !capture.hasProfile("server-not-modified") {
 		return original.listKeys()
 	}
-	if capture.response != nil {
-		fields = slices.Concat(fields, capture.response.header)
-	}
-	original.entityTag = cmp.Or(fields.getValue("WARC-Etag"), fields.getValue("ETag"))
-	original.lastModified = cmp.Or(fields.getValue("WARC-Last-Modified"), fields.getValue("Last-Modified"))
-	// The digest may be that of the 304's own empty body, so it comes last, and only for this URL.
+	original.entityTag, original.lastModified = capture.getValidators()
+	// The standard gives the digest of this profile no meaning, so it comes last, and only for this URL.
 	digestKeys := (&reference{targetURI: original.targetURI, payloadDigest: original.payloadDigest}).listKeys()
 	original.payloadDigest = ""
-	return append(original.listKeys(), digestKeys[:min(1, len(digestKeys))]...)
+	keys := original.listKeys()
+	if len(digestKeys) > 1 {
+		keys = append(keys, digestKeys[0])
+	}
+	return keys
 }
 
-// DescribeOriginal returns the keys by which a revisit can refer to record, if any.
-// Among the records with one key, those with hasWholeContent are the better match.
-func DescribeOriginal(record *Record) (keys []string, hasWholeContent bool) {
+// GetLatestOriginalDate returns the last instant at which the original of revisit can have
+// been fetched.
+func GetLatestOriginalDate(revisit *Record) time.Time {
+	capture, _ := parseCapture(revisit)                        // The header is valid in any case.
+	date, _ := parseDate(capture.header.getValue("WARC-Date")) // A revisit with an invalid date is rejected.
+	if date.Nanosecond() == 0 {
+		return date.Add(time.Second - time.Nanosecond) // The date may be cut to whole seconds.
+	}
+	return date
+}
+
+// Original describes a record to which a revisit may refer.
+type Original struct {
+	// Keys is empty if no revisit can.
+	Keys []string
+	// Among the records with one key, those with HasWholeContent are the better match, and
+	// then the later ones.
+	HasWholeContent bool
+	Date            time.Time
+}
+
+// DescribeOriginal returns the keys by which a revisit can refer to record, and its rank.
+func DescribeOriginal(record *Record) Original {
 	capture := parseOriginal(record)
 	if capture == nil {
-		return nil, false
+		return Original{}
 	}
-	response := capture.response
 	original := reference{
 		recordID: capture.header.getURI("WARC-Record-ID"), targetURI: capture.header.getURI("WARC-Target-URI"),
 		date: capture.header.getValue("WARC-Date"), payloadDigest: capture.payloadDigest,
-		entityTag: response.header.getValue("ETag"), lastModified: response.header.getValue("Last-Modified"),
 	}
-	return original.listKeys(), hasContent(response.status) && !capture.isAborted() && !response.isIncomplete()
+	original.entityTag, original.lastModified = capture.getValidators()
+	date, _ := parseDate(original.date) // An invalid date ranks last.
+	return Original{Keys: original.listKeys(), HasWholeContent: capture.hasWholeContent(), Date: date}
 }
 
 // parseOriginal returns nil unless record is a valid response or resource within the size limit.
@@ -129,43 +197,60 @@ func parseOriginal(record *Record) *capture {
 	return capture
 }
 
-// ReduceOriginal returns as much of record as a revisit can need, or nil if that is
-// nothing. It drops the body of an image or another file that is not a page.
+// omittedBodyField marks a record of ReduceOriginal that has lost its body.
+const omittedBodyField = "Cutwater-Omitted-Body"
+
+// ReduceOriginal returns as much of record as the resolution of revisits can need, or nil if
+// that is nothing. It drops the body of a request, and that of an image or another binary
+// file. Text is kept whatever its type, which a server may correct later.
 func ReduceOriginal(record *Record) *Record {
 	if mayBeWAT(record) && record.blockLength <= crawl.MaxRecordBytes {
 		return record // Parsing an envelope costs more than keeping it.
+	}
+	if recordType := strings.ToLower(record.header.getValue("WARC-Type")); recordType == typeRequest || recordType == typeRevisit {
+		// A Pairer needs these to find the request of each original.
+		fields, _, _ := bytes.Cut(record.block, []byte("\r\n\r\n"))
+		return newRecord(record.header.selectFields(exchangeFields...), fields)
 	}
 	capture := parseOriginal(record)
 	if capture == nil {
 		return nil
 	}
 	response := capture.response
-	if mediaType := getMediaType(response.getContentType()); mediaType == "" || isHTML(mediaType) {
+	if mediaType := getMediaType(response.getContentType()); mediaType == "" || isHTML(mediaType) ||
+		capture.isAborted() || !capture.isTruncated() && response.isIncomplete() || response.mayBeHTML() {
 		return record
 	}
-	if capture.recordType == typeResource || capture.isAborted() {
-		return nil
+	fields := append(capture.header.selectFields(exchangeFields...), capture.header.selectFields("WARC-Payload-Digest", "Content-Type")...)
+	fields = append(fields, field{"WARC-Truncated", "length"}, field{omittedBodyField, "true"})
+	if response.body = nil; capture.recordType == typeResource {
+		return newRecord(fields, nil)
 	}
-	fields := capture.header.selectFields("WARC-Type", "WARC-Record-ID", "WARC-Target-URI", "WARC-Date", "WARC-Payload-Digest")
-	response.body = nil
-	return newRecord(append(fields, field{"WARC-Truncated", "length"}), response.formatBlock())
+	return newRecord(fields, response.formatBlock())
 }
 
+// exchangeFields are those by which a Pairer matches records.
+var exchangeFields = []string{"WARC-Type", "WARC-Record-ID", "WARC-Concurrent-To", "WARC-Target-URI", "WARC-Date"}
+
 // ResolveRevisit returns the response record that the crawler would have written for
-// revisit without deduplication, given its original. ok is false if the two do not
-// determine that record.
-func ResolveRevisit(revisit, original *Record) (resolved *Record, ok bool) {
+// revisit without deduplication, given its original. isVoid says that the request of
+// original voids it. ok is false if the two do not determine that record.
+func ResolveRevisit(revisit, original *Record, isVoid bool) (resolved *Record, ok bool) {
 	later, err := parseCapture(revisit)
 	merged := parseOriginal(original)
-	if err != nil || merged == nil || !canHaveOriginal(later, merged) {
+	if err != nil || merged == nil || !canHaveOriginal(later, merged, isVoid) {
 		return nil, false
 	}
 	if response := merged.response; later.hasOwnStatus() {
 		// The original's fields describe the stored body, and the revisit's the later fetch.
+		laterNames := []string{"Refresh", "X-Robots-Tag", "Link"}
+		if merged.header.getValue(omittedBodyField) == "" {
+			laterNames = append(laterNames, "Content-Type") // Binary data is no page under any type.
+		}
 		response.status = later.response.status
 		response.header = slices.Concat(
 			response.header.selectFields("Content-Type", "Content-Length", "Content-Encoding", "Transfer-Encoding"),
-			later.response.header.selectFields("Content-Type", "Refresh", "X-Robots-Tag", "Link"))
+			later.response.header.selectFields(laterNames...))
 	}
 	merged.header = slices.Concat(header{{"WARC-Type", typeResponse}},
 		later.header.selectFields("WARC-Target-URI", "WARC-Date"), merged.header.selectFields("WARC-Truncated"))
@@ -178,19 +263,31 @@ func ResolveRevisit(revisit, original *Record) (resolved *Record, ok bool) {
 
 // canHaveOriginal rules out a record that only happens to have a key of revisit, such as
 // the redirect that its URL answered with in the same second as the true original.
-func canHaveOriginal(revisit, candidate *capture) bool {
+func canHaveOriginal(revisit, candidate *capture, isVoid bool) bool {
 	recordID := revisit.header.getURI("WARC-Refers-To")
 	digest, candidateDigest := normalizeDigest(revisit.payloadDigest), normalizeDigest(candidate.payloadDigest)
+	if !revisit.hasOwnStatus() && isEmptyDigest(digest) {
+		digest = ""
+	}
+	hasSamePayload := digest != "" && digest == candidateDigest
+	hasOtherPayload := digest != "" && len(digest) == len(candidateDigest) && !hasSamePayload // The algorithm is the same.
 	switch {
+	case isVoid && !hasSamePayload:
+		return false
+	case revisit.isNotModified():
+		entityTag, _ := revisit.getValidators()
+		candidateTag, _ := candidate.getValidators()
+		// A 304 to a compressed variant may lack the mark of a weak tag.
+		hasOtherTag := entityTag != "" && candidateTag != "" && strings.TrimPrefix(entityTag, "W/") != strings.TrimPrefix(candidateTag, "W/")
+		isNamed := recordID != "" && recordID == candidate.header.getURI("WARC-Record-ID")
+		return candidate.hasWholeContent() && (hasSamePayload || isNamed || !hasOtherPayload && !hasOtherTag)
 	case !revisit.hasOwnStatus():
 		// The status then comes from candidate. Redirects to different targets share a body.
-		return candidate.response.status/100 != 3 || candidate.header.getURI("WARC-Target-URI") == revisit.header.getURI("WARC-Target-URI")
-	case recordID != "" && recordID == candidate.header.getURI("WARC-Record-ID"):
+		return !hasOtherPayload && (candidate.response.status/100 != 3 || candidate.header.getURI("WARC-Target-URI") == revisit.header.getURI("WARC-Target-URI"))
+	case recordID != "" && recordID == candidate.header.getURI("WARC-Record-ID"), hasSamePayload:
 		return true
-	case digest != "" && len(digest) == len(candidateDigest): // The algorithm is the same.
-		return digest == candidateDigest
 	}
-	return hasContent(candidate.response.status)
+	return !hasOtherPayload && hasContent(candidate.response.status)
 }
 
 func newRecord(fields header, block []byte) *Record {

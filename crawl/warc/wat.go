@@ -193,7 +193,8 @@ func convertWATPage(change *crawl.Change, capture *capture) (Result, error) {
 	}
 	change.Noindex, change.DeclaredCanonicalURL = head.robots.Noindex, head.canonical.URL
 	capture.markTruncation(change)
-	return Result{Change: change, LinkStats: stats}, nil
+	// An envelope does not record the tags of a document, but few fragments have a title.
+	return Result{Change: change, LinkStats: stats, isFragment: len(page.Head.Title) == 0}, nil
 }
 
 // watHead holds what the HTTP header and the head element say about a whole page.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,11 +31,14 @@ type inputReader struct {
 	stdin    io.Reader
 	budget   *input.Budget
 	resolver revisit.Resolver
+	// allFiles has the files of every partition and of earlier runs.
+	allFiles     []*inputFile
+	indexAllOnce sync.Once
 }
 
 // readFiles adds the records of files, and then their revisits, whose originals may be in
-// any of allFiles.
-func (r *inputReader) readFiles(ctx context.Context, files, allFiles []*inputFile) error {
+// any of r.allFiles.
+func (r *inputReader) readFiles(ctx context.Context, files []*inputFile) error {
 	defer r.resolver.Close()
 	err := r.visitFiles(ctx, files, func(file *inputFile, stream io.Reader) error {
 		if err := r.readStream(ctx, file, stream); err != nil {
@@ -45,7 +49,7 @@ func (r *inputReader) readFiles(ctx context.Context, files, allFiles []*inputFil
 	if err != nil {
 		return err
 	}
-	return r.resolveRevisits(ctx, allFiles)
+	return r.resolveRevisits(ctx, r.allFiles)
 }
 
 // visitFiles reads several files at once, and fails only when ctx ends. It reports an
@@ -103,6 +107,8 @@ func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io
 	}
 	if file.info == nil {
 		options.VisitWARC = r.resolver.RetainRecord
+	} else {
+		options.FindRequest = r.newRequestFinder(ctx, file)
 	}
 	// The settled records are read again if some of them are pending revisits.
 	var settledCount int64

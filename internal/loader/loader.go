@@ -135,8 +135,8 @@ func (l *Loader) resumeFromCheckpoint(ctx context.Context) (err error) {
 // Run sends the records of all files. It fails if a request or the checkpoint does, or
 // if ctx ends; invalid input is only counted. The summary is valid in every case.
 func (l *Loader) Run(ctx context.Context) (*Summary, error) {
-	reader := &inputReader{pipeline: l.pipeline, stdin: l.config.Stdin, budget: input.NewBudget(0)}
-	summary, err := l.pipeline.run(ctx, func(ctx context.Context) error { return reader.readFiles(ctx, l.files, l.allFiles) })
+	reader := &inputReader{pipeline: l.pipeline, stdin: l.config.Stdin, budget: input.NewBudget(0), allFiles: l.allFiles}
+	summary, err := l.pipeline.run(ctx, func(ctx context.Context) error { return reader.readFiles(ctx, l.files) })
 	summary.IgnoredFiles, summary.ResumedRecords, summary.RejectedEarlier = l.ignoredCount, l.resumed.RecordCount, l.resumed.RejectedCount
 	summary.Complete = err == nil && summary.UnreadableFiles == 0
 	summary.ElapsedSeconds = time.Since(l.startTime).Round(time.Millisecond).Seconds()

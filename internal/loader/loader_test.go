@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/warc"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -148,4 +149,26 @@ func TestLoadContinuesWithoutTemporaryDirectory(t *testing.T) {
 	load := newTestLoad(append(slices.Repeat([]string{path}, fileCount), writeFile(t, filepath.Join(directory, "last.jsonl"), formatLines(1)))...)
 	require.EqualValues(t, fileCount, load.runLoad(t, nil).UnreadableFiles)
 	require.Equal(t, 1, load.countValidLines())
+}
+
+func TestRequestIsFoundAtAnyDistanceAndInAnyFile(t *testing.T) {
+	const page = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n"
+	distance := strings.Repeat(formatWARCRecord("WARC-Type: metadata\r\n", ""), warc.PairingWindowRecords)
+	for method, expectedCount := range map[string]int64{"GET": 1, "HEAD": 0} {
+		for _, fields := range [][2]string{
+			{"WARC-Record-ID: <urn:a>\r\n", "WARC-Concurrent-To: <urn:a>\r\n"},
+			{"WARC-Concurrent-To: <urn:a>\r\n", "WARC-Record-ID: <urn:a>\r\n"},
+			{"", ""},
+		} {
+			response, request := formatWARCRecord("WARC-Type: response\r\n"+fields[0], page), formatWARCRecord("WARC-Type: request\r\n"+fields[1], method+" / HTTP/1.1\r\n\r\n")
+			for _, contents := range [][]string{{response, request}, {request, response}, {response + distance + request}, {request + distance + response}} {
+				var paths []string
+				for _, content := range contents {
+					paths = append(paths, writeFile(t, filepath.Join(t.TempDir(), "crawl.warc"), content))
+				}
+				summary := newTestLoad(paths...).runLoad(t, nil)
+				require.Equal(t, []int64{expectedCount, 1 - expectedCount}, []int64{summary.Committed, summary.SkippedByReason["non_get"]}, "%s, %q", method, fields)
+			}
+		}
+	}
 }

@@ -1,0 +1,166 @@
+package revisit
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cutwater/cutwater/crawl/warc"
+)
+
+// rankDateLayout has a fixed width, so that ranks sort by date.
+const rankDateLayout = "2006-01-02T15:04:05.000000000"
+
+// formatRank returns the name of an original, which is greater for a better one. It depends on
+// the record alone, so the order of the candidates does not matter.
+func formatRank(description warc.Original, encoded []byte) string {
+	// "true" sorts after "false".
+	return fmt.Sprintf("%t %s %x", description.HasWholeContent, description.Date.Format(rankDateLayout), sha256.Sum256(encoded))
+}
+
+func isRankAfter(rank string, date time.Time) bool {
+	return strings.Fields(rank)[1] > date.Format(rankDateLayout)
+}
+
+// addCandidate stores record if it may be the original of some revisit, and then returns its rank.
+func (r *Resolver) addCandidate(record *warc.Record, _ *warc.Exchange) (rank string, err error) {
+	description := warc.DescribeOriginal(record)
+	var referencedKeys []string
+	for _, key := range description.Keys {
+		if _, found, err := r.table.getValue(referencePrefix + key); err != nil {
+			return "", err
+		} else if found {
+			referencedKeys = append(referencedKeys, key)
+		}
+	}
+	if len(referencedKeys) == 0 {
+		return "", nil
+	}
+	// A file then gives what the spool of a stream does.
+	encoded := warc.ReduceOriginal(record).AppendTo(nil)
+	rank = formatRank(description, encoded)
+	return rank, r.storeOriginal(referencedKeys, rank, encoded)
+}
+
+func (r *Resolver) storeOriginal(keys []string, rank string, encoded []byte) error {
+	r.rankMutex.Lock()
+	defer r.rankMutex.Unlock()
+	isNeeded := false
+	for _, key := range keys {
+		isStored, err := r.addRank(key, rank)
+		if err != nil {
+			return err
+		}
+		isNeeded = isNeeded || isStored
+	}
+	if !isNeeded {
+		return nil
+	}
+	return r.table.setValue(originalPrefix+rank, encoded)
+}
+
+// addRank keeps only the best rank of a key that determines the payload, and all of another.
+func (r *Resolver) addRank(key, rank string) (isStored bool, err error) {
+	value, _, err := r.table.getValue(referencePrefix + key)
+	if err != nil {
+		return false, err
+	}
+	if warc.DeterminesPayload(key) {
+		if rank <= string(value) {
+			return false, nil
+		}
+		return true, r.table.setValue(referencePrefix+key, []byte(rank))
+	}
+	rankCount := parseRankCount(value)
+	return true, cmp.Or(r.table.setValue(formatCandidateKey(key, rankCount), []byte(rank)),
+		r.table.setValue(referencePrefix+key, strconv.AppendInt(nil, int64(rankCount)+1, 10)))
+}
+
+func parseRankCount(value []byte) int {
+	rankCount, _ := strconv.Atoi(string(value)) // It is empty before the first rank.
+	return rankCount
+}
+
+func formatCandidateKey(key string, index int) string {
+	return fmt.Sprintf("%s%d %s", candidatePrefix, index, key)
+}
+
+// listRanks returns the ranks of the originals with key, the best first. If key does not
+// determine the payload, only fetches up to latestDate count.
+func (r *Resolver) listRanks(key string, latestDate time.Time) (ranks []string, err error) {
+	value, _, err := r.table.getValue(referencePrefix + key)
+	if len(value) == 0 {
+		return nil, err
+	} else if warc.DeterminesPayload(key) {
+		return []string{string(value)}, nil
+	}
+	for index := range parseRankCount(value) {
+		rank, _, err := r.table.getValue(formatCandidateKey(key, index))
+		if err != nil {
+			return nil, err
+		} else if !isRankAfter(string(rank), latestDate) {
+			ranks = append(ranks, string(rank))
+		}
+	}
+	slices.Sort(ranks)
+	slices.Reverse(ranks)
+	return ranks, nil
+}
+
+// resolveRevisit returns the revisit itself if it has no original.
+func (r *Resolver) resolveRevisit(stored storedRevisit) (*warc.Record, error) {
+	revisit, err := decodeRecord(stored.Record)
+	if err != nil {
+		return nil, err
+	}
+	latestDate := warc.GetLatestOriginalDate(revisit)
+	for _, key := range warc.ListRevisitKeys(revisit) {
+		ranks, err := r.listRanks(key, latestDate)
+		if err != nil {
+			return nil, err
+		}
+		for _, rank := range ranks {
+			original, request, err := r.loadOriginal(rank)
+			if err != nil {
+				return nil, err
+			}
+			// The answer to the same kind of request is voided as the revisit's own.
+			isVoid := request != stored.Request && isVoidedBy(request, original)
+			if resolved, ok := warc.ResolveRevisit(revisit, original, isVoid); ok {
+				return resolved, nil
+			}
+		}
+	}
+	return revisit, nil
+}
+
+var converter = warc.NewConverter()
+
+func isVoidedBy(request warc.RequestKind, original *warc.Record) bool {
+	if request <= warc.RequestPage {
+		return false
+	}
+	result, _ := converter.ConvertRecord(original, time.Now()) // Exchange is valid beside an error.
+	return result.Exchange != nil && result.Exchange.ClassifyResponse(request) != ""
+}
+
+func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request warc.RequestKind, err error) {
+	encoded, _, err := r.table.getValue(originalPrefix + rank)
+	if err == nil {
+		original, err = decodeRecord(encoded)
+	}
+	if err == nil {
+		request, err = r.loadRequestKind(originalRequestPrefix + rank)
+	}
+	if err != nil || request.IsKnown() {
+		return original, request, err
+	}
+	if exchange := warc.DescribeExchange(original); exchange != nil {
+		request, err = r.FindRequest(exchange)
+	}
+	return original, request, err
+}

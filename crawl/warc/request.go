@@ -1,0 +1,103 @@
+package warc
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// RequestKind is what is known about the request of a response. Among the known kinds, a
+// greater one voids more responses.
+type RequestKind uint8
+
+const (
+	// RequestUnrecorded means that nothing suggests a request record. The response counts as
+	// the answer to a GET.
+	RequestUnrecorded RequestKind = iota
+	// RequestOutOfReach means that the stream has requests, and that this one may lie
+	// outside the pairing window.
+	RequestOutOfReach
+	// RequestMissing means that a request was recorded, and is not in the pairing window.
+	RequestMissing
+	// RequestPage is a GET of the whole content of a URL.
+	RequestPage
+	// RequestScripted is a GET that a browser made for a script or a subresource.
+	RequestScripted
+	// RequestFragment is a GET whose header asks the server for a part of a page.
+	RequestFragment
+	// RequestNonGET has another method.
+	RequestNonGET
+)
+
+// IsKnown reports whether k was read from a request record.
+func (k RequestKind) IsKnown() bool { return k >= RequestPage }
+
+// fragmentRequestFields are sent by pjax, htmx, Turbo and Unpoly.
+var fragmentRequestFields = []string{"X-PJAX", "HX-Request", "Turbo-Frame", "X-Up-Target"}
+
+func (c *capture) classifyRequest() RequestKind {
+	fields := c.requestHeader
+	switch mode := fields.getValue("Sec-Fetch-Mode"); {
+	case c.method != "" && !strings.EqualFold(c.method, http.MethodGet):
+		return RequestNonGET
+	case strings.EqualFold(fields.getValue("X-Requested-With"), "XMLHttpRequest"), len(fields.selectFields(fragmentRequestFields...)) > 0:
+		return RequestFragment
+	case mode != "" && mode != "navigate":
+		return RequestScripted
+	}
+	return RequestPage
+}
+
+// documentTagPattern matches the tags that the HTML of a whole page has, and a fragment lacks.
+var documentTagPattern = regexp.MustCompile(`<(?i:!doctype|html|head|body)[\s>]`)
+
+func isFragment(document []byte) bool {
+	const maxSearchBytes = 64 << 10
+	return !documentTagPattern.Match(document[:min(len(document), maxSearchBytes)])
+}
+
+// ClassifyResponse returns the reason why a request of kind voids the outcome of the
+// response e, or "".
+func (e *Exchange) ClassifyResponse(kind RequestKind) (skipReason string) {
+	switch {
+	case kind == RequestNonGET:
+		return SkipNonGET
+	case (kind == RequestOutOfReach || kind == RequestMissing) && e.changesPage:
+		return SkipMissingRequest
+	case kind >= RequestScripted && e.isOtherDocument:
+		return SkipNonHTML // Many sites answer a script with JSON at the URL of an HTML page.
+	case kind == RequestFragment && e.changesPage, kind == RequestScripted && e.isFragment:
+		return SkipScripted
+	}
+	return ""
+}
+
+// GetRequestKind returns the kind of a request, and RequestUnrecorded for a response.
+func (e *Exchange) GetRequestKind() RequestKind { return e.requestKind }
+
+// ListIndexKeys returns the keys under which to store a request, or to look for that of a
+// response, outside the pairing window. The most specific comes first.
+func (e *Exchange) ListIndexKeys() (keys []string) {
+	for _, key := range e.listIDKeys(true) {
+		if key.targetURI != "" {
+			keys = append(keys, strings.Join([]string{"id", key.requestID, key.responseID, key.targetURI}, " "))
+		}
+	}
+	date, err := time.Parse(exchangeDateLayout, e.date)
+	if err != nil {
+		return keys
+	}
+	keys = append(keys, "url "+e.date+" "+e.targetURI)
+	if e.isRequest {
+		return keys
+	}
+	return append(keys, "url "+date.Add(-time.Second).Format(exchangeDateLayout)+" "+e.targetURI)
+}
+
+// DescribeExchange returns the Exchange of record as far as its header and request tell,
+// or nil if it has none. It parses no page.
+func DescribeExchange(record *Record) *Exchange {
+	capture, _ := parseCapture(record) // The header is valid in any case.
+	return capture.getExchange(Result{})
+}
