@@ -70,7 +70,7 @@ type SetResult struct {
 }
 
 // SetIfNewer commits each value whose version number is greater than that of its cell.
-// It takes one round trip where a transaction takes six, and it waits for locks and never
+// It takes two round trips where a transaction takes six, and it waits for locks and never
 // conflicts. Transactions, observers and snapshots see each value as a transaction of
 // its own. The rows must be distinct.
 //
@@ -78,7 +78,7 @@ type SetResult struct {
 // called concurrently. SetIfNewer keeps no value that it has reported, and returns after
 // the last. It retries a shard that has no leader until ctx ends.
 func (c *Client) SetIfNewer(ctx context.Context, column VersionedColumn, values []RowValue, report func([]SetResult)) {
-	s := &conditionalSet{router: c.router, column: column, report: report, startTime: time.Now()}
+	s := &conditionalSet{router: c.router, column: column, report: report}
 	sorted := make([]conditionalRow, len(values))
 	for index, value := range values {
 		sorted[index] = conditionalRow{RowValue: value, index: index}
@@ -123,11 +123,13 @@ func WithBulkPriority(ctx context.Context) context.Context {
 
 // conditionalSet is one call of SetIfNewer.
 type conditionalSet struct {
-	router    *routing.Router
-	column    VersionedColumn
-	report    func([]SetResult)
-	startTime time.Time
-	retries   sync.WaitGroup
+	router *routing.Router
+	column VersionedColumn
+	report func([]SetResult)
+	// startTimestamp is allocated before the first request, and so separates the commits of
+	// this call from those of earlier ones.
+	startTimestamp uint64
+	retries        sync.WaitGroup
 }
 
 // conditionalRow has a nil Value once it is reported, or has passed to a retry.
@@ -140,6 +142,14 @@ type conditionalRow struct {
 
 // writeRows reports each of rows, which are sorted, or passes it to a retry.
 func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
+	if s.startTimestamp == 0 && len(rows) > 0 {
+		// Until this succeeds, all rows stay in one goroutine.
+		var err error
+		if s.startTimestamp, err = s.router.AllocateTimestamp(ctx); err != nil {
+			s.handleError(ctx, rows, cmp.Or(context.Cause(ctx), err))
+			return
+		}
+	}
 	call := routing.RowsCall{
 		Rows:  make([][]byte, len(rows)),
 		Build: func(low, high int) *pb.Request { return s.buildRequest(ctx, rows[low:high]) },
@@ -189,8 +199,6 @@ func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow
 
 // reportOutcomes reports the rows that were not locked.
 func (s *conditionalSet) reportOutcomes(rows []conditionalRow, response *pb.ConditionalWriteResponse) {
-	// This is the start of the call on the oracle's clock, which counts milliseconds.
-	startTime := pb.GetTimestampTime(response.CommitTimestamp).Add(-time.Since(s.startTime) - time.Millisecond)
 	results := make([]SetResult, 0, len(rows))
 	for index, outcome := range response.Outcomes {
 		row := &rows[index]
@@ -198,7 +206,7 @@ func (s *conditionalSet) reportOutcomes(rows []conditionalRow, response *pb.Cond
 			continue
 		}
 		result := SetResult{Index: row.index, Outcome: SetOutcome(outcome), Timestamp: Timestamp(cmp.Or(response.CellTimestamps[index], response.CommitTimestamp))}
-		if result.Outcome == SetIdentical && row.unansweredCount > 0 && !result.Timestamp.Time().Before(startTime) {
+		if result.Outcome == SetIdentical && row.unansweredCount > 0 && uint64(result.Timestamp) > s.startTimestamp {
 			// The response to the request that wrote it was lost.
 			result.Outcome = SetWritten
 		}

@@ -108,7 +108,28 @@ func decodeOriginalPage(url string, value []byte) (*crawl.Change, error) {
 	change, err := decoder.readPage(url, value)
 	if err == nil && len(decoder.hiddenLinks) > 0 {
 		change.Links = append(change.Links, decoder.hiddenLinks...)
-		slices.SortFunc(change.Links, func(a, b crawl.Link) int { return strings.Compare(a.URL, b.URL) })
+		slices.SortFunc(change.Links, compareLinkTargets)
 	}
 	return change, err
 }
+
+// omitsOnlyHiddenLinks reports whether the version incoming is stored without some of the links
+// that it hides, as an export shows it. Such a replay must not replace the only copy of those links.
+func omitsOnlyHiddenLinks(url string, incoming, stored []byte) bool {
+	if !isRewritten(client.Cell{Value: stored}) || !bytes.Equal(incoming[fetchTimeOffset:fixedHeaderBytes], stored[fetchTimeOffset:fixedHeaderBytes]) {
+		return false
+	}
+	var decoder pageDecoder
+	visible, storedError := decoder.readPage(url, stored)
+	change, incomingError := decodePage(url, incoming)
+	if storedError != nil || incomingError != nil {
+		return false
+	}
+	change.Links = slices.DeleteFunc(change.Links, func(link crawl.Link) bool {
+		index, isHidden := slices.BinarySearchFunc(decoder.hiddenLinks, link, compareLinkTargets)
+		return isHidden && decoder.hiddenLinks[index] == link
+	})
+	return crawl.CompareVersions(change, visible) == 0
+}
+
+func compareLinkTargets(a, b crawl.Link) int { return strings.Compare(a.URL, b.URL) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
@@ -70,7 +71,8 @@ type ChangeHandlers struct {
 	// if none is left.
 	OnCluster func(Cluster) error
 	OnDomain  func(delta, total DomainSummary) error
-	// OnPage gets the new indexed version of a page.
+	// OnPage gets the new indexed version of a page. A page that Repair has removed is of
+	// crawl.KindDeleted, and has no fetch time.
 	OnPage func(*crawl.Change) error
 }
 
@@ -170,26 +172,34 @@ func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, h
 	var decoder inlinkDecoder
 	var link LinkChange
 	for row, change := range page.All() {
-		isValid, hasChanged := true, false
 		switch {
 		case change.Delta == nil && s.query.hasView(LinkChanges):
-			link.Anchor, link.Rel, isValid = decoder.readLink(aliasString(row), change.Column, change.Last)
+			var isValid, hasChanged bool
+			if link.Anchor, link.Rel, isValid = decoder.readLink(aliasString(row), change.Column, change.Last); !isValid && !change.Last.IsDelete {
+				return &MalformedRowError{Key: change.GetKey(row)}
+			}
 			if link.Kind, hasChanged = classifyLinkChange(change); isValid && hasChanged && s.isTargetInDomain(&decoder) {
 				link.Target, link.Source = decoder.target, decoder.source
 				err = handlers.OnLink(&link)
 			}
 		case change.Delta != nil && s.query.hasView(CountChanges):
-			total := totals.takeNext()
-			if isValid = decoder.readCount(aliasString(row), change.Column, change.Delta); isValid && s.isTargetInDomain(&decoder) {
-				err = handlers.OnCount(decoder.target, change.Delta[0], total.GetValue(0))
+			total, delta := totals.takeNext(), trimDelta(change.Delta, 1)
+			if delta != nil && decoder.readCount(aliasString(row), change.Column, delta) && s.isTargetInDomain(&decoder) {
+				err = handlers.OnCount(decoder.target, delta[0], total.GetValue(0))
 			}
-		}
-		if !isValid {
-			err = &MalformedRowError{Key: change.GetKey(row)}
 		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// trimDelta returns the first fieldCount fields of delta, or nil if they are zero. Further fields,
+// like a counter with a malformed key, belong to no view: a repair adds such a delta to clear them.
+func trimDelta(delta []int64, fieldCount int) []int64 {
+	if delta = delta[:min(len(delta), fieldCount)]; slices.ContainsFunc(delta, func(value int64) bool { return value != 0 }) {
+		return delta
 	}
 	return nil
 }
@@ -218,12 +228,14 @@ func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, h
 		return err
 	}
 	for row, change := range page.All() {
-		delta, err := decodeDomainCounter(client.Counter{Key: change.GetKey(row), Values: change.Delta})
-		if err == nil {
-			err = handlers.OnDomain(delta, newDomainSummary(delta.Domain, totals.takeNext()))
+		if change.Delta == nil {
+			continue
 		}
-		if err != nil {
-			return err
+		total, values := totals.takeNext(), trimDelta(change.Delta, domainFieldCount)
+		if delta, err := decodeDomainCounter(client.Counter{Key: change.GetKey(row), Values: values}); err == nil && values != nil {
+			if err := handlers.OnDomain(delta, newDomainSummary(delta.Domain, total)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -235,7 +247,7 @@ func (s *changeScan) visitPages(ctx context.Context, page client.ChangePage, han
 		return err
 	}
 	for row, change := range page.All() {
-		if err := s.visitPage(client.Cell{Key: change.GetKey(row), Value: change.Last.Value}, sightings[0], handlers.OnPage); err != nil {
+		if err := s.visitPage(client.Cell{Key: change.GetKey(row), Value: change.Last.Value, Exists: !change.Last.IsDelete}, sightings[0], handlers.OnPage); err != nil {
 			return err
 		}
 		sightings = sightings[1:]
@@ -244,7 +256,13 @@ func (s *changeScan) visitPages(ctx context.Context, page client.ChangePage, han
 }
 
 func (s *changeScan) visitPage(indexed, sighting client.Cell, onPage func(*crawl.Change) error) error {
-	version, err := decodePageCell(indexed)
+	// A repair deletes the cells of a row that is not a page's, or that has no decodable version.
+	if !indexed.Exists {
+		if _, isPageRow := decodeURLKey(indexed.Row); !isPageRow {
+			return nil
+		}
+	}
+	version, err := decodeIndexedPage(indexed)
 	if err == nil {
 		err = applySighting(version, sighting)
 	}

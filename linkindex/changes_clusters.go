@@ -38,13 +38,17 @@ func (s *changeScan) splitClusters(ctx context.Context) iter.Seq2[ChangePart, er
 	return func(yield func(ChangePart, error) bool) {
 		var clusters []changedCluster
 		for change, err := range s.snapshot.ScanChanges(ctx, s.getRange(clusterMemberTable), s.since) {
-			contentHash, url, ok := decodeMemberKey(change.Row)
-			if err == nil && !ok {
+			contentHash, url, ok := decodeMemberChange(&change)
+			if err == nil && !ok && !change.Last.IsDelete {
 				err = &MalformedRowError{Key: change.Key}
 			}
 			if err != nil {
 				yield(nil, err)
 				return
+			}
+			if !ok {
+				// A repair has deleted a malformed row.
+				continue
 			}
 			if len(clusters) == 0 || clusters[len(clusters)-1].ContentHash != contentHash {
 				if len(clusters) == clusterBatchSize {
@@ -63,9 +67,25 @@ func (s *changeScan) splitClusters(ctx context.Context) iter.Seq2[ChangePart, er
 	}
 }
 
+// buildSizeCorrectionKey returns the cell that a repair deletes with its correction of a size,
+// which may change no member. The cell never exists. Its row sorts before those of the members,
+// and is in their partition.
+func buildSizeCorrectionKey(contentHash string) client.Key {
+	return client.Key{Table: clusterMemberTable, Row: encodeClusterKey(contentHash), Column: valueColumn}
+}
+
+// decodeMemberChange returns an empty url for the correction of a size.
+func decodeMemberChange(change *client.Change) (contentHash, url string, ok bool) {
+	if contentHash, url, ok = decodeMemberKey(change.Row); !ok {
+		contentHash, _, ok = cutClusterKey(change.Row)
+		ok = ok && change.Last.IsDelete && change.Key == buildSizeCorrectionKey(contentHash)
+	}
+	return contentHash, url, ok && change.Column == valueColumn
+}
+
 func (c *changedCluster) addMemberChange(url string, change *client.Change) {
 	// A member's writes alternate between joining and leaving.
-	c.hasChanged = c.hasChanged || change.First.IsDelete == change.Last.IsDelete
+	c.hasChanged = c.hasChanged || url == "" || change.First.IsDelete == change.Last.IsDelete
 	if !change.Last.IsDelete {
 		if c.writtenCount++; c.writtenCount == 1 {
 			c.CanonicalURL = strings.Clone(url)

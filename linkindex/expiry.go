@@ -1,8 +1,12 @@
 package linkindex
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -14,10 +18,13 @@ type Expiry struct {
 	NotSeenSince time.Time
 	// AfterURL is the LastURL of the previous step, or empty.
 	AfterURL string
-	// PageLimit is the positive number of pages to scan.
+	// PageLimit is the positive number of pages to scan. A step that conflicts scans fewer.
 	PageLimit int
 	// IsDryRun deletes nothing.
 	IsDryRun bool
+	// Since, unless zero, makes ExpiredURLs include the pages of the step that an expiry has
+	// deleted after that timestamp. A retry then lists those of an attempt whose result was lost.
+	Since client.Timestamp
 }
 
 // ExpiryResult is the outcome of one step.
@@ -27,11 +34,24 @@ type ExpiryResult struct {
 	ExpiredURLs  []string
 	// LastURL is empty at the end of the table.
 	LastURL string
+	// Timestamp is the snapshot of the scan.
+	Timestamp client.Timestamp
+
+	// deletions has the tombstones that an earlier attempt may have written.
+	deletions []storedDeletion
+}
+
+// storedDeletion is a source version of crawl.KindDeleted.
+type storedDeletion struct {
+	url       string
+	fetchedAt int64
+	timestamp client.Timestamp
 }
 
 // ExpirePages deletes the expired live pages and redirects of one step in a transaction,
 // and returns once the views reflect that. It is safe to repeat. Each deletion is dated a
 // nanosecond after its page, so any later fetch revives the page and a replay does not.
+// It fails with an *observer.BlockedError if a deleted page is quarantined.
 func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryResult, err error) {
 	if expiry.PageLimit <= 0 {
 		return result, fmt.Errorf("expiry.PageLimit is %d, expected a positive number", expiry.PageLimit)
@@ -45,15 +65,93 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 	}
 	commitTimestamp, err := x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
 		result, err = expiry.expireRange(ctx, transaction, rows)
+		// A crawler can write some page of a long step during every attempt.
+		rows.Limit = max(rows.Limit/2, 1)
 		return err
 	})
-	if err == nil && !expiry.IsDryRun && len(result.ExpiredURLs) > 0 {
-		_, err = x.waitUntilProcessed(ctx, commitTimestamp)
+	if err != nil || expiry.IsDryRun {
+		return result, err
 	}
+	var through client.Timestamp
+	if len(result.ExpiredURLs) > 0 {
+		through = commitTimestamp
+	}
+	for _, deletion := range result.deletions {
+		through = max(through, deletion.timestamp)
+	}
+	if expiry.Since != 0 {
+		err = x.addEarlierExpiries(ctx, &result, expiry.Since)
+	}
+	if err == nil && through != 0 {
+		err = x.waitUntilDeleted(ctx, result.ExpiredURLs, through)
+	}
+	result.deletions = nil
 	return result, err
 }
 
+// addEarlierExpiries lists those of result.deletions that were committed after since, and are
+// dated a nanosecond after the version that they replaced.
+func (x *Index) addEarlierExpiries(ctx context.Context, result *ExpiryResult, since client.Timestamp) error {
+	deletionsByCommit := map[client.Timestamp][]storedDeletion{}
+	for _, deletion := range result.deletions {
+		if deletion.timestamp > since {
+			deletionsByCommit[deletion.timestamp] = append(deletionsByCommit[deletion.timestamp], deletion)
+		}
+	}
+	for timestamp, deletions := range deletionsByCommit {
+		keys := make([]client.Key, len(deletions))
+		for index, deletion := range deletions {
+			keys[index] = client.Key{Table: pageTable, Row: encodeURLKey(deletion.url), Column: sourceColumn}
+		}
+		var replaced []client.Cell
+		snapshot, err := x.cluster.NewSnapshotAt(ctx, timestamp-1)
+		if err == nil {
+			replaced, err = snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+		}
+		if err != nil && !errors.Is(err, client.ErrSnapshotTooOld) {
+			return err
+		}
+		for index, cell := range replaced {
+			if fetchedAt, err := decodeFetchTime(cell.Value); err == nil && fetchedAt+1 == deletions[index].fetchedAt && crawl.Kind(cell.Value[1]&kindMask) != crawl.KindDeleted {
+				result.ExpiredURLs = append(result.ExpiredURLs, deletions[index].url)
+			}
+		}
+	}
+	if len(deletionsByCommit) > 0 {
+		slices.SortFunc(result.ExpiredURLs, func(a, b string) int { return strings.Compare(encodeURLKey(a), encodeURLKey(b)) })
+	}
+	return nil
+}
+
+// waitUntilDeleted returns once the changes up to through are indexed, which include the deletions of urls.
+func (x *Index) waitUntilDeleted(ctx context.Context, urls []string, through client.Timestamp) error {
+	progress, err := x.waitUntilProcessed(ctx, through)
+	if err != nil || progress.Processed >= through {
+		return err
+	}
+	keys, err := buildURLKeys(pageTable, urls, sourceColumn, indexedColumn)
+	if err != nil {
+		return err
+	}
+	snapshot, err := x.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	cells, err := snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+	var quarantinedRows []string
+	for pair := range slices.Chunk(cells, 2) {
+		if source, indexed := pair[0], pair[1]; source.Timestamp <= through && !bytes.Equal(source.Value, indexed.Value) {
+			quarantinedRows = append(quarantinedRows, source.Row)
+		}
+	}
+	if len(quarantinedRows) > 0 {
+		return newQuarantineError(quarantinedRows, progress)
+	}
+	return err
+}
+
 func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, rows client.Range) (result ExpiryResult, err error) {
+	result.Timestamp = transaction.StartTimestamp()
 	var candidates []*crawl.Change
 	var decoder pageDecoder
 	for cell, err := range transaction.Scan(ctx, rows) {
@@ -67,8 +165,10 @@ func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, 
 		if result.ScannedCount++; result.ScannedCount == rows.Limit {
 			result.LastURL = url
 		}
-		if decoder.kind != crawl.KindDeleted && time.Unix(0, decoder.fetchedAt).Before(e.NotSeenSince) {
+		if fetchedAt := time.Unix(0, decoder.fetchedAt); decoder.kind != crawl.KindDeleted && fetchedAt.Before(e.NotSeenSince) {
 			candidates = append(candidates, decoder.getChange(url))
+		} else if decoder.kind == crawl.KindDeleted && !fetchedAt.After(e.NotSeenSince) {
+			result.deletions = append(result.deletions, storedDeletion{url, decoder.fetchedAt, cell.Timestamp})
 		}
 	}
 	if err := ReadLastSeenTimes(ctx, transaction, candidates...); err != nil {

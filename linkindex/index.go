@@ -120,31 +120,34 @@ func (x *Index) Refresh(ctx context.Context) error {
 // so that a crash repeats those steps and a later Open depends on no shard but the
 // metadata's.
 func initializeMetadata(ctx context.Context, cluster *client.Client) (suffixList []byte, storedTimestamp client.Timestamp, err error) {
+	isMissing := false
 	commitTimestamp, err := cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		cells, err := transaction.BatchGet(ctx, []client.Key{schemaVersionKey, suffixListKey})
 		if err != nil {
 			return err
 		}
-		switch version := string(cells[0].Value); {
-		case !cells[0].Exists:
+		if version := string(cells[0].Value); !cells[0].Exists {
 			if err := splitTables(ctx, cluster); err != nil {
 				return err
 			}
 			if err := observer.Register(ctx, cluster, new(Index).Observer()); err != nil {
 				return err
 			}
-			suffixList = domain.GetDefaultSuffixList()
 			transaction.Set(schemaVersionKey, []byte(SchemaVersion))
-			transaction.Set(suffixListKey, suffixList)
-		case !IsSupportedSchema(version):
+		} else if !IsSupportedSchema(version) {
 			return newSchemaVersionError(version)
-		case !cells[1].Exists:
-			return fmt.Errorf("%w: no suffix list is stored", ErrIncompatibleSchema)
-		default:
-			suffixList, storedTimestamp = cells[1].Value, cells[1].Timestamp
+		}
+		// The two cells can be in different shards, so a recovery can lose either.
+		isMissing = !cells[0].Exists || !cells[1].Exists
+		if suffixList, storedTimestamp = cells[1].Value, cells[1].Timestamp; !cells[1].Exists {
+			suffixList = domain.GetDefaultSuffixList()
+			transaction.Set(suffixListKey, suffixList)
 		}
 		return nil
 	})
+	if err == nil && isMissing && cluster.GetHistoryStart() != 0 {
+		slog.Warn("the metadata of the link index was lost and has its defaults again; run verify --repair, and check the list of blocks, which may be lost too")
+	}
 	return suffixList, cmp.Or(storedTimestamp, commitTimestamp), err
 }
 

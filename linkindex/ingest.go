@@ -192,6 +192,9 @@ func (x *Index) writeVersions(ctx context.Context, versions []Version) (WriteRes
 				if order, err = compareEncodedPages(version.url, version.value, cell.Value); err != nil {
 					return fmt.Errorf("source version of page %s: %w", version.url, err)
 				}
+				if order > 0 && omitsOnlyHiddenLinks(version.url, version.value, cell.Value) {
+					order = 0
+				}
 				result.Timestamp = max(result.Timestamp, cell.Timestamp)
 			}
 			result.IsWritten[winners[keyIndex]] = order > 0

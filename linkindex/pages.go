@@ -25,6 +25,9 @@ const (
 	summaryBytes = 32 + crawl.MaxContentHashBytes
 	// maxSummaryBytes holds that of any page. None has both a redirect target and a canonical URL.
 	maxSummaryBytes = summaryBytes + crawl.MaxURLBytes + crawl.MaxMetadataBytes
+	// The versions of pagesPerComparison pages are read together, up to comparedPrefixBytes
+	// each. That holds most pages, and makes a read of at most 8 MiB.
+	pagesPerComparison, comparedPrefixBytes = 16, 256 << 10
 )
 
 // GetPage returns the page url, a normalized URL.
@@ -44,8 +47,8 @@ func GetPage(ctx context.Context, reader client.Reader, url string) (Page, error
 	return page, err
 }
 
-// GetPageSummaries is GetPage for several URLs, and leaves Indexed.Links nil. Its
-// cost does not depend on the number of links.
+// GetPageSummaries is GetPage for several URLs, and leaves Indexed.Links nil. It reads
+// links only where the indexed version is not stored as a reference to the source version.
 func GetPageSummaries(ctx context.Context, reader client.Reader, urls []string) ([]Page, error) {
 	keys, err := buildURLKeys(pageTable, urls, sourceColumn, indexedColumn)
 	if err != nil {
@@ -58,12 +61,48 @@ func GetPageSummaries(ctx context.Context, reader client.Reader, urls []string) 
 	if err != nil {
 		return nil, err
 	}
-	err = completeCells(ctx, reader, cells, func(index int) bool { return needsWholeValues(cells[index&^1], cells[index|1]) })
 	pages := make([]Page, len(urls))
-	for index := 0; index < len(urls) && err == nil; index++ {
-		pages[index], err = decodeSummary(urls[index], cells[2*index], cells[2*index+1])
+	var undecidedIndexes []int
+	for index, url := range urls {
+		if pages[index], err = decodeSummary(url, cells[2*index], cells[2*index+1]); err != nil {
+			return nil, err
+		}
+		if needsWholeValues(cells[2*index], cells[2*index+1]) {
+			undecidedIndexes = append(undecidedIndexes, index)
+		}
 	}
-	return pages, err
+	for indexes := range slices.Chunk(undecidedIndexes, pagesPerComparison) {
+		var comparedKeys []client.Key
+		for _, index := range indexes {
+			comparedKeys = append(comparedKeys, keys[2*index:2*index+2]...)
+		}
+		isDifferent, err := compareCellPairs(ctx, reader, comparedKeys)
+		if err != nil {
+			return nil, err
+		}
+		for position, index := range indexes {
+			pages[index].IsPending = isDifferent[position]
+		}
+	}
+	return pages, nil
+}
+
+// compareCellPairs reports for each pair of keys whether its values differ. It holds the
+// whole values of only one pair at a time.
+func compareCellPairs(ctx context.Context, reader client.Reader, keys []client.Key) (isDifferent []bool, err error) {
+	cells, err := reader.BatchGetPrefixes(ctx, keys, comparedPrefixBytes)
+	if err != nil {
+		return nil, err
+	}
+	for pair := range slices.Chunk(cells, 2) {
+		if len(pair[0].Value) == comparedPrefixBytes && bytes.Equal(pair[0].Value, pair[1].Value) {
+			if pair, err = reader.BatchGet(ctx, []client.Key{pair[0].Key, pair[1].Key}); err != nil {
+				return nil, err
+			}
+		}
+		isDifferent = append(isDifferent, !bytes.Equal(pair[0].Value, pair[1].Value))
+	}
+	return isDifferent, nil
 }
 
 func hasIncompleteSummary(cell client.Cell) bool {

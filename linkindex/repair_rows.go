@@ -96,6 +96,7 @@ func (r *repairRound) correctRows(ctx context.Context, transaction client.ReadWr
 			transaction.Add(buildCountKey(row.id.key), deltas[:]...)
 		case ViewClusterSizes:
 			transaction.Add(buildSizeKey(row.id.key), deltas[:]...)
+			transaction.Delete(buildSizeCorrectionKey(row.id.key))
 		case ViewDomains:
 			transaction.Add(buildDomainKey(row.id.key), deltas[:]...)
 		default:

@@ -23,11 +23,8 @@ func (f *fixture) repairIndex() *RepairReport {
 	return report
 }
 
-func TestRepairCorrectsEachKindOfDifference(t *testing.T) {
-	f := newIndexedFixture(t)
-	expected := f.readViews(f.takeSnapshot())
-	require.Zero(t, f.repairIndex().RepairedCount)
-
+// listCorruptions returns each kind of damage to the index of newIndexedFixture, by name.
+func listCorruptions(t *testing.T) map[string]corruption {
 	linkKey, countKey := buildInlinkKeys(sourceA, targetURL)
 	extraLinkKey, extraCountKey := buildInlinkKeys(sourceA, "http://x.com/")
 	orphanLinkKey, _ := buildInlinkKeys("http://uncrawled.com/", targetURL)
@@ -37,7 +34,7 @@ func TestRepairCorrectsEachKindOfDifference(t *testing.T) {
 	encodeOther := func(fetchSecond int64) string {
 		return string(encodePage(parseChange(t, sourceA, fetchSecond, `"content_hash":"other","links":["http://other.com/"]`)))
 	}
-	corruptions := map[string]corruption{
+	return map[string]corruption{
 		"missing link":            deleteCell(linkKey),
 		"extra link":              setCell(extraLinkKey, "\x00T"),
 		"link of no page":         setCell(orphanLinkKey, "\x00T"),
@@ -65,6 +62,12 @@ func TestRepairCorrectsEachKindOfDifference(t *testing.T) {
 		"malformed source page":   setCell(buildPageKey(sourceB, sourceColumn), "x"),
 		"malformed page key":      setCell(client.Key{Table: pageTable, Row: "no host", Column: sourceColumn}, "x"),
 	}
+}
+
+func TestRepairCorrectsEachKindOfDifference(t *testing.T) {
+	f, corruptions := newIndexedFixture(t), listCorruptions(t)
+	expected := f.readViews(f.takeSnapshot())
+	require.Zero(t, f.repairIndex().RepairedCount)
 	requireRepair := func(name string) {
 		require.NotEmpty(t, f.verifyIndex().Differences, name)
 		report := f.repairIndex()

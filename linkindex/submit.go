@@ -24,8 +24,8 @@ type PageResult struct {
 	Err error
 }
 
-// SubmitPages is WritePages without a transaction: each page is committed on its own, in
-// one round trip, so a shard that is slow or fails affects only its own pages.
+// SubmitPages is WritePages without a transaction: each page is committed on its own, by
+// one request, so a shard that is slow or fails affects only its own pages.
 //
 // report gets one result for each version as soon as it is known, and is called
 // concurrently. SubmitPages keeps no version that it has reported, and returns after the

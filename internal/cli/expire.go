@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -70,10 +71,22 @@ func (r *expiryRun) expirePages(ctx context.Context, connection *connection) err
 }
 
 func (r *expiryRun) runSteps(ctx context.Context, connection *connection, notSeenSince time.Time) error {
-	for {
-		step, err := callGateway(ctx, connection, func(ctx context.Context) (*api.ExpireResponse, error) {
-			return connection.gateway.ExpirePages(ctx, notSeenSince, r.afterURL, r.isDryRun)
+	var since client.Timestamp
+	runStep := func(isDryRun bool) (*api.ExpireResponse, error) {
+		return callGateway(ctx, connection, func(ctx context.Context) (*api.ExpireResponse, error) {
+			return connection.gateway.ExpirePages(ctx, notSeenSince, r.afterURL, isDryRun, since)
 		})
+	}
+	if !r.isDryRun {
+		// With a timestamp from before all deletions, a retry lists those of a lost response.
+		step, err := runStep(true)
+		if err != nil {
+			return err
+		}
+		since = step.Timestamp
+	}
+	for {
+		step, err := runStep(r.isDryRun)
 		if err != nil {
 			return err
 		}

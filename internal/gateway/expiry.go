@@ -19,6 +19,9 @@ func (r *request) getExpiry() (expiry linkindex.Expiry, err error) {
 	if expiry.IsDryRun, err = r.getBool("dry_run"); err == nil && r.parameters.Has("after") {
 		expiry.AfterURL, err = r.getRequired("after")
 	}
+	if err == nil {
+		expiry.Since, err = r.getTimestamp("since")
+	}
 	expiry.PageLimit = expiryStepPages
 	return expiry, err
 }
@@ -29,8 +32,8 @@ func (s *service) handleExpire(ctx context.Context, incoming *request) (any, err
 		return nil, err
 	}
 	result, err := s.index.ExpirePages(ctx, expiry)
-	if err == nil && !expiry.IsDryRun && len(result.ExpiredURLs) > 0 {
+	if err == nil && !expiry.IsDryRun {
 		_, err = s.raiseFloorToPresent(ctx)
 	}
-	return api.ExpireResponse{Scanned: result.ScannedCount, Expired: append([]string{}, result.ExpiredURLs...), NextAfter: result.LastURL}, err
+	return api.ExpireResponse{Scanned: result.ScannedCount, Expired: append([]string{}, result.ExpiredURLs...), NextAfter: result.LastURL, Timestamp: result.Timestamp}, err
 }

@@ -823,6 +823,10 @@ paths:
         - {name: not_seen_since, in: query, required: true, schema: {type: string, format: date-time}}
         - {name: after, in: query, description: The `next_after` of the previous response., schema: {type: string}}
         - {name: dry_run, in: query, description: Delete nothing., schema: {type: boolean}}
+        - name: since
+          in: query
+          description: The `timestamp` of a dry run. `expired` then includes the pages that an expiry has deleted after it, such as a lost response's.
+          schema: {$ref: "#/components/schemas/Timestamp"}
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -1140,11 +1144,12 @@ components:
         - $ref: "#/components/schemas/Snapshot"
     ExpireResponse:
       type: object
-      required: [scanned, expired]
+      required: [scanned, expired, timestamp]
       properties:
         scanned: {$ref: "#/components/schemas/Count"}
         expired: {type: array, items: {type: string}}
         next_after: {type: string, description: Absent after the last range.}
+        timestamp: {$ref: "#/components/schemas/Timestamp"}
     FollowedRedirects:
       type: object
       description: Present with `follow_redirects`.

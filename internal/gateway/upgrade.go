@@ -14,11 +14,13 @@ const upgradeCheckInterval = 250 * time.Millisecond
 
 // runSchemaUpgrades upgrades the index, and each that a restore puts in its place, until ctx ends.
 func (s *service) runSchemaUpgrades(ctx context.Context) {
-	var upgradedIndexID client.Timestamp
+	// The index ID cannot tell: one that is read during a restore is already that of its result.
+	var upgradedHistoryStart client.Timestamp
+	hasUpgraded := false
 	for {
-		if indexID := s.index.GetCreationTimestamp(); indexID != upgradedIndexID {
+		if historyStart := s.cluster.GetHistoryStart(); !hasUpgraded || historyStart != upgradedHistoryStart {
 			if err := s.index.UpgradeSchema(ctx); err == nil {
-				upgradedIndexID = indexID
+				upgradedHistoryStart, hasUpgraded = historyStart, true
 			} else if ctx.Err() == nil && !isTransientError(err) {
 				s.logger.Warn("schema upgrade failed and will be retried", "error", err)
 			}

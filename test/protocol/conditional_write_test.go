@@ -104,6 +104,26 @@ func TestConditionalWriteWithALostResponseIsToldFromAReplay(t *testing.T) {
 	})
 }
 
+// The time in timestamps first jumps ahead during a call, and then stands still.
+func TestLostResponseIsToldFromAReplayWithAnyOracleClock(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		var clockOffset, requestCount atomic.Int64
+		f := startFixture(t, clustertest.Options{Clock: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }})
+		f.waitForStable("t:a")
+		writer := f.cluster.NewClient(interceptRequests(func(*pb.Request) responseInterceptor {
+			if requestCount.Add(1)%2 == 1 {
+				return dropResponse
+			}
+			clockOffset.CompareAndSwap(0, int64(time.Minute))
+			return nil
+		}))
+		f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(writer, encodeVersioned(1), "t:a"))
+		clockOffset.Store(1)
+		f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(writer, encodeVersioned(2), "t:a"))
+		f.requireSetOutcome(client.SetIdentical, f.startSetIfNewer(writer, encodeVersioned(2), "t:a"))
+	})
+}
+
 func TestConcurrentConditionalWritesLeaveSnapshotsRepeatable(t *testing.T) {
 	forEachLeaderChange(t, func(t *testing.T, f *fixture, changeLeader func()) {
 		const writerCount, writeCount = 4, 30

@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"github.com/cutwater/cutwater/client"
 )
 
 // ExpireResponse is the outcome of one step of an expiry.
@@ -16,13 +18,19 @@ type ExpireResponse struct {
 	Expired []string `json:"expired"`
 	// NextAfter is the argument of the next step, and empty after the last.
 	NextAfter string `json:"next_after,omitempty"`
+	// Timestamp is the snapshot of the scan.
+	Timestamp client.Timestamp `json:"timestamp"`
 }
 
-// ExpirePages runs the step that starts after afterURL or, if that is empty, the first.
-func (c *Client) ExpirePages(ctx context.Context, notSeenSince time.Time, afterURL string, isDryRun bool) (*ExpireResponse, error) {
+// ExpirePages runs the step that starts after afterURL or, if that is empty, the first. Unless
+// since is zero, the response also lists the pages that an expiry has deleted after it.
+func (c *Client) ExpirePages(ctx context.Context, notSeenSince time.Time, afterURL string, isDryRun bool, since client.Timestamp) (*ExpireResponse, error) {
 	query := url.Values{"not_seen_since": {notSeenSince.Format(time.RFC3339Nano)}, "dry_run": {strconv.FormatBool(isDryRun)}}
 	if afterURL != "" {
 		query.Set("after", afterURL)
+	}
+	if since != 0 {
+		query.Set("since", since.String())
 	}
 	return call[ExpireResponse](ctx, c, http.MethodPost, "/v1/expire", query, nil)
 }

@@ -1,0 +1,116 @@
+package linkindex
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+func TestExportedPageDoesNotReplaceHiddenLinks(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		f.indexChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
+		exported := f.readViews(f.takeSnapshot()).pages
+		// The export has a link that is hidden by the time of its replay.
+		laterBlock := Block{BlockDomain, "ok.com"}
+		require.NoError(t, f.index.AddBlock(t.Context(), laterBlock))
+		require.Equal(t, []bool{false}, f.writeChanges(exported...).IsWritten)
+		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
+		require.Len(t, f.listVerifiedLinks(), 2)
+		require.Equal(t, []bool{true}, f.writeChanges(parseChange(t, referrerURL, 1, `"links":["https://zz.com/"]`)).IsWritten, "another version still wins the tie")
+	})
+}
+
+// measuringReader records the size of the largest read.
+type measuringReader struct {
+	client.Reader
+	maxByteCount int
+}
+
+func (r *measuringReader) recordRead(cells []client.Cell, err error) ([]client.Cell, error) {
+	byteCount := 0
+	for _, cell := range cells {
+		byteCount += len(cell.Value)
+	}
+	r.maxByteCount = max(r.maxByteCount, byteCount)
+	return cells, err
+}
+
+func (r *measuringReader) BatchGet(ctx context.Context, keys []client.Key) ([]client.Cell, error) {
+	return r.recordRead(r.Reader.BatchGet(ctx, keys))
+}
+
+func (r *measuringReader) BatchGetPrefixes(ctx context.Context, keys []client.Key, maxValueBytes int) ([]client.Cell, error) {
+	return r.recordRead(r.Reader.BatchGetPrefixes(ctx, keys, maxValueBytes))
+}
+
+// The pages have both versions as values, as a change of a block leaves them.
+func TestSummariesOfRewrittenPagesAreReadInBoundedParts(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		const pageCount, pendingIndex, maxReadBytes = 20, 17, 8 << 20
+		var urls []string
+		for index := range pageCount {
+			urls = append(urls, fmt.Sprint(referrerURL, index))
+			value := encodePage(&crawl.Change{URL: urls[index], FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: buildLinks(300, "a", 1000, 10)})
+			require.Greater(t, 2*pageCount*len(value), maxReadBytes)
+			f.writeCells(func(transaction client.ReadWriter) {
+				transaction.Set(buildPageKey(urls[index], indexedColumn), value)
+				if index == pendingIndex {
+					value = append(bytes.Clone(value[:len(value)-1]), 'b')
+				}
+				transaction.Set(buildPageKey(urls[index], sourceColumn), value)
+			})
+		}
+		reader := &measuringReader{Reader: f.takeSnapshot()}
+		pages, err := GetPageSummaries(t.Context(), reader, urls)
+		require.NoError(t, err)
+		for index, page := range pages {
+			require.Equal(t, 300, page.LinkCount)
+			require.Equal(t, index == pendingIndex, page.IsPending, index)
+		}
+		require.LessOrEqual(t, reader.maxByteCount, maxReadBytes)
+	})
+}
+
+func TestExportFromDuringBlockKeepsLinksAfterUnblock(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		f.indexChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
+		exported := f.readViews(f.takeSnapshot()).pages
+		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
+		f.indexChanges(exported...)
+		links := f.listVerifiedLinks()
+		knownbug.ExpectFailure(t, "export-replay-after-unblock-drops-links", func(t require.TestingT) { require.Len(t, links, 3) })
+	})
+}
+
+// blockTableOutage is a transaction for which the shard of the block list is unavailable.
+type blockTableOutage struct{ client.ReadWriter }
+
+func (o blockTableOutage) Get(ctx context.Context, key client.Key) (client.Cell, error) {
+	if key.Table == blockTable {
+		return client.Cell{}, client.ErrUnavailable
+	}
+	return o.ReadWriter.Get(ctx, key)
+}
+
+func TestIndexWithoutBlocksDoesNotNeedTheirShard(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.index.refreshBlockList(t.Context()))
+		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
+			return f.index.indexPages(t.Context(), blockTableOutage{transaction}, []string{encodeURLKey(referrerURL)})
+		})
+		knownbug.ExpectFailure(t, "block-list-outage-stops-indexing", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}

@@ -1,0 +1,61 @@
+package linkindex
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// repairAndListChanges returns the pages and clusters that a feed reports for the repair of corrupt.
+func (f *fixture) repairAndListChanges(corrupt corruption) (pages []*crawl.Change, clusters []Cluster, err error) {
+	since := f.writeCells(func(transaction client.ReadWriter) { corrupt(transaction, false) })
+	f.repairIndex()
+	query := ChangeQuery{Views: LinkChanges | CountChanges | ClusterChanges | DomainChanges | PageChanges, ReadsTotals: true}
+	err = f.index.VisitChanges(f.t.Context(), f.takeSnapshot(), since, query, ChangeHandlers{
+		OnLink:   func(*LinkChange) error { return nil },
+		OnCount:  func([]byte, int64, int64) error { return nil },
+		OnDomain: func(_, _ DomainSummary) error { return nil },
+		OnCluster: func(cluster Cluster) error {
+			clusters = append(clusters, cluster)
+			return nil
+		},
+		OnPage: func(page *crawl.Change) error {
+			pages = append(pages, page)
+			return nil
+		},
+	})
+	return pages, clusters, err
+}
+
+func TestChangesPassEachKindOfCorrection(t *testing.T) {
+	f, corruptions := newIndexedFixture(t), listCorruptions(t)
+	corruptions["malformed member key"] = replaceCell(client.Key{Table: clusterMemberTable, Row: "h", Column: valueColumn}, nil, []byte{})
+	corruptions["malformed indexed key"] = replaceCell(client.Key{Table: pageTable, Row: "no host", Column: indexedColumn}, nil, []byte("x"))
+	corruptions["domain in another column"] = addToCounter(client.Key{Table: domainTable, Row: "a.com", Column: "w"}, 1)
+	for name, corrupt := range corruptions {
+		_, _, err := f.repairAndListChanges(corrupt)
+		require.NoError(t, err, name)
+	}
+}
+
+func combineCorruptions(first, second corruption) corruption {
+	return func(transaction client.ReadWriter, isUndo bool) {
+		first(transaction, isUndo)
+		second(transaction, isUndo)
+	}
+}
+
+func TestChangesReportCorrectedSizeAndRemovedPage(t *testing.T) {
+	f := newIndexedFixture(t)
+	_, clusters, err := f.repairAndListChanges(addToCounter(buildSizeKey("h"), 5))
+	require.NoError(t, err)
+	require.Equal(t, []Cluster{{ContentHash: "h", Size: 2, CanonicalURL: sourceA}}, clusters)
+
+	pages, _, err := f.repairAndListChanges(combineCorruptions(
+		replaceCell(buildPageKey(sourceB, sourceColumn), nil, []byte("x")), replaceCell(buildPageKey(sourceB, indexedColumn), nil, []byte("x"))))
+	require.NoError(t, err)
+	require.Equal(t, []*crawl.Change{{URL: sourceB, Kind: crawl.KindDeleted}}, pages)
+}

@@ -1,0 +1,78 @@
+package linkindex
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+func TestRetriedExpiryWaitsForAndListsItsDeletions(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		stopWorker := f.startWorker()
+		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 1, `"links":[]`))
+		stopWorker()
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		f.writeChanges(parseChange(t, sourceB, 2, `"deleted":true`))
+		for range 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := f.index.ExpirePages(ctx, expiry)
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded, "no worker runs")
+		}
+		f.startWorker()
+		result, err := f.index.ExpirePages(t.Context(), expiry)
+		require.NoError(t, err)
+		require.Equal(t, []string{sourceA}, result.ExpiredURLs)
+		require.Empty(t, f.listVerifiedLinks())
+
+		expiry.Since = result.Timestamp
+		result, err = f.index.ExpirePages(t.Context(), expiry)
+		require.NoError(t, err)
+		require.Empty(t, result.ExpiredURLs)
+	})
+}
+
+func TestExpiryFailsIfDeletedPageIsQuarantined(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 1, `"links":[]`))
+		f.writeCells(func(transaction client.ReadWriter) {
+			transaction.Set(buildPageKey(sourceA, indexedColumn), []byte("malformed"))
+		})
+		_, err := f.index.ExpirePages(t.Context(), Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10})
+		requireQuarantinedPages(t, err, sourceA)
+	})
+}
+
+// The last page of the step gets an old sighting during every attempt that includes it.
+func TestExpiryProgressesBesideConflictingWrites(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		var changes []*crawl.Change
+		for index := range 4 {
+			changes = append(changes, parseChange(t, fmt.Sprint(sourceA, index), 1, `"links":[]`))
+		}
+		f.indexChanges(changes...)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		defer cancel()
+		writer.Go(func() {
+			for sighting := (crawl.Change{URL: changes[3].URL, FetchedAt: time.Unix(2, 0), Kind: crawl.KindNotModified}); ctx.Err() == nil; {
+				sighting.FetchedAt = sighting.FetchedAt.Add(time.Nanosecond)
+				f.index.SubmitPages(ctx, encodeVersions(t, &sighting), func([]PageResult) {})
+			}
+		})
+		result, err := f.index.ExpirePages(ctx, Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 4})
+		require.NoError(t, err)
+		require.Equal(t, []string{changes[0].URL, changes[1].URL}, result.ExpiredURLs)
+		require.Equal(t, changes[1].URL, result.LastURL)
+	})
+}
