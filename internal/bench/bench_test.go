@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -149,12 +150,11 @@ func TestAlteredWriteFailsRun(t *testing.T) {
 				return false
 			})
 			options.Workload = "first-crawl" // No later change replaces the altered one.
-			// Whether a background query meets a link of the altered page depends on timing.
-			options.QueryRate = 0
 			report, err := Run(t.Context(), options)
 			require.NoError(t, err)
 			require.True(t, isAltered.Load())
-			require.Equal(t, []string{"stored pages"}, listFailedChecks(report))
+			// A background query also fails if it happens to meet a link of the altered page.
+			require.Equal(t, []string{"stored pages"}, slices.DeleteFunc(listFailedChecks(report), func(name string) bool { return name == "background queries" }))
 			require.False(t, report.Passed)
 		})
 	}

@@ -19,7 +19,7 @@ func TestMain(m *testing.M) {
 }
 
 // shortRunPattern selects the sustained faults of TestShortFaultRun. Each adds about 7 s.
-var shortRunPattern = regexp.MustCompile(`full_disk/one_store|worker-store/drop$|gateway-store/reset|store-coordinator/drop_inbound|slow_link`)
+var shortRunPattern = regexp.MustCompile(`full_disk/one_store|coordinator-coordinator/reset|worker-store/drop$|gateway-store/reset|store-coordinator/drop_inbound|slow_link`)
 
 func TestShortFaultRun(t *testing.T) {
 	if runtime.GOOS != "linux" || testing.Short() {

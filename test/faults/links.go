@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,34 @@ func listLinkCuts() (faults []sustainedFault) {
 	return faults
 }
 
-func (r *run) checkLinkCut(roles [2]role, mode cutMode) error {
+// errLinkIdle reports that the work has left a link before its cut was noticed. Only a link
+// with an unanswered request is probed.
+var errLinkIdle = errors.New("the cut link no longer carries requests")
+
+// checkLinkCut succeeds only once a cut has been reported. Every cut must allow progress.
+func (r *run) checkLinkCut(roles [2]role, mode cutMode) (err error) {
+	const maxCutCount = 3
+	for range maxCutCount {
+		if err = r.cutBusiestLink(roles, mode); !errors.Is(err, errLinkIdle) {
+			break
+		}
+		r.logger.Info("cutting another link", "reason", err)
+	}
+	return err
+}
+
+// checkLinkBusy returns errLinkIdle if first is a worker without stores, or second a store without leaders.
+func checkLinkBusy(status *client.Status, first, second string) error {
+	isStandby := slices.ContainsFunc(status.Workers, func(w client.WorkerStatus) bool {
+		return w.Name == first && w.Observer == linkindex.ObserverName && w.StoreCount == 0
+	})
+	if isStandby || slices.ContainsFunc(status.Stores, func(s client.StoreStatus) bool { return s.Name == second && s.LeaderCount == 0 }) {
+		return fmt.Errorf("%w: from %s to %s", errLinkIdle, first, second)
+	}
+	return nil
+}
+
+func (r *run) cutBusiestLink(roles [2]role, mode cutMode) error {
 	first, err := r.findBusiestProcess(roles[0], "")
 	if err != nil {
 		return err
@@ -82,13 +110,17 @@ func (r *run) checkLinkCut(roles [2]role, mode cutMode) error {
 		return err
 	}
 	address := r.cluster.processes[second].config.Address
-	return r.waitForProgress("report the link", func(ctx context.Context) error {
+	var idleError error
+	err = r.waitForProgress("report the link", func(ctx context.Context) error {
 		status, err := r.client.GetStatus(ctx)
 		if err == nil && !slices.ContainsFunc(status.LinkFaults, func(f client.LinkFault) bool { return f.From == first && (f.To == second || f.To == address) }) {
-			return fmt.Errorf("expected a link fault from %s to %s, actual %+v", first, second, status.LinkFaults)
+			if idleError = checkLinkBusy(status, first, second); idleError == nil {
+				return fmt.Errorf("expected a link fault from %s to %s, actual %+v", first, second, status.LinkFaults)
+			}
 		}
 		return err
 	})
+	return cmp.Or(err, idleError)
 }
 
 // checkLinksDirect keeps the reroute of one cut from hiding the next.

@@ -16,7 +16,7 @@ const (
 	// loadIntervalFactor lightens the load. More seeds find more than more transactions in each.
 	loadIntervalFactor = 3
 
-	faultPhaseDuration = 10 * time.Second
+	faultPhaseDuration = 15 * time.Second
 	mergeDelay         = 3 * time.Second
 	retention          = 3 * time.Second
 	deadStoreTimeout   = 4 * time.Second
