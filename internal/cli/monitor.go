@@ -16,9 +16,17 @@ import (
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/socket"
 )
 
 const debugUsage = "also serve /debug/pprof/ on the monitoring address"
+
+const (
+	// maxMonitorConnections keeps file descriptors for the node's own work. A further connection replaces the oldest.
+	maxMonitorConnections = 256
+	monitorHeaderTimeout  = 10 * time.Second
+	monitorIdleTimeout    = 2 * time.Minute
+)
 
 // monitorOptions holds the flags of the HTTP listener that every role has.
 type monitorOptions struct {
@@ -34,7 +42,6 @@ func (m *monitorOptions) addFlags(command *cobra.Command) {
 // startServer serves the monitoring routes until stop is called. Without an
 // address it does nothing.
 func (m *monitorOptions) startServer(options nodeOptions) (stop func(), err error) {
-	const readHeaderTimeout = 10 * time.Second
 	if m.address == "" {
 		if m.isDebug {
 			return nil, newUsageError("--debug needs --monitor-listen")
@@ -45,10 +52,11 @@ func (m *monitorOptions) startServer(options nodeOptions) (stop func(), err erro
 	if err != nil {
 		return nil, fmt.Errorf("--monitor-listen: %w", err)
 	}
-	listener, handler := security.ProtectMonitoring(listener, m.newRoutes(options), options.security.tlsConfig)
+	listener, handler := security.ProtectMonitoring(socket.NewLimitListener(listener, maxMonitorConnections), m.newRoutes(options), options.security.tlsConfig)
 	server := &http.Server{
 		Handler:           handler,
-		ReadHeaderTimeout: readHeaderTimeout,
+		ReadHeaderTimeout: monitorHeaderTimeout,
+		IdleTimeout:       monitorIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(options.logger.Handler(), slog.LevelWarn),
 	}
 	go func() {

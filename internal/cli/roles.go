@@ -30,8 +30,8 @@ const (
 
 const (
 	workerShutdownTimeout = 10 * time.Second
-	// defaultShutdownDelay covers two failed checks of a load balancer, 2 s apart.
-	defaultShutdownDelay = 5 * time.Second
+	// defaultShutdownDelay exceeds the 6 s in which HAProxy by default fails three checks.
+	defaultShutdownDelay = 8 * time.Second
 )
 
 const workerConcurrencyUsage = "batches that a worker processes at once (default: its cores, at least 4, within its memory)"

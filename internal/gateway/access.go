@@ -5,6 +5,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/socket"
 )
 
 // accessPolicy decides which requests a gateway serves.
@@ -24,15 +25,18 @@ func (p accessPolicy) checkHost(incoming *http.Request) error {
 }
 
 // checkScope returns the refusal of a request whose token does not grant required.
+// A connection that has had a valid token is no longer closed in favor of new ones.
 func (p accessPolicy) checkScope(incoming *request, required security.Scope) *api.Error {
-	if p.tokens == nil {
-		return nil
+	granted := security.ScopeAdmin
+	if p.tokens != nil {
+		granted = p.tokens.GetScope(incoming.Request)
 	}
-	granted := p.tokens.GetScope(incoming.Request)
+	if granted > security.ScopePublic {
+		socket.ProtectConnection(incoming.Context())
+	}
 	if granted >= required {
 		return nil
 	}
-	discardBody(incoming)
 	if granted > security.ScopePublic {
 		return newError(api.CodeForbidden, "the request needs scope %s, and its token has scope %s", required, granted)
 	}

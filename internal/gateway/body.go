@@ -35,6 +35,23 @@ func discardBody(incoming *request) {
 	}
 }
 
+// bodyPaths lists the routes that read a request body.
+var bodyPaths = []string{"/v1/ingest", "/v1/lookup", "/v1/verify/step", "/v1/restore/chunk", "/v1/restore/receipt", "/v1/restore/finish"}
+
+func (r *route) takesBody() bool { return slices.Contains(bodyPaths, r.path) }
+
+// skipUnusedBody reads a body that the route ignores. Only after its end does net/http
+// notice a disconnection, and cancel the request.
+func (r *request) skipUnusedBody() *api.Error {
+	if r.ContentLength == 0 {
+		return nil
+	}
+	if _, err := io.Copy(io.Discard, http.MaxBytesReader(r.writer, newBodyReader(r), transfer.MaxPartBytes)); err != nil {
+		return newError(api.CodeInvalidRequest, "%s takes no request body, and could not skip it: %v", r.URL.Path, err)
+	}
+	return nil
+}
+
 // assembleBody is transfer.Uploads.AssembleBody with the gateway's timeouts and error codes.
 func (r *request) assembleBody(uploads *transfer.Uploads) (isComplete bool, failure *api.Error) {
 	isComplete, err := uploads.AssembleBody(r.writer, r.Request, newBodyReader(r))
@@ -64,7 +81,6 @@ func (r *request) setReadDeadline(deadline time.Time) error {
 func (r *request) checkContentEncoding(accepted ...string) error {
 	accepted = append(accepted, "identity")
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !slices.Contains(accepted, strings.ToLower(encoding)) {
-		discardBody(r)
 		return newInvalidRequestError("Content-Encoding is %.100q, expected one of: %s", encoding, strings.Join(accepted, ", "))
 	}
 	return nil

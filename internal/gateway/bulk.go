@@ -25,7 +25,6 @@ func newBulkBatcher(ctx context.Context, config ingest.Config) *ingest.Batcher {
 // admitted, its body stays unread and it holds no other resource.
 func (s *service) ingestBulkBody(ctx context.Context, incoming *request) (*api.IngestResponse, error) {
 	if incoming.ContentLength < 0 || incoming.ContentLength > api.MaxBulkBodyBytes {
-		discardBody(incoming)
 		return nil, newInvalidRequestError("priority bulk needs a Content-Length of at most %d bytes; send requests of about 1 MiB", api.MaxBulkBodyBytes)
 	}
 	// The least charge leaves half of the parsing slots to live requests.
@@ -34,7 +33,6 @@ func (s *service) ingestBulkBody(ctx context.Context, incoming *request) (*api.I
 	waitContext, cancel := context.WithTimeout(ctx, bulkWaitTimeout)
 	defer cancel()
 	if s.bulkBodyBytes.Acquire(waitContext, charge) != nil {
-		discardBody(incoming)
 		return nil, cmp.Or[error](ctx.Err(), newError(api.CodeOverloaded, "bulk request was not admitted within %s: earlier ones are not committed yet", bulkWaitTimeout))
 	}
 	defer s.bulkBodyBytes.Release(charge)

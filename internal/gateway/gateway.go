@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
@@ -24,6 +22,7 @@ import (
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/socket"
 )
 
 const (
@@ -34,6 +33,8 @@ const (
 	// whose peer neither sends its body nor reads the response.
 	idleTimeout            = 2 * time.Minute
 	defaultShutdownTimeout = 30 * time.Second
+	// acceptedRequestTimeout is how long after its port has closed a gateway still reads requests.
+	acceptedRequestTimeout = time.Second
 )
 
 // Config configures Run.
@@ -83,7 +84,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	requestContext, cancelRequests := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancelRequests(errShuttingDown)
 	policy := accessPolicy{isLoopback: security.IsLoopback(listener.Addr().String())}
-	listener = netutil.LimitListener(transfer.NewListener(listener), maxConnections)
+	listener = socket.NewLimitListener(transfer.NewListener(listener), maxConnections)
 	if config.Credentials != nil {
 		listener, policy.tokens = tls.NewListener(listener, config.Credentials.TLS), config.Credentials.Tokens
 	}
@@ -95,6 +96,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	server := &http.Server{
 		Handler:           newHandler(&current, policy, newRequestMetrics(config.Monitor), logger),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
+		ConnContext:       socket.WithConnection,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -106,7 +108,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	// The first request finds a client, which declare-lost needs.
 	startServer := sync.OnceFunc(func() {
 		group.Go(func() error {
-			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			if err := server.Serve(listener); groupContext.Err() == nil {
 				return fmt.Errorf("gateway: %w", err)
 			}
 			return nil
@@ -128,6 +130,9 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	if service := current.Load(); service.isOpen() && ctx.Err() != nil {
 		service.isStopping.Store(true)
 		time.Sleep(config.ShutdownDelay)
+		// Shutdown closes an accepted connection without a response if its request is still in transit.
+		_ = listener.Close()
+		time.Sleep(min(config.ShutdownDelay, acceptedRequestTimeout))
 	}
 	endStreams()
 	shutdownContext, cancelShutdown := context.WithTimeout(requestContext, cmp.Or(config.ShutdownTimeout, defaultShutdownTimeout))

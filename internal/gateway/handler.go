@@ -26,7 +26,9 @@ type request struct {
 // is open, except to declare-lost, which the index may be waiting for. It refuses
 // the requests that a page of another origin makes a browser send.
 func newHandler(current *currentService, policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
-	mux, uploads := http.NewServeMux(), transfer.NewUploads(api.MaxChunkBytes)
+	mux := http.NewServeMux()
+	// A read token must not reserve the capacity that ingests and restores need.
+	readUploads, writeUploads := transfer.NewUploads(2*maxLookupBodyBytes), transfer.NewUploads(api.MaxChunkBytes)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
 		writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %.200q; /openapi.yaml lists them", incoming.URL.Path))
 	})
@@ -34,10 +36,13 @@ func newHandler(current *currentService, policy accessPolicy, metrics requestMet
 		if route.scope == 0 {
 			panic("route " + route.path + " declares no scope")
 		}
-		recordRequest := metrics.newRecorder(route.path)
+		recordRequest, uploads := metrics.newRecorder(route.path), writeUploads
+		if route.scope < security.ScopeWrite {
+			uploads = readUploads
+		}
 		mux.HandleFunc(route.path, func(writer http.ResponseWriter, incoming *http.Request) {
-			startTime := time.Now()
-			response, failure := route.serveRequest(current.Load(), policy, uploads, &request{Request: incoming, writer: writer})
+			startTime, parsed := time.Now(), &request{Request: incoming, writer: writer}
+			response, failure := route.serveRequest(current.Load(), policy, uploads, parsed)
 			recordRequest(startTime, failure)
 			switch {
 			case failure != nil:
@@ -47,6 +52,7 @@ func newHandler(current *currentService, policy accessPolicy, metrics requestMet
 				if failure.Code == api.CodeInternal {
 					logger.Error("request failed", "path", incoming.URL.Path, "error", failure.Message)
 				}
+				discardBody(parsed)
 				writeError(writer, failure)
 			case response != nil:
 				writeJSON(writer, http.StatusOK, response)
@@ -86,10 +92,13 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		return nil, classifyError(incoming.Context(), err)
 	}
 	if !s.isOpen() && r.path != declareLostPath {
-		discardBody(incoming)
 		return nil, newError(api.CodeUnavailable, "%v", errIndexNotOpen)
 	}
-	if isComplete, failure := incoming.assembleBody(uploads); !isComplete {
+	if !r.takesBody() {
+		if failure := incoming.skipUnusedBody(); failure != nil {
+			return nil, failure
+		}
+	} else if isComplete, failure := incoming.assembleBody(uploads); !isComplete {
 		return nil, failure
 	}
 	if limit := r.concurrency; limit != nil {

@@ -76,7 +76,6 @@ func (s *service) handleIngest(ctx context.Context, incoming *request) (any, err
 		return nil, err
 	}
 	if strings.HasPrefix(incoming.Header.Get("Content-Type"), "multipart/") {
-		discardBody(incoming)
 		return nil, newInvalidRequestError("body is a multipart form, expected the file itself, as curl --data-binary @FILE sends it")
 	}
 	ingestBody := s.ingestLiveBody
@@ -84,7 +83,6 @@ func (s *service) handleIngest(ctx context.Context, incoming *request) (any, err
 	case priority == api.PriorityBulk:
 		ingestBody = s.ingestBulkBody
 	case priority != api.PriorityLive && incoming.parameters.Has("priority"):
-		discardBody(incoming)
 		return nil, newInvalidRequestError("parameter priority is %.100q, expected live or bulk", priority)
 	}
 	response, err := ingestBody(ctx, incoming)
@@ -97,7 +95,6 @@ func (s *service) handleIngest(ctx context.Context, incoming *request) (any, err
 func (s *service) ingestLiveBody(ctx context.Context, incoming *request) (*api.IngestResponse, error) {
 	// Overload is refused before parsing, so that it costs admitted requests little.
 	if err := s.liveBatcher.CheckAdmission(); err != nil {
-		discardBody(incoming)
 		return nil, err
 	}
 	return s.ingestBody(ctx, incoming, s.liveBatcher)
@@ -105,7 +102,6 @@ func (s *service) ingestLiveBody(ctx context.Context, incoming *request) (*api.I
 
 func (s *service) ingestBody(ctx context.Context, incoming *request, batcher *ingest.Batcher) (*api.IngestResponse, error) {
 	if !s.ingestSlots.TryAcquire(1) {
-		discardBody(incoming)
 		return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent ingest requests", s.limits.maxParsingRequests)
 	}
 	submission, initialIndexID := batcher.NewSubmission(), s.index.GetCreationTimestamp()

@@ -29,7 +29,6 @@ func (s *service) readLookupBody(incoming *request, reader io.Reader) (string, e
 			return content.String(), err
 		}
 		if err := s.reserveMemory(incoming, minReservationBytes); err != nil {
-			discardBody(incoming)
 			return "", err
 		}
 	}

@@ -21,7 +21,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 }
 
 // socketConnection exposes its socket in its local address, which alone reaches a
-// handler through the wrappers of TLS and of netutil.LimitListener.
+// handler through the wrappers of TLS and of socket.NewLimitListener.
 type socketConnection struct {
 	net.Conn
 	tcp *net.TCPConn
@@ -42,7 +42,15 @@ type socketAddress struct {
 func serveUnframed(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
 	address, isTCP := request.Context().Value(http.LocalAddrContextKey).(socketAddress)
 	resetsOnClose := isTCP && !request.ProtoAtLeast(1, 1) && address.socket.SetLinger(0) == nil
+	hasReturned := false
+	defer func() {
+		// The server would first send TLS's close_notify, which also ends a body in order.
+		if resetsOnClose && !hasReturned {
+			_ = address.socket.Close()
+		}
+	}()
 	handler.ServeHTTP(writer, request)
+	hasReturned = true
 	if resetsOnClose && http.NewResponseController(writer).Flush() == nil {
 		// After a failure the client sees a reset, and repeats the request.
 		_ = address.socket.SetLinger(-1)

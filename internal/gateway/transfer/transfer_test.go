@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -163,7 +164,27 @@ func TestRequestToSuspendedServerFails(t *testing.T) {
 	}
 }
 
+// The kernel of a paused server accepts connections, and then reads nothing.
+func TestHandshakeAndBodyToSuspendedServerFail(t *testing.T) {
+	for url, expectedDuration := range map[string]time.Duration{"https://gateway.invalid": connectTimeout, "http://gateway.invalid": silenceTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			clientEnd, serverEnd := net.Pipe()
+			defer serverEnd.Close()
+			dial := func(context.Context, string, string) (net.Conn, error) { return clientEnd, nil }
+			client, startTime := &http.Client{Transport: NewTransport(&http.Transport{DialContext: dial}), Timeout: time.Hour}, time.Now()
+			_, err := readBody(client.Post(url, "", strings.NewReader("body")))
+			require.Error(t, err)
+			require.Equal(t, expectedDuration, time.Since(startTime))
+		})
+	}
+}
+
 func TestAbortedHTTP10ResponseResetsConnection(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { testAbortedHTTP10Response(t, false) })
+	t.Run("TLS", func(t *testing.T) { testAbortedHTTP10Response(t, true) })
+}
+
+func testAbortedHTTP10Response(t *testing.T, usesTLS bool) {
 	server := httptest.NewUnstartedServer(addFraming(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.WriteString(writer, "row\n")
 		if _ = http.NewResponseController(writer).Flush(); request.URL.Path == "/aborted" {
@@ -171,15 +192,21 @@ func TestAbortedHTTP10ResponseResetsConnection(t *testing.T) {
 		}
 	}))
 	server.Listener = NewListener(server.Listener)
-	server.Start()
+	dial := net.Dial
+	if usesTLS {
+		server.StartTLS()
+		dial = (&tls.Dialer{Config: server.Client().Transport.(*http.Transport).TLSClientConfig}).Dial
+	} else {
+		server.Start()
+	}
 	defer server.Close()
 	for _, path := range []string{"/complete", "/aborted"} {
-		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		connection, err := dial("tcp", server.Listener.Addr().String())
 		require.NoError(t, err)
 		fmt.Fprintf(connection, "GET %s HTTP/1.0\r\n\r\n", path)
 		_, err = io.ReadAll(connection)
 		require.Equal(t, path == "/aborted", err != nil, "%s: %v", path, err)
-		require.NoError(t, connection.Close())
+		_ = connection.Close() // After a reset, TLS cannot send its alert.
 	}
 }
 

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	// maxPartFailures bounds those of the attempts that no server answers, each of which
 	// takes HAProxy 3 s.
 	maxPartFailures = 8
+	// connectTimeout bounds the dial, which includes a resolver's failover, and the TLS handshake.
+	connectTimeout = 20 * time.Second
 )
 
 // Transport is an http.RoundTripper that requests and decodes framed responses. After a
@@ -35,10 +39,32 @@ type Transport struct {
 	partBytes atomic.Int64
 }
 
-// NewTransport takes ownership of base.
+// NewTransport takes ownership of base. It bounds every phase of a request in which the
+// server can fall silent: the dial, the TLS handshake, the body and the response.
 func NewTransport(base *http.Transport) *Transport {
-	base.ResponseHeaderTimeout = silenceTimeout
+	base.TLSHandshakeTimeout, base.ResponseHeaderTimeout = connectTimeout, silenceTimeout
+	dial := base.DialContext
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	}
+	base.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return writeTimeoutConnection{connection}, nil
+	}
 	return &Transport{Transport: base}
+}
+
+// writeTimeoutConnection fails a write that takes silenceTimeout. net/http writes at most 32 KiB at a time.
+type writeTimeoutConnection struct{ net.Conn }
+
+func (c writeTimeoutConnection) Write(content []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(content)
 }
 
 // RoundTrip implements http.RoundTripper.

@@ -92,6 +92,9 @@ func (u *Uploads) AssembleBody(writer http.ResponseWriter, request *http.Request
 	if part.content, err = io.ReadAll(io.LimitReader(body, MaxPartBytes+1)); err != nil {
 		return false, fmt.Errorf("%w: %w", ErrDamagedUpload, err)
 	}
+	if len(part.content) == 0 {
+		return false, fmt.Errorf("%w: the part at offset %d is empty", ErrInvalidUpload, part.offset)
+	}
 	content, statusCode, err := u.addPart(part)
 	switch {
 	case err != nil:
