@@ -1,6 +1,8 @@
 package linkindex
 
 import (
+	"iter"
+	"strconv"
 	"testing"
 	"time"
 
@@ -44,6 +46,33 @@ func TestExpiryKeepsPagesThatWereFetchedOrSeen(t *testing.T) {
 	require.Empty(t, expirePages(false))
 	f.indexChanges(newChange("old", 2, live))
 	require.Len(t, f.listVerifiedLinks(), 4)
+}
+
+func TestPageScansHaveSightingsOfSmallAndLargePages(t *testing.T) {
+	f := newFixture(t)
+	f.startWorker()
+	var changes []*crawl.Change
+	expected := map[string]time.Time{}
+	// The indexed version of a large page is a copy, which a RowPage yields after the sighting.
+	for index, linkCount := range []int{0, 0, 100, 100, 100} {
+		change := parseChange(t, formatSiteURL(strconv.Itoa(index)), 1, `"links":[]`)
+		change.Links = buildLinks(linkCount, "target", 60, 10)
+		if index%2 == 0 {
+			change.LastSeenAt = time.Unix(int64(5+index), 0).UTC()
+		}
+		changes, expected[change.URL] = append(changes, change), change.LastSeenAt
+	}
+	snapshot := f.indexChanges(append(changes, parseChange(t, formatSiteURL("2-absent"), 9, notModifiedField))...)
+	for _, scan := range []iter.Seq2[*crawl.Change, error]{
+		ScanPages(t.Context(), snapshot),
+		PageScan.ScanRange(t.Context(), f.index, snapshot, Filter{}, client.Range{Table: pageTable}),
+	} {
+		actual := map[string]time.Time{}
+		for _, page := range requireRows(t, scan) {
+			actual[page.URL] = page.LastSeenAt
+		}
+		require.Equal(t, expected, actual)
+	}
 }
 
 func TestExpiryConflictsWithConcurrentSighting(t *testing.T) {

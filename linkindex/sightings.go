@@ -106,32 +106,35 @@ func ReadLastSeenTimes(ctx context.Context, reader client.Reader, pages ...*craw
 }
 
 // joinSightings decodes the indexed versions in a scan of all columns of the page table.
+// The cells of one row may come in any order, as those of a client.RowPage do.
 func joinSightings(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change, error] {
 	return func(yield func(*crawl.Change, error) bool) {
-		var page *crawl.Change
-		var pageRow string
+		var indexed, sighting client.Cell
+		finishRow := func() bool {
+			page, err := decodePageCell(indexed)
+			if err == nil && sighting.Row == indexed.Row {
+				err = applySighting(page, sighting)
+			}
+			indexed = client.Cell{}
+			return yield(page, err)
+		}
 		for cell, err := range cells {
-			if page != nil && err == nil && cell.Row != pageRow {
-				if !yield(page, nil) {
-					return
-				}
-				page = nil
-			}
-			switch {
-			case err != nil:
-				page = nil
-			case cell.Column == indexedColumn:
-				pageRow = cell.Row
-				page, err = decodePageCell(cell)
-			case cell.Column == sightingColumn && page != nil:
-				err = applySighting(page, cell)
-			}
-			if err != nil && !yield(nil, err) {
+			if err != nil {
+				yield(nil, err)
 				return
 			}
+			if indexed.Exists && cell.Row != indexed.Row && !finishRow() {
+				return
+			}
+			switch cell.Column {
+			case indexedColumn:
+				indexed = cell
+			case sightingColumn:
+				sighting = cell
+			}
 		}
-		if page != nil {
-			yield(page, nil)
+		if indexed.Exists {
+			finishRow()
 		}
 	}
 }
