@@ -24,7 +24,7 @@ Both were designed; only the second was built.
 
 ## Merges
 
-Registration goes to the shards one by one, and a merge takes the union of their columns. A shard that had finished could thus give its neighbor a finished backfill, and the request to that neighbor would find nothing to do. So a merge restarts the cursor at the rows of a side that has no backfill timestamp, unless that side has no row of the table. Rows may then be notified twice; the ack skips them, unless the two sides had different registration timestamps.
+Registration goes to the shards one by one, and a merge takes the union of their columns. A shard that had finished could thus give its neighbor a finished backfill, and the request to that neighbor would find nothing to do. So a merge restarts the cursor at the rows of a side that has no backfill timestamp, unless that side has no row of the table. Rows may then be notified twice; the ack skips them, unless the two sides had different registration timestamps. [A later fix](bug-merge-runs-backfill-twice.md) ended that exception, and added the tombstones that the next section leaves out.
 
 ## Removal
 
