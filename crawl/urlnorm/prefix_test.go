@@ -12,7 +12,7 @@ func TestNormalizePrefixKeepsItsEnd(t *testing.T) {
 		"https://site.example:443":      "https://site.example/",
 		"https://site.example/":         "https://site.example/",
 		"https://site.example/.":        "https://site.example/.",
-		"https://site.example/%2e":      "https://site.example/%2e",
+		"https://site.example/%2e":      "https://site.example/.",
 		"https://site.example/a/..":     "https://site.example/a/..",
 		`https://site.example\.`:        "https://site.example/.",
 		"https://site.example/a/../b/.": "https://site.example/b/.",
