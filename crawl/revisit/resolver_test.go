@@ -178,6 +178,24 @@ func TestDigestOfEmptyBodyIdentifiesNoOriginal(t *testing.T) {
 	}
 }
 
+func TestOtherSiteCannotChangePageThroughItsRevisit(t *testing.T) {
+	const otherSite = "WARC-Target-URI: https://other.example/\r\n"
+	for header, expected := range map[string]string{
+		htmlHeader:             resolvedPage,
+		"HTTP/1.1 404\r\n\r\n": unresolved,
+		"HTTP/1.1 200\r\nContent-Type: application/pdf\r\n\r\n":                                     unresolved,
+		"HTTP/1.1 200\r\nContent-Type: text/html\r\nRefresh: 0; url=https://other.example/\r\n\r\n": unresolved,
+	} {
+		require.Equal(t, expected, readRevisitOutcome(t, formatRevisit(digestField, ""), formatOriginal(otherSite, header+pageBody)), header)
+	}
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte(pageBody + strings.Repeat(" ", 1000)))
+	require.NoError(t, errors.Join(err, writer.Close()))
+	revisit := formatRevisit(digestField, "HTTP/1.1 200\r\nContent-Type: text/html\r\nContent-Encoding: gzip\r\n\r\n")
+	require.Equal(t, resolvedPage, readRevisitOutcome(t, revisit, formatOriginal(otherSite, htmlHeader+compressed.String())))
+}
+
 func TestStreamKeepsTextOfAnyTypeForRevisits(t *testing.T) {
 	for block, expected := range map[string]string{
 		"application/octet-stream\r\n\r\n" + pageBody: resolvedPage,

@@ -229,6 +229,9 @@ func ReduceOriginal(record *Record) *Record {
 	return newRecord(fields, response.formatBlock())
 }
 
+// directiveFields are the HTTP fields that say something about a page besides its body.
+var directiveFields = []string{"Refresh", "X-Robots-Tag", "Link"}
+
 // exchangeFields are those by which a Pairer matches records.
 var exchangeFields = []string{"WARC-Type", "WARC-Record-ID", "WARC-Concurrent-To", "WARC-Target-URI", "WARC-Date"}
 
@@ -243,7 +246,10 @@ func ResolveRevisit(revisit, original *Record, isVoid bool) (resolved *Record, o
 	}
 	if response := merged.response; later.hasOwnStatus() {
 		// The original's fields describe the stored body, and the revisit's the later fetch.
-		laterNames := []string{"Refresh", "X-Robots-Tag", "Link"}
+		laterNames := slices.Clone(directiveFields)
+		if !response.wasCompressed() && later.response.wasCompressed() && !merged.isWAT && !response.mayBeHTML() {
+			laterNames = append(laterNames, "Content-Encoding") // The payload was served without its coding.
+		}
 		if merged.header.getValue(omittedBodyField) == "" {
 			laterNames = append(laterNames, "Content-Type") // Binary data is no page under any type.
 		}
@@ -272,7 +278,7 @@ func canHaveOriginal(revisit, candidate *capture, isVoid bool) bool {
 	hasSamePayload := digest != "" && digest == candidateDigest
 	hasOtherPayload := digest != "" && len(digest) == len(candidateDigest) && !hasSamePayload // The algorithm is the same.
 	switch {
-	case isVoid && !hasSamePayload:
+	case isVoid && !hasSamePayload, !revisit.hasOwnStatus() && !canLendHeader(candidate, revisit):
 		return false
 	case revisit.isNotModified():
 		entityTag, _ := revisit.getValidators()
@@ -288,6 +294,25 @@ func canHaveOriginal(revisit, candidate *capture, isVoid bool) bool {
 		return true
 	}
 	return !hasOtherPayload && hasContent(candidate.response.status)
+}
+
+// canLendHeader reports whether the HTTP header of candidate may stand for that of revisit.
+// Another site can serve the same payload with any header, so its header must add nothing.
+func canLendHeader(candidate, revisit *capture) bool {
+	if getHost(candidate) == getHost(revisit) {
+		return true
+	}
+	response := candidate.response
+	kind, _ := classifyResponse(response)
+	return kind == crawl.KindLive && len(response.header.selectFields(directiveFields...)) == 0 && (candidate.isWAT || response.mayBeHTML())
+}
+
+// getHost returns the host and port of the target URI, or "" if that is invalid.
+func getHost(record *capture) string {
+	pageURL, _ := urlnorm.Normalize(record.header.getURI("WARC-Target-URI"))
+	_, rest, _ := strings.Cut(pageURL, "://")
+	host, _, _ := strings.Cut(rest, "/")
+	return host
 }
 
 func newRecord(fields header, block []byte) *Record {

@@ -22,6 +22,10 @@ import (
 // checkpointInterval is how often the progress within unfinished files is saved.
 const checkpointInterval = 5 * time.Second
 
+// readerVersion changes whenever the records of a file are counted or interpreted differently.
+// An entry of another version is ignored, since its count would skip other records.
+const readerVersion = 1
+
 // checkpointHeader is the first line of a checkpoint file.
 type checkpointHeader struct {
 	IndexID client.Timestamp `json:"cutwater_index_id"`
@@ -55,6 +59,7 @@ func (p *fileProgress) addProgress(other fileProgress) {
 type checkpointEntry struct {
 	fileVersion
 	fileProgress
+	ReaderVersion int `json:"reader_version"`
 }
 
 // checkpoint is an append-only log of the progress of ingests into one index. Every
@@ -103,7 +108,7 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 	for err == nil {
 		line, err = lines.ReadBytes('\n')
 		// A crash can leave an incomplete line.
-		if entry := (checkpointEntry{}); json.Unmarshal(line, &entry) == nil {
+		if entry := (checkpointEntry{}); json.Unmarshal(line, &entry) == nil && entry.ReaderVersion == readerVersion {
 			c.progress[entry.fileVersion] = entry.fileProgress
 		}
 	}
@@ -178,7 +183,7 @@ func (c *checkpoint) saveProgress() error {
 	c.saveTime = time.Now()
 	maps.DeleteFunc(c.unsaved, func(file *inputFile, _ struct{}) bool { return file.isModified.Load() })
 	for file := range c.unsaved {
-		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress}); err != nil {
+		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress, readerVersion}); err != nil {
 			return fmt.Errorf("save checkpoint: %w", err)
 		}
 		delete(c.unsaved, file)

@@ -133,6 +133,16 @@ func TestCheckpointThatIsCutInsideItsHeaderStartsAgain(t *testing.T) {
 	require.ErrorContains(t, err, "is not a checkpoint")
 }
 
+func TestProgressOfEarlierReleaseIsIgnored(t *testing.T) {
+	content := formatLines(3)
+	path := writeFile(t, filepath.Join(t.TempDir(), "crawl.jsonl"), content)
+	load := newTestLoad(path)
+	load.CheckpointPath = writeFile(t, path+".checkpoint", fmt.Sprintf(`{"cutwater_index_id":"%d"}`+"\n"+
+		`{"path":%q,"size":%d,"modified_unix_ns":1700000000000000000,"records":2,"rejected":0,"complete":false}`+"\n", testIndexID, path, len(content)))
+	require.EqualValues(t, 3, load.runLoad(t, nil).Committed)
+	require.EqualValues(t, 3, load.runLoad(t, nil).ResumedRecords)
+}
+
 func formatWARCRecord(fields, block string) string {
 	return fmt.Sprintf("WARC/1.1\r\n%sWARC-Date: 2020-01-01T00:00:00Z\r\nWARC-Target-URI: https://example.com/\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n",
 		fields, len(block), block)
