@@ -70,6 +70,27 @@ func (f *fault) replaceDisk(target *process, disk *vfs.MemFS) {
 	target.start()
 }
 
+// stallWrites blocks the fsyncs of a node, and ends its process before they complete. A peer
+// restarts meanwhile, so that the node campaigns and votes.
+func (f *fault) stallWrites() {
+	nodes := f.drawProcesses(2, operator.Choose(f.random, roleStore, roleStore, roleCoordinator))
+	f.forEachOwned(nodes[:1], func(p *process) {
+		p.node.stallEnd = make(chan struct{})
+		if peer := nodes[1]; peer.ownership.TryLock() {
+			peer.Kill()
+			peer.start()
+			peer.ownership.Unlock()
+		}
+		f.sleepSeconds(1, 4)
+		if f.random.IntN(2) == 0 {
+			p.node.CutPower(splitRandom(f.random))
+		} else {
+			p.Kill()
+		}
+		p.start()
+	})
+}
+
 func (f *fault) slowDisk() {
 	targets := f.drawProcesses(1+f.random.IntN(3), nodeRoles...)
 	latency := drawSeconds(f.random, 0.01, operator.Choose(f.random, 0.1, 1))

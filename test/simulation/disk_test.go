@@ -18,7 +18,9 @@ type simulatedNode struct {
 	syncLatency time.Duration
 	// syncStarted is signaled at the start of an fsync, if it has a receiver.
 	syncStarted chan struct{}
-	lazyDisk    *lazySyncFS
+	// stallEnd, unless nil, blocks each fsync until the process has ended.
+	stallEnd chan struct{}
+	lazyDisk *lazySyncFS
 }
 
 // newSimulatedNode takes a node that is stopped.
@@ -38,6 +40,9 @@ func (n *simulatedNode) delaySync(operation errorfs.Op) error {
 		case n.syncStarted <- struct{}{}:
 		default:
 		}
+		if n.stallEnd != nil {
+			<-n.stallEnd
+		}
 		time.Sleep(drawLatency(n.syncLatency))
 	}
 	return nil
@@ -46,6 +51,11 @@ func (n *simulatedNode) delaySync(operation errorfs.Op) error {
 func (n *simulatedNode) Kill() {
 	n.lazyDisk.flushFiles()
 	n.lazyDisk.isDisabled = true
+	if n.stallEnd != nil {
+		// The stalled goroutines run only once the disk refuses their writes.
+		close(n.stallEnd)
+		n.stallEnd = nil
+	}
 	n.Node.Kill()
 }
 

@@ -17,6 +17,7 @@ const (
 	configStream = iota
 	scheduleStream
 	sustainedStream
+	stalledWriteStream
 )
 
 // faultType is a row of a table of faults.
@@ -88,6 +89,9 @@ func (s *simulation) injectFaults() {
 		})
 	}
 	group.Go(func() { s.operator.ForceMoves(ctx, rand.New(rand.NewPCG(s.seed, 100)), s.countFault) })
+	// About a third of the seeds begin this fault within the phase.
+	random = rand.New(rand.NewPCG(s.seed, stalledWriteStream))
+	planFault(drawSeconds(random, 0.2, 30), []faultType{{"stalled_write", (*fault).stallWrites}})
 }
 
 func (s *simulation) countFault(name string) { s.counts["fault "+name]++ }
