@@ -106,6 +106,9 @@ func (h *Host) getReplicaID(groupID uint64, membership *pb.Membership) raftlog.I
 // Config.RestartRecord has its bounds.
 func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 	id := h.getReplicaID(config.GroupID, config.Membership)
+	if id.Replica == 0 {
+		return nil, fmt.Errorf("the stored membership of group %d lacks node %x; the node's IDENTITY file is damaged, or belongs to another data directory", id.Group, h.config.NodeID)
+	}
 	isRestart := h.HasPosition(id, config.Applied)
 	hardState, err := h.reconcileLog(id, config.Applied)
 	if err != nil {
@@ -124,6 +127,7 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		pendingQueries:  map[uint64]pendingQuery{},
 		snapshotIndexes: map[uint64]uint64{},
 	}
+	g.estimateCheckpoints()
 	bounds := h.config.RestartRecord.GetBounds(id)
 	g.recovery = recovery.NewTracker(recovery.Config{
 		ReplicaID: id.Replica, Bounds: bounds, Log: logStorage{g}, IsLost: h.config.Owner.IsLost, NewNonce: rand.Uint64,
@@ -171,7 +175,7 @@ func (g *Group) Start() {
 	g.tasks.Add(1)
 	go g.runApplier(g.membership)
 	g.host.events.Push(func() {
-		g.host.groups[g.id.Group] = g
+		g.host.groups[g.id.Group], g.host.isTruncationDue = g, true
 		g.advanceApplied(g.appliedIndex)
 		g.tick()
 	})
@@ -181,18 +185,21 @@ func (g *Group) Start() {
 // not change. It must be called once, and not by the group's own state machine.
 func (g *Group) Stop() {
 	g.cancel()
-	g.host.call(func() {
-		g.isStopped = true
-		delete(g.host.groups, g.id.Group)
-		g.endLeadership()
-		g.advanceApplied(math.MaxUint64)
-	})
+	g.host.call(g.detach)
 	g.tasks.Wait()
 	for _, task := range g.applyQueue.Take() {
 		task.failProposals()
 	}
 	// A log error has already been passed to Owner.Fail.
 	_ = g.host.writeAndWait(nil)
+}
+
+// detach removes the group from the event loop. It may be repeated.
+func (g *Group) detach() {
+	g.isStopped = true
+	delete(g.host.groups, g.id.Group)
+	g.endLeadership()
+	g.advanceApplied(math.MaxUint64)
 }
 
 // GetID returns the group and replica IDs.
@@ -268,6 +275,10 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		}
 		if minTerm != 0 {
 			g.raiseTerm(minTerm)
+		}
+		if g.rejectsAcknowledgedIndex(message) {
+			g.raiseTerm(message.Term + 1)
+			g.campaignTicks = electionTicks
 		}
 		g.postponeCampaign(message)
 		g.leaderCommitIndex = max(g.leaderCommitIndex, message.Commit)

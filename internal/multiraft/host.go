@@ -172,7 +172,7 @@ func (h *Host) runEventLoop() {
 			for _, group := range h.groups {
 				group.updateKeptUp()
 				if !group.probe.SkipTick() {
-					group.tick()
+					h.runGuarded(group.tick)
 				}
 			}
 			if isRoundDue {
@@ -180,13 +180,13 @@ func (h *Host) runEventLoop() {
 			}
 		case <-h.events.Ready():
 			for _, event := range h.events.Take() {
-				event()
+				h.runGuarded(event)
 			}
 		}
 		for _, group := range h.changedGroups {
 			group.isChanged = false
 			if !group.isStopped {
-				group.process()
+				h.runGuarded(group.process)
 			}
 		}
 		clear(h.changedGroups)
@@ -211,8 +211,8 @@ func (h *Host) TakeLongestDelay() time.Duration {
 func (h *Host) call(action func()) {
 	done := make(chan struct{})
 	h.events.Push(func() {
+		defer close(done)
 		action()
-		close(done)
 	})
 	<-done
 }

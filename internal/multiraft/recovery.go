@@ -57,6 +57,20 @@ func (g *Group) raiseTerm(term uint64) {
 	}
 }
 
+// rejectsAcknowledgedIndex reports whether message tells a leader that a follower lacks an
+// entry that it has acknowledged, as when the acknowledgement arrived after a rollback. Raft
+// would answer each such rejection with the same append, until a new term resets its progress.
+func (g *Group) rejectsAcknowledgedIndex(message *pb.RaftMessage) (isRejected bool) {
+	if message.Reject && message.Type == int32(raftpb.MsgAppResp) && g.leadership != nil && g.leadership.term == message.Term {
+		g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if replicaID == message.From {
+				isRejected = progress.State == tracker.StateProbe && progress.Match != 0 && progress.Match == message.Index
+			}
+		})
+	}
+	return isRejected
+}
+
 func (g *Group) handleRecoveryOutput(output recovery.Output) {
 	if output.Failure != nil {
 		g.host.config.Owner.Fail(fmt.Errorf("group %d may have committed entries that no other replica holds: %w", g.id.Group, output.Failure))

@@ -1,9 +1,11 @@
 package multiraft
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -191,7 +193,34 @@ func (s logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error)
 }
 
 func (s logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	return s.host.config.Log.GetEntries(s.id, low, high, maxBytes)
+	entries, err := s.host.config.Log.GetEntries(s.id, low, high, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		// Raft has no result for a failed read, and would panic with a value of its own.
+		panic(readFailure{s.Group, err})
+	}
+	return entries, err
+}
+
+// readFailure is the value of a panic that unwinds Raft's stack up to runGuarded.
+type readFailure struct {
+	group *Group
+	err   error
+}
+
+// runGuarded runs a step of the event loop. A failed read of the log ends that step, fails
+// the node, and keeps all further input from the group, whose Raft state is then undefined.
+func (h *Host) runGuarded(step func()) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case readFailure:
+			h.config.Owner.Fail(fmt.Errorf("read the Raft log of group %d: %w", cause.group.id.Group, cause.err))
+			cause.group.detach()
+		default:
+			panic(cause)
+		}
+	}()
+	step()
 }
 
 func (s logStorage) Term(index uint64) (uint64, error) { return s.host.config.Log.GetTerm(s.id, index) }

@@ -27,6 +27,14 @@ func (h *Host) takeCheckpoint() {
 	h.truncateLogs()
 }
 
+// estimateCheckpoints derives the checkpoints of earlier processes from the stored log.
+func (g *Group) estimateCheckpoints() {
+	config := g.host.config
+	for age := int64(retainedCheckpointCount - 1); age >= 0; age-- {
+		g.checkpoints = append(g.checkpoints, config.Log.FindIndexBefore(g.id, age*config.LogRetentionBytes/retainedCheckpointCount))
+	}
+}
+
 // truncateLogs is called at each tick too. A flush or a follower that delays a truncation then
 // costs only the log that is written meanwhile, and the log shrinks without further writes.
 func (h *Host) truncateLogs() {
@@ -41,7 +49,8 @@ func (h *Host) truncateLogs() {
 			continue
 		}
 		h.isTruncationDue = true
-		if index := group.getTruncationIndex(); index > baseIndex {
+		// An estimated checkpoint may name entries that are not applied yet.
+		if index := min(group.getTruncationIndex(), group.appliedIndex); index > baseIndex {
 			targets[group] = index
 			group.tasks.Add(1)
 		}

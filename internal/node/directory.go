@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -52,7 +54,8 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 		var random [8]byte
 		_, _ = rand.Read(random[:])
 		n.identity = &pb.NodeIdentity{FormatVersion: FormatVersion, Role: role, NodeId: binary.BigEndian.Uint64(random[:]) | 1}
-		err = errors.Join(n.writeIdentity(), n.SyncDirectory(n.FS.PathDir(n.DataDirectory)))
+		err = errors.Join(n.writeIdentity(), raftlog.SyncAncestors(n.FS, n.DataDirectory))
+		n.isNew = true
 	} else if err == nil && n.identity.FormatVersion < FormatVersion {
 		// Each version includes the older ones, so this atomic write is the whole migration. It
 		// precedes all other writes, which an older release might misread.
@@ -98,7 +101,11 @@ func decodeIdentity(dataDirectory string, data []byte) (*pb.NodeIdentity, error)
 		return nil, fmt.Errorf("read %s in %s: %w", identityFileName, dataDirectory, err)
 	}
 	if identity.FormatVersion < minFormatVersion || identity.FormatVersion > FormatVersion {
-		return nil, fmt.Errorf("data directory %s has format version %d; this release reads versions %d to %d", dataDirectory, identity.FormatVersion, minFormatVersion, FormatVersion)
+		return nil, fmt.Errorf("data directory %s has format version %d in its %s file; this release reads versions %d to %d",
+			dataDirectory, identity.FormatVersion, identityFileName, minFormatVersion, FormatVersion)
+	}
+	if identity.Checksum != nil && *identity.Checksum != computeIdentityChecksum(identity) {
+		return nil, fmt.Errorf("%s is corrupt: its checksum does not match", filepath.Join(dataDirectory, identityFileName))
 	}
 	return identity, nil
 }
@@ -121,9 +128,19 @@ func CheckFormats(parentDirectory string) error {
 	return nil
 }
 
+func computeIdentityChecksum(identity *pb.NodeIdentity) uint32 {
+	identity = identity.CloneVT()
+	identity.Checksum = nil
+	return crc32.ChecksumIEEE(pb.MustMarshal(identity))
+}
+
 func (n *Node) writeIdentity() error {
+	n.identity.Checksum = new(computeIdentityChecksum(n.identity))
 	return n.WriteFile(identityFileName, []byte(protojson.Format(n.identity)+"\n"))
 }
+
+// IsNew reports whether this process has created the node's identity.
+func (n *Node) IsNew() bool { return n.isNew }
 
 // GetClusterID returns the node's cluster, or zero if it has not joined one.
 func (n *Node) GetClusterID() uint64 { return n.identity.ClusterId }

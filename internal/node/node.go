@@ -72,6 +72,7 @@ type Node struct {
 	Disk *diskspace.Budget
 
 	identity      *pb.NodeIdentity
+	isNew         bool
 	log           *raftlog.Log
 	raftService   multiraft.Service
 	cancel        context.CancelCauseFunc

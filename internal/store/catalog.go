@@ -89,6 +89,11 @@ func (c *catalog) listShards(kind recordKind) (shardIDs []uint64) {
 	return shardIDs
 }
 
+func (c *catalog) hasReplica(shardID uint64) bool {
+	_, exists := c.log.GetState(getRecordID(shardID, recordCheckpoint))
+	return exists
+}
+
 func (c *catalog) readRecord(shardID uint64, kind recordKind, record storedMessage) error {
 	entries, err := c.log.GetEntries(getRecordID(shardID, kind), 1, 2, math.MaxUint64)
 	if err != nil {

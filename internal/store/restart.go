@@ -28,6 +28,38 @@ func (s *store) registerIncarnation() error {
 	return s.RestartRecord.Register(witness)
 }
 
+// recordFirstNewShard follows registerIncarnation. Shard IDs only grow, so a shard with an ID
+// that is allocated from now on has had no replica in a run that this directory has forgotten.
+func (s *store) recordFirstNewShard() error {
+	if s.IsNew() {
+		return s.RestartRecord.PutFirstNewGroup(1)
+	} else if s.RestartRecord.GetFirstNewGroup() != 0 {
+		return nil
+	}
+	allocated, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.AllocateShardID, &pb.Empty{})
+	if err != nil {
+		return err
+	}
+	return s.RestartRecord.PutFirstNewGroup(allocated.ShardId + 1)
+}
+
+// hasHeldShard reports whether the catalog has a replica of the shard, or the tombstone of one.
+func (s *store) hasHeldShard(shardID uint64) bool {
+	s.mutex.RLock()
+	tombstone := s.tombstones[shardID]
+	s.mutex.RUnlock()
+	return tombstone != nil || s.catalog.hasReplica(shardID)
+}
+
+// declareReplicaIfNew spares the recovery of a replica that has never run, and that a snapshot
+// is about to create. The caller holds the lifecycle lock.
+func (s *store) declareReplicaIfNew(shard *pb.ShardDescriptor) error {
+	if firstID := s.RestartRecord.GetFirstNewGroup(); firstID == 0 || shard.Id < firstID || s.hasHeldShard(shard.Id) {
+		return nil
+	}
+	return s.host.DeclareNewGroup(shard.Id, shard.Membership)
+}
+
 // shellWordPattern matches the names that a shell takes literally.
 var shellWordPattern = regexp.MustCompile(`^[\w.:/@+=-]+$`)
 

@@ -104,6 +104,9 @@ func (sink *snapshotSink) listReplaced() ([]*replica, error) {
 	if shard.Membership.FindNode(s.GetID()).GetReplicaId() != sink.id.Replica || s.IsRemoved(sink.id) {
 		return nil, fmt.Errorf("replica %d of shard %d has been removed", sink.id.Replica, shard.Id)
 	}
+	if s.catalog.hasReplica(shard.Id) && s.findShardReplica(shard) == nil {
+		return nil, fmt.Errorf("snapshot of shard %d has the ID of a replica with other rows", shard.Id)
+	}
 	replaced := slices.DeleteFunc(s.listReplicas(), func(r *replica) bool {
 		return bytes.Compare(r.getShard().End, shard.Start) <= 0 || bytes.Compare(r.getShard().Start, shard.End) >= 0
 	})
@@ -209,6 +212,9 @@ func (sink *snapshotSink) replaceReplicas(replaced []*replica, runs lsm.Partitio
 		if s.host.HasPosition(sink.id, multiraft.GetAppliedPosition(sink.checkpoint.State)) {
 			return s.startReplica(sink.id.Group, false)
 		}
+	}
+	if err := s.declareReplicaIfNew(sink.checkpoint.State.Shard); err != nil {
+		return err
 	}
 	edit := &catalogEdit{}
 	var removedLogs []raftlog.ID

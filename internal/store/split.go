@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -41,6 +42,10 @@ func (l *leader) split(row []byte, isPinned bool) error {
 		if err != nil {
 			return errWrongStore
 		}
+		if l.store.hasHeldShard(allocated.ShardId) {
+			l.store.Logger.Warn("the coordinators allocated a shard ID that has been used", "shard", allocated.ShardId)
+			return errWrongStore
+		}
 		command.RightShardId = allocated.ShardId
 		if err := l.flushReplicas(); err != nil {
 			return err
@@ -61,6 +66,9 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		return a.changeEpoch(nil)
 	}
 	return a.changeRange(func() error {
+		if a.store.catalog.hasReplica(command.RightShardId) {
+			return fmt.Errorf("a split would replace the rows of shard %d, whose ID the coordinators have allocated twice", command.RightShardId)
+		}
 		left := a.advanceEpoch()
 		right := a.state.CloneVT()
 		right.AppliedTerm, right.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
@@ -69,7 +77,7 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		if command.AwaitsConfirmation {
 			a.state.PendingSplit = &pb.PendingSplit{Row: command.Row, Term: entry.Position.Term, Index: entry.Position.Index}
 		}
-		if entry.IsFirstApplication {
+		if entry.IsFirstApplication && !a.store.hasHeldShard(command.RightShardId) {
 			if err := a.store.host.DeclareNewGroup(command.RightShardId, right.Shard.Membership); err != nil {
 				return err
 			}

@@ -137,6 +137,9 @@ func (s *store) run() (err error) {
 	if err := s.registerIncarnation(); err != nil {
 		return err
 	}
+	if err := s.recordFirstNewShard(); err != nil {
+		return err
+	}
 	s.host = s.NewHost(s, s.registerTerms, s.registerShards)
 	defer s.host.Close()
 

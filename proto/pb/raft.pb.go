@@ -956,7 +956,9 @@ type NodeIdentity struct {
 	// Zero until the node has joined a cluster.
 	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In a store, the generation of the newest coordinator group that it has followed.
-	Generation    uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The CRC-32 of the binary encoding of the other fields. Unset before format version 5.
+	Checksum      *uint32 `protobuf:"fixed32,130,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1024,13 @@ func (x *NodeIdentity) GetClusterId() uint64 {
 func (x *NodeIdentity) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *NodeIdentity) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
 	}
 	return 0
 }
@@ -1121,7 +1130,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\rSnapshotChunk\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xa1\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xd0\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x17\n" +
@@ -1130,7 +1139,9 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
-	"generation2\x87\x01\n" +
+	"generation\x12 \n" +
+	"\bchecksum\x18\x82\x01 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
+	"\t_checksum2\x87\x01\n" +
 	"\x04Raft\x127\n" +
 	"\aDeliver\x12\x13.cutwater.RaftBatch\x1a\x15.cutwater.RaftReceipt(\x01\x12F\n" +
 	"\x10TransferSnapshot\x12\x17.cutwater.SnapshotChunk\x1a\x15.cutwater.RaftReceipt(\x010\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
@@ -1187,6 +1198,7 @@ func file_cutwater_raft_proto_init() {
 	if File_cutwater_raft_proto != nil {
 		return
 	}
+	file_cutwater_raft_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

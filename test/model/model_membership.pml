@@ -16,9 +16,12 @@
 #ifdef WITH_REPLACEMENT
 #define REPLICA_COUNT 4
 #define VOTERS(length) ((length) == 0 -> 7 : ((length) == 1 -> 5 : 13))
+/* The first leader is fixed and the added replica never leads, which keeps the search small. */
+#define MAY_CAMPAIGN(r) (term[r] == 0 -> (r) == 2 : (r) != 3)
 #else
 #define REPLICA_COUNT 3
 #define VOTERS(length) ((length) == 0 -> 1 : ((length) == 1 -> 3 : 7))
+#define MAY_CAMPAIGN(r) true
 #endif
 
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
@@ -93,7 +96,7 @@ inline check_agreement() {
 
 active [REPLICA_COUNT] proctype replica() {
 	do
-	:: d_step { IS_ACTIVE(_pid) && IS_CAUGHT_UP(_pid) && (VOTERS(applied[_pid]) >> _pid & 1) && term[_pid] < MAX_TERM ->
+	:: d_step { IS_ACTIVE(_pid) && IS_CAUGHT_UP(_pid) && (VOTERS(applied[_pid]) >> _pid & 1) && MAY_CAMPAIGN(_pid) && term[_pid] < MAX_TERM ->
 		follow_term(_pid, term[_pid] + 1); has_voted[_pid] = true; is_candidate[_pid] = true; supporters[_pid] = 1 << _pid }
 #ifndef WITHOUT_REGISTRY
 	:: d_step { is_candidate[_pid] || is_leader[_pid] -> raise(registered, applied[_pid]) }
@@ -106,7 +109,11 @@ active [REPLICA_COUNT] proctype replica() {
 		length[_pid]++; supporters[_pid] = 1 << _pid }
 	:: d_step { is_leader[_pid] && HAS_QUORUM(_pid) ->
 		committed[term[_pid]] = length[_pid]; check_agreement();
-		applied[_pid] = length[_pid]; has_committed_in_term[_pid] = true }
+		applied[_pid] = length[_pid]; has_committed_in_term[_pid] = true;
+		if
+		:: (VOTERS(applied[_pid]) >> _pid & 1) == 0 -> step_down(_pid)
+		:: else
+		fi }
 	PEER_STEPS(_pid, (_pid + 1) % REPLICA_COUNT)
 	PEER_STEPS(_pid, (_pid + 2) % REPLICA_COUNT)
 #if REPLICA_COUNT == 4

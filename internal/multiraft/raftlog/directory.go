@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -93,20 +94,30 @@ func (d *logDirectory) open() (c control, numbers []uint32, err error) {
 	return c, numbers, d.handle.Sync()
 }
 
-// createControl makes the directory durable and then creates the control file
-// of a log without segments.
-func (d *logDirectory) createControl() error {
-	for path := d.path; d.fs.PathDir(path) != path; {
-		path = d.fs.PathDir(path)
-		parent, err := d.fs.OpenDir(path)
-		if errors.Is(err, fs.ErrPermission) {
-			break // MkdirAll did not create this ancestor.
+// SyncAncestors makes the name of a new directory durable, and those of its new ancestors. It
+// stops at an ancestor that this process cannot have written: one that it may not open, or one
+// on a read-only file system, which may have no fsync.
+func SyncAncestors(fileSystem vfs.FS, path string) error {
+	for fileSystem.PathDir(path) != path {
+		path = fileSystem.PathDir(path)
+		parent, err := fileSystem.OpenDir(path)
+		if err == nil {
+			err = errors.Join(parent.Sync(), parent.Close())
+		}
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+			return nil
 		} else if err != nil {
 			return err
 		}
-		if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
-			return err
-		}
+	}
+	return nil
+}
+
+// createControl makes the directory durable and then creates the control file
+// of a log without segments.
+func (d *logDirectory) createControl() error {
+	if err := SyncAncestors(d.fs, d.path); err != nil {
+		return err
 	}
 	temporaryPath := d.joinPath(controlName + ".tmp")
 	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)

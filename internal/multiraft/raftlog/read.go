@@ -34,6 +34,32 @@ func (l *Log) GetTerm(id ID, index uint64) (uint64, error) {
 	return g.getTerm(index), nil
 }
 
+// FindIndexBefore returns the last index of the log id that was written at least byteCount
+// bytes before the start of the last segment, or zero.
+func (l *Log) FindIndexBefore(id ID, byteCount int64) uint64 {
+	l.segmentMutex.RLock()
+	defer l.segmentMutex.RUnlock()
+	var number uint32
+	var offset int64
+	for index := len(l.segments) - 1; index > 0 && number == 0; index-- {
+		if length := int64(l.segments[index].previousLength); length >= byteCount {
+			number, offset = l.segments[index-1].number, length-byteCount
+		} else {
+			byteCount -= length
+		}
+	}
+	l.indexMutex.RLock()
+	defer l.indexMutex.RUnlock()
+	if g := l.index.groups[id]; g != nil {
+		for _, e := range slices.Backward(g.extents) {
+			if e.segment < number || (e.segment == number && int64(e.offset)+int64(e.length) <= offset) {
+				return e.getEndIndex() - 1
+			}
+		}
+	}
+	return 0
+}
+
 // ListIDs returns the IDs of all logs, in no particular order.
 func (l *Log) ListIDs() []ID {
 	l.indexMutex.RLock()

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 
@@ -255,6 +256,24 @@ func (r *Record) PutBounds(id raftlog.ID, bounds recovery.Bounds) error {
 	}
 	r.replicas[id] = replica{stored.slotIndex, bounds}
 	return r.file.writeSlot(stored.slotIndex, slot{id.Group, id.Replica, bounds.Term, bounds.Position.Term, bounds.Position.Index, bounds.LastIndex})
+}
+
+// firstNewGroupID names no replica. Its slot holds the result of GetFirstNewGroup, which is
+// so inherited and discarded together with the bounds.
+var firstNewGroupID = raftlog.ID{Group: math.MaxUint64}
+
+// GetFirstNewGroup returns what PutFirstNewGroup has stored for this directory, or zero.
+func (r *Record) GetFirstNewGroup() (groupID uint64) {
+	if bounds := r.GetBounds(firstNewGroupID); bounds != nil {
+		return bounds.LastIndex
+	}
+	return 0
+}
+
+// PutFirstNewGroup stores that no group from groupID on existed when the node last started
+// without a proof. The directory then knows every replica of them that has run on the node.
+func (r *Record) PutFirstNewGroup(groupID uint64) error {
+	return r.PutBounds(firstNewGroupID, recovery.Bounds{LastIndex: groupID})
 }
 
 // DeleteBounds must precede any change by which a replica's log forgets a promise.
