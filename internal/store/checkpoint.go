@@ -105,7 +105,7 @@ func (a *applier) changeRange(change func() error) error {
 		}
 	case <-a.group.Stopping():
 		a.endRange()
-		<-flushed
+		_ = <-flushed // The replica is discarded in any case.
 		return multiraft.ErrStopped
 	}
 	return a.store.withLifecycle(a.group.Stopping(), change)

@@ -39,18 +39,17 @@ type socketAddress struct {
 // serveUnframed runs handler for any HTTP client. In HTTP/1.0, which nginx uses upstream,
 // an orderly close ends a streamed body. So until the response is complete, SO_LINGER is
 // zero: the kernel then resets the connection if the handler aborts or the process dies.
+//
+// Over TLS, nginx takes even a reset for the end of the body, but it does decode chunks.
 func serveUnframed(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+	if request.TLS != nil && !request.ProtoAtLeast(1, 1) {
+		// net/http selects the chunked encoding by this field of its own request.
+		request.ProtoMinor = 1
+		writer.Header().Set("Connection", "close")
+	}
 	address, isTCP := request.Context().Value(http.LocalAddrContextKey).(socketAddress)
 	resetsOnClose := isTCP && !request.ProtoAtLeast(1, 1) && address.socket.SetLinger(0) == nil
-	hasReturned := false
-	defer func() {
-		// The server would first send TLS's close_notify, which also ends a body in order.
-		if resetsOnClose && !hasReturned {
-			_ = address.socket.Close()
-		}
-	}()
 	handler.ServeHTTP(writer, request)
-	hasReturned = true
 	if resetsOnClose && http.NewResponseController(writer).Flush() == nil {
 		// After a failure the client sees a reset, and repeats the request.
 		_ = address.socket.SetLinger(-1)

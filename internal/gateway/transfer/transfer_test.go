@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
@@ -204,7 +205,11 @@ func testAbortedHTTP10Response(t *testing.T, usesTLS bool) {
 		connection, err := dial("tcp", server.Listener.Addr().String())
 		require.NoError(t, err)
 		fmt.Fprintf(connection, "GET %s HTTP/1.0\r\n\r\n", path)
-		_, err = io.ReadAll(connection)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		if err == nil {
+			require.Equal(t, usesTLS, slices.Contains(response.TransferEncoding, "chunked"))
+			_, err = readBody(response, nil)
+		}
 		require.Equal(t, path == "/aborted", err != nil, "%s: %v", path, err)
 		_ = connection.Close() // After a reset, TLS cannot send its alert.
 	}
