@@ -72,6 +72,12 @@ func TestConsoleSearch(t *testing.T) {
 	browser.openRoute(sharedLink)
 	browser.waitForText(".pager span", "^51–100 of 120$")
 	require.Equal(t, secondPage, browser.listTexts("td a"))
+	browser.activateControl("Next")
+	browser.waitForText(".pager span", "^101–120 of 120$")
+	browser.openRoute(evaluateScript[string](browser, "location.hash"))
+	browser.activateControl("Previous")
+	browser.waitForText(".pager span", "^51–100 of 120$")
+	require.Equal(t, secondPage, browser.listTexts("td a"))
 	browser.activateControl("Refresh")
 	browser.waitForText(".pager span", "^1–50 of 119$")
 
@@ -95,6 +101,11 @@ func TestConsoleSearch(t *testing.T) {
 	browser.openRoute("#/search?q=unknown.org/page")
 	browser.waitForText("h1, .badge, .empty strong", `https://unknown.org/page\|not crawled\|No inlinks$`)
 	browser.checkLayout("search-empty")
+	require.Contains(t, browser.listTexts(".empty")[0], "or a block hides the links")
+	for _, query := range []string{"https://target.com,", "https://https://target.com/"} {
+		browser.openRoute("#/search?q=" + url.QueryEscape(query))
+		browser.waitForText(".alert", "not valid.*is not a domain name")
+	}
 	browser.openRoute("#/search?q=ftp://a.com/")
 	browser.waitForText(".alert", "not valid.*not http or https")
 	for _, query := range []string{"http:/target.com/", `"http://target.com/"`, "<http://target.com>", "'target.com/'"} {
@@ -206,7 +217,7 @@ func TestConsoleBadgeFollowsStoresObserversAndTheGateway(t *testing.T) {
 	browser := startBrowser(t, gateway)
 	cluster.StoreNodes[3].Stop()
 	browser.openRoute("#/nodes")
-	browser.waitForText("td", `store-4\|dead\|[^|]*\|[^|]*\|0\|`)
+	browser.waitForText("td", `store-4\|dead\|[^|]*\|[^|]*\|0\|[^|]*\|[^|]*\|–\|`)
 	browser.typeKeys("1")
 	browser.waitForText("#health, .alert", `^1 store not responding\|.*declare-lost`)
 
@@ -273,7 +284,8 @@ func TestConsoleLoadingErrorAndHiddenStates(t *testing.T) {
 		fetch = (...parameters) => (fetchCount++, originalFetch(...parameters));
 		new Promise((resolve) => setTimeout(() => resolve(fetchCount), 1500));`))
 	hiddenCount := requestCount.Load()
-	evaluateScript[any](browser, fmt.Sprintf(setHidden, false))
+	require.Equal(t, "Connecting", evaluateScript[string](browser, fmt.Sprintf(setHidden, false)+`document.getElementById("health").textContent`))
+	browser.waitForText("#health", "^Healthy$")
 	waitUntil(t, func() bool { return requestCount.Load() > hiddenCount })
 
 	browser.openRoute("#/unknown")

@@ -66,9 +66,9 @@ func (s *service) handleShards(ctx context.Context, incoming *request) (any, err
 		return nil, err
 	}
 	var matches []*api.ShardOverview
-	filter := incoming.parameters.Get("filter")
+	filter := newShardFilter(incoming.parameters.Get("filter"))
 	for index := range sample.shards {
-		if shard := &sample.shards[index]; (state == "" || shard.State == state) && matchesFilter(&shard.ShardStatus, filter) {
+		if shard := &sample.shards[index]; (state == "" || shard.State == state) && filter.matchesShard(&shard.ShardStatus) {
 			matches = append(matches, shard)
 		}
 	}
@@ -80,11 +80,34 @@ func (s *service) handleShards(ctx context.Context, incoming *request) (any, err
 	return response, nil
 }
 
-// matchesFilter reports whether filter is empty, the shard's ID, the name of one
-// of its stores, or a prefix of its start key.
-func matchesFilter(shard *client.ShardStatus, filter string) bool {
-	return strings.HasPrefix(shard.Start, filter) || strconv.FormatUint(shard.ID, 10) == filter ||
-		slices.Contains(shard.Replicas, filter) || slices.Contains(shard.Learners, filter)
+// shardFilter is a shard's ID, the name of a store, or a prefix of row keys.
+type shardFilter struct {
+	text string
+	// rowKey is empty unless text has the form table:row. Any ID or name would otherwise
+	// also select the shard between whose bounds it sorts.
+	rowKey string
+}
+
+func newShardFilter(text string) shardFilter {
+	if !strings.Contains(text, ":") {
+		return shardFilter{text: text}
+	}
+	return shardFilter{text, parseRowKey(text)}
+}
+
+func (f shardFilter) matchesShard(shard *client.ShardStatus) bool {
+	return strings.HasPrefix(shard.Start, f.text) || strconv.FormatUint(shard.ID, 10) == f.text ||
+		slices.Contains(shard.Replicas, f.text) || slices.Contains(shard.Learners, f.text) ||
+		(f.rowKey != "" && parseRowKey(shard.Start) <= f.rowKey && f.rowKey < parseRowKey(shard.End))
+}
+
+// parseRowKey inverts pb.FormatRowKey, whose escapes do not preserve the order. It returns
+// any other text unchanged, such as an escape that is still being typed.
+func parseRowKey(text string) string {
+	if rowKey, err := strconv.Unquote(`"` + text + `"`); err == nil {
+		return rowKey
+	}
+	return text
 }
 
 // summarizeStatus returns an overview without its samples and intervals.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,7 +99,8 @@ func TestShardListOfLargeCluster(t *testing.T) {
 		"order=state&limit=4":                {largeShardCount, 5, 6, 7, 405},
 		"state=degraded&offset=2&limit=2":    {largeReplicasPerStore, 7, 405},
 		"filter=store-40&limit=1":            {largeReplicasPerStore, 38},
-		"filter=ln:com.site0001&limit=1":     {10, 11},
+		"filter=ln:com.site0001&limit=2":     {11, 10, 11},
+		"filter=ln:com.site00010/page":       {1, 11},
 		"filter=77":                          {1, 77},
 		"filter=store-100&state=unavailable": {0},
 	} {
@@ -111,6 +113,16 @@ func TestShardListOfLargeCluster(t *testing.T) {
 	}
 	for query, expected := range map[string]string{"order=name": "key, load", "state=": "unavailable", "offset=-1": "offset"} {
 		require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodGet, "/v1/shards?"+query, "").Message, expected)
+	}
+}
+
+func TestShardFilterFindsTheShardThatHoldsAKey(t *testing.T) {
+	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), defaultIngestLimits)
+	shards := getJSON[api.ShardsResponse](gateway, "/v1/shards").Shards
+	for filter, expectedStart := range map[string]string{"pg:com.example": "pg:", "pg:com.m": "pg:com.m", `pg:com.z\x00`: "pg:com.m", "zz:": shards[len(shards)-1].Start} {
+		matches := getJSON[api.ShardsResponse](gateway, "/v1/shards?filter="+url.QueryEscape(filter)).Shards
+		require.Len(t, matches, 1, filter)
+		require.Equal(t, expectedStart, matches[0].Start, filter)
 	}
 }
 

@@ -32,6 +32,8 @@ const searchInput = document.getElementById("search-input");
 const state = {
   route: parseRoute(),
   overview: undefined, overviewError: undefined, samples: [],
+  // isOverviewOutdated is set from the hiding of the tab until the next answer or failure.
+  isOverviewOutdated: false,
   // selectedTime is the position of the charts' cursor, in Unix milliseconds.
   selectedTime: undefined,
   // result is that of the page's loadResult for resultRoute. It stays while the next one loads.
@@ -51,7 +53,7 @@ function renderHealth() {
   const problems = state.overview ? listProblems(state.overview) : [];
   const [severity, label] = isTokenRequired() ? ["neutral", "Token required"]
     : state.overviewError ? ["critical", LABEL_BY_ERROR_CODE.get(state.overviewError.code) ?? "Status unavailable"]
-    : !state.overview ? ["neutral", "Connecting"]
+    : !state.overview || state.isOverviewOutdated ? ["neutral", "Connecting"]
     : problems.length > 0 ? [problems[0].severity, problems[0].title] : ["good", "Healthy"];
   return createElement(`a.badge.${severity}`, { href: formatRoute("") }, label);
 }
@@ -106,7 +108,11 @@ function markOverviewStale(error) {
 async function pollOverview() {
   clearTimeout(overviewTimer);
   overviewRequest?.abort();
-  if (document.hidden) return;
+  if (document.hidden) {
+    state.isOverviewOutdated = true;
+    renderConsole();
+    return;
+  }
   const { signal } = (overviewRequest = new AbortController());
   try {
     const overview = await loadOverview(state.samples.at(-1)?.time_ms, signal, markOverviewStale);
@@ -117,6 +123,7 @@ async function pollOverview() {
     if (signal.aborted) return;
     state.overviewError = error;
   }
+  state.isOverviewOutdated = false;
   if (!isTokenRequired()) overviewTimer = setTimeout(pollOverview, state.overviewError ? RETRY_DELAY_MS : state.overview.refresh_after_ms);
   renderConsole();
 }

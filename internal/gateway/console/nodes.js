@@ -11,6 +11,10 @@ const STORE_STATES = ["lost", "dead", "suspect", "unknown", "draining", "live", 
 const MIN_GRID_STORE_COUNT = 12;
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
+function isStoreReporting(store) {
+  return ["live", "draining"].includes(store.state);
+}
+
 function createTextColumn(title, order, getText, renderText = (text) => text || "–") {
   return { title, order, getText, renderCell: (node) => renderText(getText(node)), compare: (first, second) => compareNames(getText(first), getText(second)) };
 }
@@ -36,9 +40,9 @@ const COLUMNS_BY_ROLE = new Map(Object.entries({
     createNumericColumn("Replicas", "replicas", (store) => store.replica_count),
     createNumericColumn("Leaders", "leaders", (store) => store.leader_count),
     createNumericColumn("Data", "size", (store) => store.size_bytes, formatBytes),
-    createNumericColumn("Rows/s", "load", (store) => store.rows_per_second),
+    createNumericColumn("Rows/s", "load", (store) => (isStoreReporting(store) ? store.rows_per_second : -1), (load) => (load < 0 ? "–" : formatInteger(load))),
     MEMORY_COLUMN,
-    createNumericColumn("Uptime", "uptime", (store) => (["live", "draining"].includes(store.state) ? store.uptime_ms : 0),
+    createNumericColumn("Uptime", "uptime", (store) => (isStoreReporting(store) ? store.uptime_ms : 0),
       (uptime) => (uptime ? formatDuration(uptime) : "–")),
   ],
   workers: [

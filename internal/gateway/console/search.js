@@ -7,7 +7,8 @@ import { formatClock, formatCount, formatInteger, getTimestampTime } from "./for
 import { formatRoute, getOffset } from "./route.js";
 import { loadSearchResult } from "./search_query.js";
 
-// A cursor leads only forward, so Previous needs those of the pages already seen.
+// A cursor leads only forward, so Previous uses those of the pages already seen. Without
+// one, loadSearchResult reads from the start of the list.
 const cursorByListPage = new Map();
 
 function listLinkColumns(title, getURL) {
@@ -20,11 +21,8 @@ function listLinkColumns(title, getURL) {
 
 function renderCursorPage(route, result, columns, rows, totalCount) {
   const getKey = (offset) => `${result.snapshot} ${result.tab} ${result.selected.url} ${offset}`;
-  cursorByListPage.set(getKey(getOffset(route)), route.parameters.cursor).set(getKey(getOffset(route) + PAGE_SIZE), result.list.next_cursor);
-  const getChanges = (offset) => {
-    const cursor = offset > 0 && cursorByListPage.get(getKey(offset));
-    return (cursor || offset === 0) && { offset, cursor };
-  };
+  cursorByListPage.set(getKey(getOffset(route)), result.cursor).set(getKey(getOffset(route) + PAGE_SIZE), result.list.next_cursor);
+  const getChanges = (offset) => ({ offset, cursor: offset > 0 && cursorByListPage.get(getKey(offset)) });
   return [renderTable(columns, rows), renderPager(route, rows.length, totalCount, getChanges)];
 }
 
@@ -46,7 +44,7 @@ function renderList(route, result) {
   }
   return list.count > 0
     ? renderCursorPage(route, result, listLinkColumns("Source", (link) => link.source), list.inlinks, list.count)
-    : renderEmptyState("No inlinks", "No indexed page links to this URL.");
+    : renderEmptyState("No inlinks", "No indexed page links to this URL, or a block hides the links.");
 }
 
 function renderDomain({ selected: { domain }, isDomainQuery }) {

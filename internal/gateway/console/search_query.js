@@ -2,7 +2,9 @@
 
 import { callGateway, GatewayError } from "./api.js";
 import { PAGE_SIZE } from "./components.js";
+import { getOffset } from "./route.js";
 
+const MAX_LIST_LIMIT = 10_000;
 const ENDPOINT_BY_TAB = new Map([["", "inlinks"], ["duplicates", "duplicates"], ["outlinks", "page"]]);
 
 // Browsers accept any number of slashes after http and https.
@@ -23,6 +25,17 @@ function listCandidateURLs(query, isDomainQuery) {
   return names.flatMap((name) => [`https://${name}`, `http://${name}`]);
 }
 
+/** Returns the cursor of the item at offset, by reading the items before it. */
+async function findCursor(endpoint, listParameters, offset, signal) {
+  let cursor;
+  for (let remainingCount = offset; remainingCount > 0;) {
+    const list = await callGateway(endpoint, { ...listParameters, cursor, limit: Math.min(remainingCount, MAX_LIST_LIMIT) }, signal);
+    if (!(cursor = list.next_cursor)) throw new GatewayError("invalid_request", `The list has no item at offset ${offset}.`);
+    remainingCount -= (list.inlinks ?? list.members).length;
+  }
+  return cursor;
+}
+
 export async function loadSearchResult({ parameters }, signal) {
   const query = parameters.q?.trim();
   if (!query) return { query };
@@ -39,10 +52,14 @@ export async function loadSearchResult({ parameters }, signal) {
   if (selected.error) throw new GatewayError("invalid_request", selected.error);
   // A word, or text with punctuation, is a host only if the index knows it as one.
   const { domain, pages, inlinks } = selected.domain;
-  if (!hasScheme && !PLAIN_HOST_PATTERN.test(domain) && knownResults.length + pages + inlinks === 0) throw createNoHostError();
+  if (!PLAIN_HOST_PATTERN.test(domain) && knownResults.length + pages + inlinks === 0) {
+    throw hasScheme ? new GatewayError("invalid_request", `Its host "${domain}" is not a domain name, and is not in the index.`) : createNoHostError();
+  }
 
   const tab = ENDPOINT_BY_TAB.has(parameters.tab) ? parameters.tab : "";
-  const paging = tab === "outlinks" ? {} : { limit: PAGE_SIZE, cursor: parameters.cursor };
-  const list = await callGateway(ENDPOINT_BY_TAB.get(tab), { url: selected.url, snapshot: lookup.snapshot, ...paging }, signal);
-  return { query, isDomainQuery, selected, variants, tab, list, snapshot: lookup.snapshot };
+  const endpoint = ENDPOINT_BY_TAB.get(tab);
+  const listParameters = { url: selected.url, snapshot: lookup.snapshot };
+  const paging = tab === "outlinks" ? {} : { limit: PAGE_SIZE, cursor: parameters.cursor || await findCursor(endpoint, listParameters, getOffset({ parameters }), signal) };
+  const list = await callGateway(endpoint, { ...listParameters, ...paging }, signal);
+  return { query, isDomainQuery, selected, variants, tab, list, cursor: paging.cursor, snapshot: lookup.snapshot };
 }

@@ -23,13 +23,13 @@ const COLUMNS = [
   { title: "Start key", order: "key", renderCell: (shard) => createElement("code.key", { title: `${shard.start} to ${shard.end}` }, shard.start || "(first)") },
   { title: "Replicas, leader in bold", renderCell: renderReplicas },
   { title: "Data", order: "size", isNumeric: true, renderCell: (shard) => formatBytes(shard.size_bytes) },
-  { title: "Rows/s", order: "load", isNumeric: true, renderCell: (shard) => formatInteger(shard.rows_per_second) },
+  { title: "Rows/s", order: "load", isNumeric: true, renderCell: (shard) => (shard.available ? formatInteger(shard.rows_per_second) : "–") },
   { title: "Locks", order: "locks", isNumeric: true, renderCell: (shard) => (shard.available ? formatInteger(shard.lock_count) : "–") },
 ];
 
 function renderShards({ route, result, resultRoute, resultError }) {
   if (!result) return resultError ? renderAlert("critical", "The shards could not be listed", resultError.message) : renderLoadingState();
-  if (result.match_count === 0) return renderEmptyState("No shard matches", "The filter is a shard's number, a store's whole name, or the start of a key, such as ", createElement("code", "pg:com."));
+  if (result.match_count === 0) return renderEmptyState("No shard matches", "The filter is a shard's number, a store's whole name, or a key prefix, such as ", createElement("code", "pg:com.example"));
   return [renderTable(COLUMNS, result.shards, route, route.parameters.order ?? "key"), renderPager(resultRoute, result.shards.length, result.match_count)];
 }
 
@@ -45,7 +45,7 @@ export const shardsPage = {
     const choices = [["", renderCountedLabel("all", totals.count)], ...SHARD_STATES.map((name) => [name, renderCountedLabel(name, totals.count_by_state[name] ?? 0)])];
     return [
       renderHeading("Shards", "Each shard is a range of keys, table:row, and one Raft group."),
-      renderCard(null, [renderChoices(state.route, "state", choices), renderFilter(state.route, "Filter by shard, store or start of key")], renderShards(state)),
+      renderCard(null, [renderChoices(state.route, "state", choices), renderFilter(state.route, "Filter by shard, store or key prefix")], renderShards(state)),
     ];
   },
 };
