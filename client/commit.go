@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -77,9 +78,12 @@ func (c *commit) finishUndetermined(ctx context.Context) {
 // prewrite locks all rows in parallel. The primary row has a request of its own.
 func (c *commit) prewrite(ctx context.Context) error {
 	call := routing.RowsCall{Rows: c.rows}
+	// A store also limits the row keys without their prefix compression.
+	rowKeyBytes := len(c.rows[0])
 	for index, low := 1, 0; index < len(c.rows); index++ {
-		if index == c.primaryIndex || index == c.primaryIndex+1 || c.countBytes(low, index+1) > rpc.MaxBatchBytes {
-			call.Cuts, low = append(call.Cuts, index), index
+		rowKeyBytes += len(c.rows[index])
+		if index == c.primaryIndex || index == c.primaryIndex+1 || c.countBytes(low, index+1) > rpc.MaxBatchBytes || rowKeyBytes > mvcc.MaxBatchRowBytes {
+			call.Cuts, low, rowKeyBytes = append(call.Cuts, index), index, len(c.rows[index])
 		}
 	}
 	call.Build = func(low, high int) *pb.Request {

@@ -171,10 +171,10 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Famil
 		if isAccepted, err := r.clock.acceptResponse(response.Read); !isAccepted {
 			return 0, err
 		}
-		if byteCount.Add(int64(response.Read.SizeVT())) > MaxBatchReadBytes {
-			return 0, fmt.Errorf("%w: the values of %d keys exceed the limit of %d bytes", ErrTooLarge, len(keys), MaxBatchReadBytes)
-		}
 		for offset, cell := range response.Read.Cells {
+			if byteCount.Add(int64(len(cell.Value))) > MaxBatchReadBytes {
+				return 0, fmt.Errorf("%w: the values of %d keys exceed the limit of %d bytes", ErrTooLarge, len(keys), MaxBatchReadBytes)
+			}
 			stored[order[low+offset]] = cell
 		}
 		return len(response.Read.Cells), nil

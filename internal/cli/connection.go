@@ -42,6 +42,11 @@ const (
 	retryNoticeInterval = 10 * time.Second
 )
 
+// pauseError is a failure that --retry-timeout does not limit, like backpressure.
+type pauseError struct{ error }
+
+func (e pauseError) Unwrap() error { return e.error }
+
 // errRequestTimeout marks an attempt that got no response in time. It is retried.
 var errRequestTimeout = errors.New("the gateway did not respond")
 
@@ -192,7 +197,7 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 		if firstRetryTime.IsZero() {
 			firstRetryTime = now
 		}
-		if hasErrorCode(err, api.CodeOverloaded) {
+		if _, isPause := errors.AsType[pauseError](err); isPause || hasErrorCode(err, api.CodeOverloaded) {
 			firstFailureTime = time.Time{}
 		} else if firstFailureTime.IsZero() {
 			firstFailureTime = now

@@ -82,6 +82,8 @@ func sendIngestRequest(ctx context.Context, connection *connection, body []byte,
 		response, err := connection.gateway.IngestWithPriority(requestContext, body, priority)
 		if err != nil && requestContext.Err() != nil {
 			err = fmt.Errorf("%w within %s", errRequestTimeout, ingestRequestTimeout)
+		} else if priority == api.PriorityBulk && hasErrorCode(err, api.CodeUnavailable) {
+			err = pauseError{err}
 		}
 		return response, err
 	})
