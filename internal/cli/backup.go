@@ -143,7 +143,7 @@ func (r *backupRun) runFirstPass(ctx context.Context) (_ *backup.Checkpoint, err
 		if first, err = callGateway(ctx, r.connection, r.connection.gateway.BeginBackup); err != nil {
 			return nil, err
 		}
-		r.since = first.Snapshot
+		r.since, ctx = first.Snapshot, api.WithIndexID(ctx, first.IndexID)
 		if err := r.copyRanges(ctx, "notifications", first.Cursors, 0); err != nil {
 			return nil, err
 		}
@@ -167,7 +167,7 @@ func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkp
 	for index, segment := range plan.Segments {
 		cursors[index] = segment.Range
 	}
-	r.since = plan.Since
+	r.since, ctx = plan.Since, api.WithIndexID(ctx, plan.IndexID)
 	if err := r.copyRanges(ctx, "rows", cursors, plan.Snapshot); err != nil {
 		return nil, err
 	}

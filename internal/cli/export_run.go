@@ -110,7 +110,7 @@ func (r *exportRun) formatProgress() string {
 
 // writeFiles stages all files concurrently, each one segment at a time.
 func (r *exportRun) writeFiles(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(api.WithIndexID(ctx, r.checkpoint.IndexID))
 	for index, file := range r.checkpoint.Plan.Files {
 		group.Go(func() (err error) {
 			for prefix := r.checkpoint.Files[index]; prefix.SegmentCount < len(file.Segments) && err == nil; {

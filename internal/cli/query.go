@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -16,8 +17,13 @@ func addSnapshotFlags(command *cobra.Command, options *api.ReadOptions) {
 	command.Flags().BoolVar(&options.Fresh, "fresh", false, "read at a new snapshot, which may wait for locks")
 	addTimestampFlag(command, &options.Minimum, "min-snapshot", "read at this snapshot or a later one")
 	addTimestampFlag(command, &options.Exact, "snapshot", "read at exactly this snapshot")
+	addIndexIDFlag(command, &options.IndexID)
 	command.MarkFlagsMutuallyExclusive("snapshot", "fresh")
 	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")
+}
+
+func addIndexIDFlag(command *cobra.Command, indexID *client.Timestamp) {
+	addTimestampFlag(command, indexID, "index-id", "fail unless the gateway serves this index, which an earlier answer named")
 }
 
 // newQueryCommand completes command, whose Use is a name and one argument.

@@ -41,6 +41,7 @@ checkpoint. A lost connection is resumed without losing or repeating a line.`,
 		}
 		return text, err
 	}}, "until", `print one batch that ends at this timestamp or at "now", and exit`)
+	addIndexIDFlag(command, &options.IndexID)
 	flags.StringSliceVar(&options.Views, "views", nil, "any of "+strings.Join(api.ListFeedViews(), ", ")+" (default: all but pages)")
 	addFilterFlags(command, &options.Domain, &options.URLPrefix)
 	addPartitionFlag(command, &options.Partition, client.MaxPartitionCount, "only share I, from 1, of N; a row always belongs to the same share")

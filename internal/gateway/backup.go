@@ -32,7 +32,7 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 		return nil, err
 	}
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)
-	response := api.BackupResponse{Snapshot: snapshot.Timestamp(), SchemaVersion: linkindex.SchemaVersion, Observers: []api.Observer{}}
+	response := api.BackupResponse{Snapshot: snapshot.Timestamp(), IndexID: s.index.GetCreationTimestamp(), SchemaVersion: linkindex.SchemaVersion, Observers: []api.Observer{}}
 	for _, subscription := range subscriptions {
 		// Some shards have dropped its notifications. A new registration has a backfill of its own.
 		if !subscription.IsRemoving {
@@ -54,8 +54,8 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	if snapshot != 0 && snapshot < since {
 		return nil, newInvalidRequestError("parameter snapshot is %s, which is below since, %s", snapshot, since)
 	}
-	if creation := s.index.GetCreationTimestamp(); since < creation {
-		return nil, newError(api.CodeSnapshotTooOld, "parameter since is %s, which precedes the creation of this index at %s", since, creation)
+	if err := s.checkSnapshotOrigin(ctx, "parameter since", since, "start a new backup"); err != nil {
+		return nil, err
 	}
 	cursor, err := base64.RawURLEncoding.DecodeString(incoming.parameters.Get("cursor"))
 	if err != nil {

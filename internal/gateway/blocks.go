@@ -59,7 +59,7 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 	if err != nil {
 		return nil, err
 	}
-	return api.BlockResponse{Block: convertBlock(block), Snapshot: describeSnapshot(timestamp)}, nil
+	return api.BlockResponse{Block: convertBlock(block), Snapshot: s.describeSnapshot(timestamp)}, nil
 }
 
 func convertBlock(block linkindex.Block) api.Block {

@@ -35,6 +35,8 @@ type changeStream struct {
 	query   linkindex.ChangeQuery
 	output  *streamWriter
 
+	// indexID is that of the first batch. In a later history, checkpoint is not readable.
+	indexID client.Timestamp
 	// checkpoint is where the next batch starts.
 	checkpoint client.Timestamp
 	// releasePin ends the pin of checkpoint.
@@ -48,9 +50,8 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	if err != nil {
 		return nil, err
 	}
-	// A new cluster has no garbage collection to refuse the checkpoint of an earlier one.
-	if creation := s.index.GetCreationTimestamp(); options.Since != 0 && options.Since < creation {
-		return nil, newError(api.CodeSnapshotTooOld, "parameter since is %s, which precedes the creation of this index at %s; %s", options.Since, creation, restartAdvice)
+	if err := s.checkSnapshotOrigin(ctx, "parameter since", options.Since, restartAdvice); err != nil {
+		return nil, err
 	}
 	stream := &changeStream{service: s, options: options, output: &streamWriter{writer: incoming.writer}, query: buildChangeQuery(options), releasePin: func() {}}
 	defer func() { stream.releasePin() }()
@@ -62,7 +63,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	defer cancel(nil)
 	defer context.AfterFunc(s.running, func() { cancel(errShuttingDown) })()
 
-	until, err := s.openSnapshot(ctx, api.ReadOptions{Exact: options.Until})
+	until, err := s.selectSnapshot(ctx, api.ReadOptions{Exact: options.Until}, s.openTaggedSnapshot)
 	if err == nil {
 		err = stream.pinCheckpoint(ctx, cmp.Or(options.Since, until.Timestamp()))
 	}
@@ -72,6 +73,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	if stream.checkpoint > until.Timestamp() {
 		return nil, newInvalidRequestError("parameter since is %s, which is above the end of the first batch, %s", stream.checkpoint, until.Timestamp())
 	}
+	stream.indexID = s.index.GetCreationTimestamp()
 	incoming.writer.Header().Set("Content-Type", "application/jsonl")
 	if err := stream.sendBatches(ctx, until); err != nil {
 		failure := classifyError(ctx, stream.explainError(err))
@@ -101,7 +103,7 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 		if err := rpc.Sleep(ctx, time.Until(nextBatchTime)); err != nil {
 			return err
 		}
-		if until, err = c.cluster.NewSnapshot(ctx); err != nil {
+		if until, err = c.openTaggedSnapshot(ctx); err != nil {
 			return err
 		}
 	}
@@ -112,7 +114,7 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 	// must not keep garbage collection waiting.
 	c.writeBudget = until.Timestamp().Time().Sub(c.checkpoint.Time())
 	defer time.AfterFunc(c.writeBudget+maxClusterDelay, c.releasePin).Stop()
-	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Timestamp()); err != nil {
+	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s","index_id":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Timestamp(), c.indexID); err != nil {
 		return err
 	}
 	var eventCount int64
@@ -123,7 +125,7 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		return err
 	})
 	if err == nil {
-		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Timestamp(), eventCount)
+		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","index_id":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Timestamp(), c.indexID, eventCount)
 	}
 	return err
 }

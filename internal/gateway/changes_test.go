@@ -25,7 +25,8 @@ const shortRetention = 2 * time.Second
 func TestChangeEventFormats(t *testing.T) {
 	t.Parallel()
 	gateway, _ := startSystem(t)
-	since := gateway.indexLines(sampleLines...).Timestamp
+	start := gateway.indexLines(sampleLines...)
+	since, indexID := start.Timestamp, start.IndexID
 	until := gateway.indexLines(
 		formatLine("http://www.a.com/", 2, `"content_hash":"h","links":[{"url":"`+targetURL+`","anchor":"new\n"},"/b"]`),
 		formatLine("http://b.org/", 2, `"deleted":true`),
@@ -56,8 +57,8 @@ func TestChangeEventFormats(t *testing.T) {
 		},
 		"&views=pages&domain=b.org": {`{"type":"page","url":"http://b.org/","fetched_at":"1970-01-01T00:00:02Z","deleted":true}`},
 	} {
-		expected := append([]string{fmt.Sprintf(`{"type":"begin","since":"%s","until":"%s"}`, since, until)}, events...)
-		expected = append(expected, fmt.Sprintf(`{"type":"checkpoint","checkpoint":"%s","events":%d}`, until, len(events)), "")
+		expected := append([]string{fmt.Sprintf(`{"type":"begin","since":"%s","until":"%s","index_id":"%s"}`, since, until, indexID)}, events...)
+		expected = append(expected, fmt.Sprintf(`{"type":"checkpoint","checkpoint":"%s","index_id":"%s","events":%d}`, until, indexID, len(events)), "")
 		statusCode, body := gateway.sendRaw(http.MethodGet, fmt.Sprintf("/v1/changes?since=%s&until=%s%s", since, until, parameters), "")
 		require.Equal(t, http.StatusOK, statusCode, body)
 		require.Equal(t, expected, strings.Split(body, "\n"), parameters)

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// minPinnedAge spares short listings the calls to the coordinator.
+	// minPinnedAge is the age below which a snapshot gets only one of the first half of the
+	// pins, so that short listings leave room for long ones.
 	minPinnedAge = time.Second
 	// cursorPinTimeout is how long a pin outlives the last request for its snapshot.
 	cursorPinTimeout = time.Minute
@@ -27,12 +28,12 @@ type cursorPins struct {
 	pin func(context.Context, client.Timestamp) (release func(), err error)
 
 	mutex sync.Mutex
-	// expiryBySnapshot has an entry for each goroutine that runs holdPin.
-	expiryBySnapshot map[client.Timestamp]time.Time
+	// expiryBySnapshot and startBySnapshot have an entry for each goroutine that runs holdPin.
+	expiryBySnapshot, startBySnapshot map[client.Timestamp]time.Time
 }
 
 func newCursorPins(ctx context.Context, cluster *client.Client) *cursorPins {
-	return &cursorPins{ctx: ctx, expiryBySnapshot: map[client.Timestamp]time.Time{},
+	return &cursorPins{ctx: ctx, expiryBySnapshot: map[client.Timestamp]time.Time{}, startBySnapshot: map[client.Timestamp]time.Time{},
 		pin: func(ctx context.Context, timestamp client.Timestamp) (func(), error) {
 			return pinTimestamp(client.WithPinPurpose(ctx, "the cursor of a list or a feed"), cluster, timestamp)
 		},
@@ -43,15 +44,18 @@ func newCursorPins(ctx context.Context, cluster *client.Client) *cursorPins {
 // snapshot that it cannot pin stays readable for the retention period, and the next
 // request tries again.
 func (p *cursorPins) extendPin(snapshot client.Timestamp, timeout time.Duration) {
-	if time.Since(snapshot.Time()) < minPinnedAge {
-		return
+	pinLimit := maxCursorPins
+	// A negative age is unknown: the gateway's clock is behind the timestamps.
+	if age := time.Since(snapshot.Time()); age >= 0 && age < minPinnedAge {
+		pinLimit /= 2
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if _, isHeld := p.expiryBySnapshot[snapshot]; !isHeld {
-		if len(p.expiryBySnapshot) >= maxCursorPins {
+		if len(p.expiryBySnapshot) >= pinLimit {
 			return
 		}
+		p.startBySnapshot[snapshot] = time.Now()
 		go p.holdPin(snapshot)
 	}
 	if expiry := time.Now().Add(timeout); !expiry.Before(p.expiryBySnapshot[snapshot]) {
@@ -59,10 +63,28 @@ func (p *cursorPins) extendPin(snapshot client.Timestamp, timeout time.Duration)
 	}
 }
 
-// extendJobPin is extendPin for a verification, an export or a backup. The longer one has
+// extendJobPin is extendPin for a verification or a backup. The longer one has
 // run, the longer it is worth holding garbage for its resumption.
 func (p *cursorPins) extendJobPin(snapshot client.Timestamp) {
-	p.extendPin(snapshot, min(max(time.Since(snapshot.Time()), cursorPinTimeout), maxJobPinTimeout))
+	p.extendPin(snapshot, min(p.getJobDuration(snapshot), maxJobPinTimeout))
+}
+
+// extendExportPin is extendJobPin without its bound: a consumer may need as long as the export
+// took to load it, before it starts a change feed from its snapshot.
+func (p *cursorPins) extendExportPin(snapshot client.Timestamp) {
+	p.extendPin(snapshot, p.getJobDuration(snapshot))
+}
+
+// getJobDuration returns how long the job that reads snapshot has run, and at least cursorPinTimeout.
+func (p *cursorPins) getJobDuration(snapshot client.Timestamp) time.Duration {
+	age := time.Since(snapshot.Time())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// The wall clock may be behind the timestamps.
+	if startTime, isHeld := p.startBySnapshot[snapshot]; isHeld {
+		age = max(age, time.Since(startTime))
+	}
+	return max(age, cursorPinTimeout)
 }
 
 func (p *cursorPins) holdPin(snapshot client.Timestamp) {
@@ -75,6 +97,7 @@ func (p *cursorPins) holdPin(snapshot client.Timestamp) {
 		remaining := time.Until(p.expiryBySnapshot[snapshot])
 		if err != nil || remaining <= 0 {
 			delete(p.expiryBySnapshot, snapshot)
+			delete(p.startBySnapshot, snapshot)
 			p.mutex.Unlock()
 			return
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 func TestCursorInUseOutlivesTheRetention(t *testing.T) {
@@ -60,4 +61,37 @@ func TestCursorPinsAreBoundedAndExpire(t *testing.T) {
 		requirePinsAfter(cursorPinTimeout/2, 1)
 		requirePinsAfter(cursorPinTimeout/2, 0)
 	})
+}
+
+func TestPinsDoNotDependOnTheClockOffset(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			var isPinned atomic.Bool
+			pins := newCursorPins(t.Context(), nil)
+			pins.pin = func(context.Context, client.Timestamp) (func(), error) {
+				isPinned.Store(true)
+				return func() { isPinned.Store(false) }, nil
+			}
+			snapshot := client.Timestamp(time.Now().Add(offset).UnixMilli()) << pb.TimestampCounterBits
+			const stepCount, stepDuration = 10, cursorPinTimeout / 2
+			for range stepCount {
+				pins.extendJobPin(snapshot)
+				time.Sleep(stepDuration)
+				require.True(t, isPinned.Load(), "offset %s", offset)
+			}
+			pins.extendJobPin(snapshot)
+			time.Sleep(stepCount*stepDuration - time.Second)
+			require.True(t, isPinned.Load(), "offset %s", offset)
+			time.Sleep(2 * time.Second)
+			require.False(t, isPinned.Load(), "offset %s", offset)
+
+			const exportDuration = 2 * maxJobPinTimeout
+			for range exportDuration / stepDuration {
+				pins.extendExportPin(snapshot)
+				time.Sleep(stepDuration)
+			}
+			time.Sleep(exportDuration - 2*cursorPinTimeout)
+			require.True(t, isPinned.Load(), "offset %s", offset)
+		})
+	}
 }

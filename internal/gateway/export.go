@@ -31,7 +31,7 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	defer s.releaseAfter(cursorPinTimeout, release)
 	source := export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}
 	files, err := export.PlanFiles(ctx, source, cmp.Or(api.ExportFormat(format), api.FormatJSONLines), partition)
-	return api.ExportPlan{Files: files, IndexID: s.index.GetCreationTimestamp(), Snapshot: describeSnapshot(snapshot.Timestamp())}, err
+	return api.ExportPlan{Files: files, Snapshot: s.describeSnapshot(snapshot.Timestamp())}, err
 }
 
 func (s *service) handleExport(ctx context.Context, incoming *request) (any, error) {
@@ -64,16 +64,17 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	defer func() {
 		// The next segment may be requested only after an interruption.
 		if incoming.parameters.Has("range") {
-			s.cursorPins.extendJobPin(snapshot.Timestamp())
+			s.cursorPins.extendExportPin(snapshot.Timestamp())
 			releaseDelay = max(releaseDelay, pinOverlap)
 		}
 		s.releaseAfter(releaseDelay, release)
 	}()
 
-	header, description := incoming.writer.Header(), describeSnapshot(snapshot.Timestamp())
+	header, description := incoming.writer.Header(), s.describeSnapshot(snapshot.Timestamp())
 	output := &streamWriter{writer: incoming.writer, format: api.GetExportFormat(fileName)}
 	header.Set("Content-Type", output.format.GetMediaType())
 	header.Set(api.HeaderSnapshot, description.Timestamp.String())
+	header.Set(api.HeaderIndexID, description.IndexID.String())
 	header.Set(api.HeaderSnapshotAge, strconv.FormatInt(description.AgeMilliseconds, 10))
 	header.Set("Trailer", api.TrailerRowCount)
 	var rowCount int64

@@ -83,6 +83,9 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 	if failure := policy.checkScope(incoming, r.scope); failure != nil {
 		return nil, failure
 	}
+	if failure := incoming.readQueryFromBody(); failure != nil {
+		return nil, failure
+	}
 	if incoming.Method != r.method {
 		incoming.writer.Header().Set("Allow", r.method)
 		return nil, newError(api.CodeMethodNotAllowed, "%s takes method %s, not %s", r.path, r.method, incoming.Method)
@@ -123,7 +126,7 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 	if r.timeout != queryTimeout {
 		ctx = client.WithPinPurpose(ctx, fmt.Sprintf("%s from %s", incoming.URL.EscapedPath(), incoming.RemoteAddr))
 	}
-	response, err := r.handle(s, ctx, incoming)
+	response, err := r.callHandler(ctx, s, incoming)
 	if err != nil {
 		return nil, classifyError(ctx, err)
 	}

@@ -62,10 +62,10 @@ func (s *service) handleLookup(ctx context.Context, incoming *request) (any, err
 	}
 	for _, result := range query.results {
 		if result.Inlinks != nil {
-			paginateInlinks(result.Inlinks, listQuery{url: result.URL, limit: query.limit}, snapshot.Timestamp)
+			paginateInlinks(result.Inlinks, listQuery{url: result.URL, limit: query.limit}, snapshot)
 		}
 		if result.Duplicates != nil {
-			paginateMembers(result.Duplicates, listQuery{url: result.URL, limit: query.limit}, snapshot.Timestamp)
+			paginateMembers(result.Duplicates, listQuery{url: result.URL, limit: query.limit}, snapshot)
 		}
 	}
 	return api.LookupResponse{Results: results, Snapshot: snapshot}, nil

@@ -71,6 +71,7 @@ paths:
           in: query
           description: Wait for the changes at or below this timestamp. The default, also for 0, is all that were committed before the call.
           schema: {$ref: "#/components/schemas/Timestamp"}
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -92,6 +93,7 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -115,6 +117,7 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -135,6 +138,7 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -157,6 +161,7 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -182,6 +187,7 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -202,6 +208,7 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -221,6 +228,7 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
@@ -253,10 +261,11 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: The plan. Its snapshot stays pinned for a minute.
+          description: The plan. Its snapshot stays pinned for a minute, and after each request for a segment for as long as it is old, and at least a minute.
           content: {application/json: {schema: {$ref: "#/components/schemas/ExportPlan"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
@@ -295,12 +304,14 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: One row on each line, or a Parquet file, in no promised order.
           headers:
             Cutwater-Snapshot: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
+            Cutwater-Index-Id: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
             Cutwater-Snapshot-Age-Ms: {required: true, schema: {type: integer, minimum: 0}}
           content:
             application/vnd.apache.parquet:
@@ -360,6 +371,7 @@ paths:
           in: query
           description: The time between batches, from 100ms to 1m.
           schema: {type: string, default: 1s}
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -458,6 +470,7 @@ paths:
         response's snapshot as `since`. It then calls again, and reads every range with the
         same `since` and the new `snapshot`. It keeps the observers of the third response.
       parameters:
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -479,6 +492,7 @@ paths:
         - {name: snapshot, in: query, description: The snapshot of the second pass., schema: {$ref: "#/components/schemas/Timestamp"}}
         - {name: min_snapshot, in: query, description: A recent timestamp that all partitions of one backup share., schema: {$ref: "#/components/schemas/Timestamp"}}
         - $ref: "#/components/parameters/partition"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -503,12 +517,13 @@ paths:
         - name: since
           in: query
           required: true
-          description: The snapshot of the first pass. It stays pinned for a minute after the request.
+          description: The snapshot of the first pass. After the request it stays pinned for as long as it is old, from 1 to 15 minutes.
           schema: {$ref: "#/components/schemas/Timestamp"}
         - name: snapshot
           in: query
           description: The snapshot of the second pass.
           schema: {$ref: "#/components/schemas/Timestamp"}
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -734,6 +749,7 @@ paths:
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
         - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -966,6 +982,11 @@ components:
       in: query
       description: Read at exactly the `snapshot` of an earlier answer. Excludes `fresh`, `min_snapshot` and `indexed_through`.
       schema: {$ref: "#/components/schemas/Timestamp"}
+    index_id:
+      name: index_id
+      in: query
+      description: The `index_id` of the answer that a timestamp of this request is from. On any other index the request gets 410.
+      schema: {$ref: "#/components/schemas/Timestamp"}
     store:
       name: store
       in: query
@@ -999,8 +1020,9 @@ components:
     Empty: {type: object}
     Snapshot:
       type: object
-      required: [snapshot, snapshot_age_ms]
+      required: [snapshot, index_id, snapshot_age_ms]
       properties:
+        index_id: {$ref: "#/components/schemas/Timestamp"}
         snapshot: {$ref: "#/components/schemas/Timestamp"}
         snapshot_age_ms: {$ref: "#/components/schemas/Count", description: By the gateway's clock.}
 
@@ -1305,15 +1327,17 @@ components:
 
     BeginEvent:
       type: object
-      required: [type, since, until]
+      required: [type, since, until, index_id]
       properties:
+        index_id: {$ref: "#/components/schemas/Timestamp"}
         type: {const: begin}
         since: {$ref: "#/components/schemas/Timestamp"}
         until: {$ref: "#/components/schemas/Timestamp", description: The batch's checkpoint.}
     CheckpointEvent:
       type: object
-      required: [type, checkpoint, events]
+      required: [type, checkpoint, index_id, events]
       properties:
+        index_id: {$ref: "#/components/schemas/Timestamp"}
         type: {const: checkpoint}
         checkpoint: {$ref: "#/components/schemas/Timestamp"}
         events: {$ref: "#/components/schemas/Count", description: The lines between `begin` and this one.}
@@ -1368,8 +1392,9 @@ components:
 
     BackupResponse:
       type: object
-      required: [snapshot, schema_version, cursors, observers]
+      required: [snapshot, index_id, schema_version, cursors, observers]
       properties:
+        index_id: {$ref: "#/components/schemas/Timestamp"}
         snapshot: {$ref: "#/components/schemas/Timestamp"}
         schema_version: {type: string, description: That of the link index.}
         cursors: {type: array, items: {type: string}, description: "The start of each range, which may be read concurrently."}
@@ -1401,9 +1426,8 @@ components:
     ExportPlan:
       allOf:
         - type: object
-          required: [files, index_id]
+          required: [files]
           properties:
-            index_id: {$ref: "#/components/schemas/Timestamp"}
             files:
               type: array
               items:
@@ -1577,6 +1601,7 @@ components:
       required: [entries]
       properties:
         snapshot: {$ref: "#/components/schemas/Timestamp", description: Absent for locks and notifications.}
+        index_id: {$ref: "#/components/schemas/Timestamp", description: Present with `snapshot`.}
         entries:
           type: array
           items:

@@ -224,7 +224,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 }
 
 func TestValidatorRefusesExchangesThatBreakTheDocument(t *testing.T) {
-	const count = `{"target":"http://a.com/","count":1,"snapshot":"1","snapshot_age_ms":0}`
+	const count = `{"target":"http://a.com/","count":1,"snapshot":"1","index_id":"1","snapshot_age_ms":0}`
 	validate := func(target string, statusCode int, body string) error {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, target, strings.NewReader(""))
 		require.NoError(t, err)

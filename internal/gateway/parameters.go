@@ -153,8 +153,7 @@ func (r *request) getListQuery(view string) (query listQuery, err error) {
 	}
 	query.limit = int(limit)
 	if cursor := r.parameters.Get("cursor"); cursor != "" {
-		query.options = api.ReadOptions{}
-		query.options.Exact, query.after, err = decodeCursor(cursor, view, query.url)
+		query.options, query.after, err = decodeCursor(cursor, view, query.url)
 	}
 	return query, err
 }

@@ -63,7 +63,7 @@ func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, er
 	if err != nil {
 		return nil, err
 	}
-	paginateInlinks(list, query, snapshot.Timestamp)
+	paginateInlinks(list, query, snapshot)
 	if list.NextCursor != "" && query.after != "" {
 		s.cursorPins.extendPin(snapshot.Timestamp, cursorPinTimeout)
 	}
@@ -88,7 +88,7 @@ func newInlinkList(count int64, links []linkindex.Inlink) *api.InlinkList {
 }
 
 // paginateInlinks replaces the item past query.limit, if any, with a cursor.
-func paginateInlinks(list *api.InlinkList, query listQuery, snapshot client.Timestamp) {
+func paginateInlinks(list *api.InlinkList, query listQuery, snapshot api.Snapshot) {
 	if len(list.Inlinks) > query.limit {
 		list.Inlinks = list.Inlinks[:query.limit]
 		list.NextCursor = encodeCursor(api.ViewInlinks, query.url, snapshot, list.Inlinks[query.limit-1].Source)
@@ -116,7 +116,7 @@ func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any,
 	if err != nil {
 		return nil, err
 	}
-	paginateMembers(cluster, query, snapshot.Timestamp)
+	paginateMembers(cluster, query, snapshot)
 	if cluster.NextCursor != "" && query.after != "" {
 		s.cursorPins.extendPin(snapshot.Timestamp, cursorPinTimeout)
 	}
@@ -167,7 +167,7 @@ func readMembers(ctx context.Context, reader client.Reader, query listQuery, pag
 }
 
 // paginateMembers replaces the member past query.limit, if any, with a cursor.
-func paginateMembers(cluster *api.Cluster, query listQuery, snapshot client.Timestamp) {
+func paginateMembers(cluster *api.Cluster, query listQuery, snapshot api.Snapshot) {
 	if len(cluster.Members) > query.limit {
 		cluster.Members = cluster.Members[:query.limit]
 		cluster.NextCursor = encodeCursor(api.ViewDuplicates, query.url, snapshot, cluster.Members[query.limit-1])

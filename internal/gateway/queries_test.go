@@ -33,7 +33,7 @@ var sampleLines = []string{
 func TestQueryResponseFormats(t *testing.T) {
 	gateway, _ := startSystem(t)
 	gateway.indexLines(sampleLines...)
-	snapshotFields := regexp.MustCompile(`,"snapshot":"[1-9][0-9]*","snapshot_age_ms":[0-9]+}\n$`)
+	snapshotFields := regexp.MustCompile(`,"snapshot":"[1-9][0-9]*","index_id":"[1-9][0-9]*","snapshot_age_ms":[0-9]+}\n$`)
 	for target, expected := range map[string]string{
 		"count?url=HTTP://Target.com:80%23fragment": `{"target":"http://target.com/","count":2}`,
 		"count?url=http://unknown.com/":             `{"target":"http://unknown.com/","count":0}`,

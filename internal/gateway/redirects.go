@@ -101,7 +101,7 @@ func (s *service) listRedirectedInlinks(ctx context.Context, incoming *request) 
 	}
 	if len(links) > query.limit {
 		last := links[query.limit-1]
-		list.NextCursor = encodeCursor(redirectedInlinksView, query.url, snapshot.Timestamp, last.Target+positionSeparator+last.Source)
+		list.NextCursor = encodeCursor(redirectedInlinksView, query.url, snapshot, last.Target+positionSeparator+last.Source)
 		if query.after != "" {
 			s.cursorPins.extendPin(snapshot.Timestamp, cursorPinTimeout)
 		}

@@ -44,12 +44,12 @@ func listRoutes() []route {
 	// Concurrent sweeps of one shard would fill its backlog.
 	blockChanges := newConcurrencyLimit("block and unblock requests", 4)
 	reading := func(names ...string) []string {
-		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through")
+		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through", "index_id")
 	}
 	return []route{
 		{get, "/v1/ready", public, (*service).handleReady, nil, 0, nil},
 		{post, "/v1/ingest", write, (*service).handleIngest, []string{"priority"}, 0, nil},
-		{post, "/v1/wait", read, (*service).handleWait, []string{"through"}, 0, waits},
+		{post, "/v1/wait", read, (*service).handleWait, []string{"through", "index_id"}, 0, waits},
 		{get, "/v1/count", read, (*service).handleCount, reading("url", followRedirectsParameter), queryTimeout, queries},
 		{get, "/v1/inlinks", read, (*service).handleInlinks, reading("url", "limit", "cursor", followRedirectsParameter), queryTimeout, queries},
 		{get, "/v1/redirects", read, (*service).handleRedirects, reading("url"), queryTimeout, queries},
@@ -59,13 +59,13 @@ func listRoutes() []route {
 		{post, "/v1/lookup", read, (*service).handleLookup, reading(), queryTimeout, lookups},
 		{get, "/v1/export", read, (*service).handlePlanExport, reading("format", "domain", "url_prefix", "partition"), 0, newConcurrencyLimit("export plans", 16)},
 		{get, "/v1/export/{file}", read, (*service).handleExport, reading("row_count", "domain", "url_prefix", "range"), 0, newBufferingLimit("export streams", 40, 24<<20)},
-		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "partition", "totals", "interval"}, 0, newConcurrencyLimit("change feeds", 64)},
+		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "views", "domain", "url_prefix", "partition", "totals", "interval", "index_id"}, 0, newConcurrencyLimit("change feeds", 64)},
 		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, verifications},
 		{post, "/v1/verify/step", admin, (*service).handleVerifyStep, []string{"replicas"}, 0, verifications},
 		{post, "/v1/repair", admin, (*service).handleRepair, []string{"replicas"}, 0, newBufferingLimit("repairs", 2, 64<<20)},
-		{post, "/v1/backup/begin", admin, (*service).handleBeginBackup, nil, backupTimeout, backups},
-		{post, "/v1/backup/plan", admin, (*service).handlePlanBackup, []string{"since", "snapshot", "min_snapshot", "partition"}, backupTimeout, backups},
-		{get, "/v1/backup/chunk", admin, (*service).handleBackupChunk, []string{"cursor", "since", "snapshot"}, backupTimeout, backups},
+		{post, "/v1/backup/begin", admin, (*service).handleBeginBackup, []string{"index_id"}, backupTimeout, backups},
+		{post, "/v1/backup/plan", admin, (*service).handlePlanBackup, []string{"since", "snapshot", "min_snapshot", "partition", "index_id"}, backupTimeout, backups},
+		{get, "/v1/backup/chunk", admin, (*service).handleBackupChunk, []string{"cursor", "since", "snapshot", "index_id"}, backupTimeout, backups},
 		{post, "/v1/restore/begin", admin, (*service).handleBeginRestore, []string{"backup", "snapshot", "schema_version"}, 0, backups},
 		{post, "/v1/restore/chunk", admin, (*service).handleRestoreChunk, []string{"backup", "split"}, backupTimeout, backups},
 		{post, "/v1/restore/receipt", admin, (*service).handleAddReceipt, []string{"backup", "name"}, backupTimeout, backups},

@@ -45,11 +45,11 @@ func (s *service) handleScan(ctx context.Context, incoming *request) (any, error
 func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanResponse, error) {
 	switch query.kind {
 	case api.ScanLocks:
-		return fillScanPage(query, 0, s.cluster.ScanLocks(ctx, query.rows), func(lock client.Lock) (client.Key, api.ScanEntry) {
+		return fillScanPage(query, api.Snapshot{}, s.cluster.ScanLocks(ctx, query.rows), func(lock client.Lock) (client.Key, api.ScanEntry) {
 			return lock.Key, api.ScanEntry{Timestamp: lock.StartTimestamp, Operation: lock.Operation, Primary: lock.Primary.Table + ":" + escapeBytes(lock.Primary.Row)}
 		})
 	case api.ScanNotifications:
-		return fillScanPage(query, 0, s.cluster.ScanNotifications(ctx, query.rows), func(n client.Notification) (client.Key, api.ScanEntry) {
+		return fillScanPage(query, api.Snapshot{}, s.cluster.ScanNotifications(ctx, query.rows), func(n client.Notification) (client.Key, api.ScanEntry) {
 			return n.Key, api.ScanEntry{Timestamp: n.Timestamp, Observer: escapeBytes(n.Observer), State: n.State, Cause: n.Cause}
 		})
 	}
@@ -61,19 +61,19 @@ func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanR
 		s.cursorPins.extendPin(snapshot.Timestamp(), cursorPinTimeout)
 	}
 	if query.kind == api.ScanCounters {
-		return fillScanPage(query, snapshot.Timestamp(), snapshot.ScanCounters(ctx, query.rows), func(counter client.Counter) (client.Key, api.ScanEntry) {
+		return fillScanPage(query, s.describeSnapshot(snapshot.Timestamp()), snapshot.ScanCounters(ctx, query.rows), func(counter client.Counter) (client.Key, api.ScanEntry) {
 			return counter.Key, api.ScanEntry{Sums: counter.Values}
 		})
 	}
-	return fillScanPage(query, snapshot.Timestamp(), snapshot.Scan(ctx, query.rows), func(cell client.Cell) (client.Key, api.ScanEntry) {
+	return fillScanPage(query, s.describeSnapshot(snapshot.Timestamp()), snapshot.Scan(ctx, query.rows), func(cell client.Cell) (client.Key, api.ScanEntry) {
 		return cell.Key, api.ScanEntry{Timestamp: cell.Timestamp, Value: new(escapeBytes(string(cell.Value)))}
 	})
 }
 
 // fillScanPage returns the first results of scan. Its cursor has the last row and column,
 // and the number of their entries so far.
-func fillScanPage[Result any](query scanQuery, snapshot client.Timestamp, scan iter.Seq2[Result, error], convert func(Result) (client.Key, api.ScanEntry)) (*api.ScanResponse, error) {
-	response := &api.ScanResponse{Snapshot: snapshot, Entries: []api.ScanEntry{}}
+func fillScanPage[Result any](query scanQuery, snapshot api.Snapshot, scan iter.Seq2[Result, error], convert func(Result) (client.Key, api.ScanEntry)) (*api.ScanResponse, error) {
+	response := &api.ScanResponse{Snapshot: snapshot.Timestamp, IndexID: snapshot.IndexID, Entries: []api.ScanEntry{}}
 	row, column, columnEntryCount, byteCount := query.rows.Start, query.rows.StartColumn, 0, 0
 	for result, err := range scan {
 		if err != nil {
@@ -114,11 +114,11 @@ func (r *request) getScanQuery() (query scanQuery, err error) {
 		return query, newInvalidRequestError("%s are listed as they are now, so no snapshot can be selected", kind)
 	}
 	if cursor := r.parameters.Get("cursor"); cursor != "" {
-		snapshot, position, err := decodeCursor(cursor, query.kind, query.identity)
+		cursorOptions, position, err := decodeCursor(cursor, query.kind, query.identity)
 		if err != nil || len(position) < scanCursorHeaderBytes || len(position) < scanCursorHeaderBytes+int(position[scanCursorHeaderBytes-1]) {
 			return query, cmp.Or(err, newInvalidRequestError("parameter cursor is too short"))
 		}
-		query.options, query.skipCount = api.ReadOptions{Exact: snapshot}, int(binary.BigEndian.Uint32([]byte(position)))
+		query.options, query.skipCount = cursorOptions, int(binary.BigEndian.Uint32([]byte(position)))
 		rowOffset := scanCursorHeaderBytes + int(position[scanCursorHeaderBytes-1])
 		query.rows.StartColumn, query.rows.Start = position[scanCursorHeaderBytes:rowOffset], position[rowOffset:]
 	}

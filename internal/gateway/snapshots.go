@@ -28,8 +28,8 @@ func (m *monotonicTimestamp) raise(timestamp client.Timestamp) {
 	}
 }
 
-func describeSnapshot(timestamp client.Timestamp) api.Snapshot {
-	return api.Snapshot{Timestamp: timestamp, AgeMilliseconds: max(0, time.Since(timestamp.Time()).Milliseconds())}
+func (s *service) describeSnapshot(timestamp client.Timestamp) api.Snapshot {
+	return api.Snapshot{Timestamp: timestamp, IndexID: s.index.GetCreationTimestamp(), AgeMilliseconds: max(0, time.Since(timestamp.Time()).Milliseconds())}
 }
 
 func (s *service) handleWait(ctx context.Context, incoming *request) (any, error) {
@@ -47,7 +47,7 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 	}
 	// Loading processed first keeps floor at or above its visible timestamp.
 	processed := s.processed.load()
-	return api.WaitResponse{Processed: processed, Snapshot: describeSnapshot(s.floor.load())}, nil
+	return api.WaitResponse{Processed: processed, Snapshot: s.describeSnapshot(s.floor.load())}, nil
 }
 
 // waitUntilIndexed returns once every snapshot at or above s.floor reflects all
@@ -89,11 +89,18 @@ func (s *service) refuseFutureTimestamp(ctx context.Context, timestamp client.Ti
 // openSnapshot returns the exact snapshot that options names, or else a fresh one,
 // which satisfies every other option.
 func (s *service) openSnapshot(ctx context.Context, options api.ReadOptions) (*client.Snapshot, error) {
+	return s.selectSnapshot(ctx, options, s.cluster.NewSnapshot)
+}
+
+// selectSnapshot is openSnapshot with openFresh as the source of a fresh snapshot.
+func (s *service) selectSnapshot(ctx context.Context, options api.ReadOptions, openFresh func(context.Context) (*client.Snapshot, error)) (*client.Snapshot, error) {
 	creation := s.index.GetCreationTimestamp()
 	if options.Exact != 0 {
-		// A new cluster has no garbage collection to refuse the snapshot of an earlier one.
-		if options.Exact < creation {
-			return nil, newError(api.CodeSnapshotTooOld, "snapshot %s precedes the creation of this index at %s; repeat the request without snapshot and cursor", options.Exact, creation)
+		if err := s.checkIndexID(ctx, options.IndexID); err != nil {
+			return nil, err
+		}
+		if err := s.checkSnapshotOrigin(ctx, "the snapshot", options.Exact, "repeat the request without snapshot and cursor"); err != nil {
+			return nil, err
 		}
 		return s.cluster.NewSnapshotAt(ctx, options.Exact)
 	}
@@ -103,9 +110,9 @@ func (s *service) openSnapshot(ctx context.Context, options api.ReadOptions) (*c
 	if err := s.waitUntilIndexed(ctx, options.IndexedThrough); err != nil {
 		return nil, err
 	}
-	snapshot, err := s.cluster.NewSnapshot(ctx)
+	snapshot, err := openFresh(ctx)
 	if err == nil && s.index.GetCreationTimestamp() != creation {
-		return s.openSnapshot(ctx, options)
+		return s.selectSnapshot(ctx, options, openFresh)
 	}
 	return snapshot, err
 }
@@ -140,13 +147,13 @@ func (s *service) readViewsOnce(ctx context.Context, options api.ReadOptions, re
 			return api.Snapshot{}, err
 		}
 		err = read(snapshot)
-		return describeSnapshot(snapshot.Timestamp()), err
+		return s.describeSnapshot(snapshot.Timestamp()), err
 	}
 	if err := s.waitUntilIndexed(ctx, options.IndexedThrough); err != nil {
 		return api.Snapshot{}, err
 	}
 	timestamp, err := s.cluster.View(ctx, max(options.Minimum, s.floor.load()), read)
-	return describeSnapshot(timestamp), err
+	return s.describeSnapshot(timestamp), err
 }
 
 func pinTimestamp(ctx context.Context, cluster *client.Client, timestamp client.Timestamp) (release func(), err error) {
@@ -157,9 +164,9 @@ func pinTimestamp(ctx context.Context, cluster *client.Client, timestamp client.
 	return snapshot.Pin(ctx)
 }
 
-// openPinnedSnapshot is openSnapshot with a pin, which release ends.
+// openPinnedSnapshot is openSnapshot with a pin, which release ends. A fresh snapshot is tagged.
 func (s *service) openPinnedSnapshot(ctx context.Context, options api.ReadOptions) (snapshot *client.Snapshot, release func(), err error) {
-	if snapshot, err = s.openSnapshot(ctx, options); err != nil {
+	if snapshot, err = s.selectSnapshot(ctx, options, s.openTaggedSnapshot); err != nil {
 		return nil, nil, err
 	}
 	if release, err = snapshot.Pin(ctx); err != nil {

@@ -95,7 +95,7 @@ func (s *service) runVerification(ctx context.Context, incoming *request, verify
 		}
 	}
 	response.OK = len(response.Differences) == 0 && len(response.ReplicaMismatches) == 0
-	response.Snapshot = describeSnapshot(report.Snapshot)
+	response.Snapshot = s.describeSnapshot(report.Snapshot)
 	return response, nil
 }
 

@@ -46,8 +46,9 @@ func DecompressChunk(content []byte) ([]byte, error) { return chunkDecoder.Decod
 
 // BackupResponse starts one pass of a backup, as client.Client.ReadBackupChunk defines them.
 type BackupResponse struct {
-	// Snapshot stays pinned until a minute after the last request that has it as since.
+	// Snapshot stays pinned for a minute, and for 1 to 15 after each request that has it as since.
 	Snapshot client.Timestamp `json:"snapshot"`
+	IndexID  client.Timestamp `json:"index_id"`
 	// SchemaVersion is that of the link index.
 	SchemaVersion string `json:"schema_version"`
 	// Cursors has the start of each range. The ranges may be read concurrently.

@@ -65,6 +65,8 @@ func ListFeedViews() []string {
 type ChangeOptions struct {
 	// Since is a checkpoint or the snapshot of an export. Zero means now.
 	Since client.Timestamp
+	// IndexID refuses any other index, unless it is zero.
+	IndexID client.Timestamp
 	// Until or IsUntilNow ends the feed after one batch.
 	Until      client.Timestamp
 	IsUntilNow bool
@@ -96,6 +98,7 @@ func (o *ChangeOptions) encodeQuery() url.Values {
 	}
 	setTimestamp(query, "since", o.Since)
 	setTimestamp(query, "until", o.Until)
+	setTimestamp(query, ParameterIndexID, o.IndexID)
 	if o.HasTotals {
 		query.Set("totals", "true")
 	}
@@ -109,7 +112,7 @@ func (o *ChangeOptions) encodeQuery() url.Values {
 // It is not safe for concurrent use.
 type Watcher struct {
 	client *Client
-	// options.Since is the last checkpoint.
+	// options.Since is the last checkpoint, and options.IndexID its index.
 	options ChangeOptions
 	// batchEnd is zero between batches. Inside one, delivered describes its lines so far.
 	batchEnd  client.Timestamp
@@ -182,11 +185,14 @@ func (w *Watcher) readResponse(ctx context.Context, visit func([]byte, bool) err
 
 func (w *Watcher) deliverLine(line []byte, isCheckpoint bool, visit func([]byte, bool) error) error {
 	if w.batchEnd == 0 {
-		var begin struct{ Since, Until client.Timestamp }
+		var begin struct {
+			Since, Until client.Timestamp
+			IndexID      client.Timestamp `json:"index_id"`
+		}
 		if json.Unmarshal(line, &begin) != nil || begin.Until == 0 {
 			return w.newProtocolError("expected the start of a batch, got %.200q", line)
 		}
-		w.options.Since, w.batchEnd = begin.Since, begin.Until
+		w.options.Since, w.options.IndexID, w.batchEnd = begin.Since, begin.IndexID, begin.Until
 	}
 	if err := visit(line, isCheckpoint); err != nil {
 		return err

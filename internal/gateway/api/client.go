@@ -192,6 +192,7 @@ func (o ReadOptions) encodeQuery(query url.Values) url.Values {
 	setTimestamp(query, "min_snapshot", o.Minimum)
 	setTimestamp(query, "snapshot", o.Exact)
 	setTimestamp(query, "indexed_through", o.IndexedThrough)
+	setTimestamp(query, ParameterIndexID, o.IndexID)
 	return query
 }
 
@@ -241,11 +242,7 @@ func isTruncatedJSON(content []byte) bool {
 
 // sendRequest returns a response only if its status is 200.
 func (c *Client) sendRequest(ctx context.Context, method, path string, query url.Values, body io.Reader) (*http.Response, error) {
-	address := c.endpoint + path
-	if len(query) > 0 {
-		address += "?" + query.Encode()
-	}
-	request, err := http.NewRequestWithContext(ctx, method, address, body)
+	request, err := buildRequest(ctx, method, c.endpoint+path, query, body)
 	if err != nil {
 		return nil, fmt.Errorf("build request for %s: %w", path, err)
 	}

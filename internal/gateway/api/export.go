@@ -32,6 +32,8 @@ const (
 const (
 	// HeaderSnapshot holds the snapshot's timestamp in decimal.
 	HeaderSnapshot = "Cutwater-Snapshot"
+	// HeaderIndexID holds Snapshot.IndexID.
+	HeaderIndexID = "Cutwater-Index-Id"
 	// HeaderSnapshotAge holds the snapshot's age in milliseconds.
 	HeaderSnapshotAge = "Cutwater-Snapshot-Age-Ms"
 	// TrailerRowCount holds the number of rows. Only a complete stream has it.
@@ -106,7 +108,7 @@ func (c *Client) Export(ctx context.Context, options ReadOptions, consume func(f
 			return Snapshot{}, err
 		}
 		streams = append(streams, stream)
-		options = ReadOptions{Exact: stream.Snapshot.Timestamp}
+		options = ReadOptions{Exact: stream.Snapshot.Timestamp, IndexID: stream.Snapshot.IndexID}
 	}
 	var group errgroup.Group
 	for index, stream := range streams {
@@ -144,8 +146,10 @@ func (c *Client) openExportStream(ctx context.Context, fileName string, query ur
 		return nil, &Error{StatusCode: response.StatusCode, Code: CodeInternal,
 			Message: fmt.Sprintf("export file %s has invalid snapshot headers: %v", fileName, err)}
 	}
+	// A gateway of an earlier release does not send it.
+	indexID, _ := client.ParseTimestamp(response.Header.Get(HeaderIndexID))
 	return &ExportStream{
-		Snapshot:    Snapshot{Timestamp: timestamp, AgeMilliseconds: age},
+		Snapshot:    Snapshot{Timestamp: timestamp, IndexID: indexID, AgeMilliseconds: age},
 		format:      GetExportFormat(fileName),
 		response:    response,
 		lines:       bufio.NewReaderSize(response.Body, exportBufferBytes),

@@ -30,8 +30,7 @@ type ExportOptions struct {
 
 // ExportPlan lists the requests that make up an export.
 type ExportPlan struct {
-	Files   []PlannedFile    `json:"files"`
-	IndexID client.Timestamp `json:"index_id"`
+	Files []PlannedFile `json:"files"`
 	Snapshot
 }
 

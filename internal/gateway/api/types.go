@@ -23,12 +23,14 @@ const (
 // Snapshot identifies the snapshot that an answer was read from.
 type Snapshot struct {
 	Timestamp client.Timestamp `json:"snapshot"`
+	// IndexID is the ReadyResponse.IndexID of the index that Timestamp is a snapshot of.
+	IndexID client.Timestamp `json:"index_id"`
 	// AgeMilliseconds is the age of Timestamp by the gateway's clock.
 	AgeMilliseconds int64 `json:"snapshot_age_ms"`
 }
 
 // ReadOptions selects the snapshot of a query. The zero value selects the newest
-// snapshot that needs no wait for a lock. Exact excludes the other options.
+// snapshot that needs no wait for a lock. Exact excludes the other options but IndexID.
 type ReadOptions struct {
 	// Fresh reads at a timestamp allocated after the request arrived.
 	Fresh bool
@@ -39,6 +41,8 @@ type ReadOptions struct {
 	// IndexedThrough first waits until the views reflect every change committed
 	// at or below this timestamp, such as IngestResponse.CommitTimestamp.
 	IndexedThrough client.Timestamp
+	// IndexID refuses any other index, unless it is zero.
+	IndexID client.Timestamp
 }
 
 // ListOptions selects one page of a list.
