@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+
+	"github.com/cutwater/cutwater/internal/multiraft/restart"
 )
 
-// The restart record can show that a log lacks writes that this machine has synced. That
+// The restart record, or a store's last incarnation, can show that a log lacks synced writes. That
 // evidence moves to a file of the data directory, and so outlives restarts and reboots, until
 // every replica has caught up from its peers or an operator accepts the loss.
 
@@ -78,6 +80,24 @@ func (n *Node) resolveLostWrites(witnessed []uint64) error {
 	}
 	n.Logger.Warn("the log lacks writes that this node had synced; its replicas must recover them from their peers", "path", loss.Path)
 	return n.storeLostWrites(&lostWrites{Path: loss.Path})
+}
+
+// TrackIncarnations returns a witness that stores each incarnation in the data directory before
+// it passes it on. If witness holds a greater one, the directory has missed a run of the node.
+func (n *Node) TrackIncarnations(witness restart.Witness) restart.Witness {
+	return func(incarnation uint64) (uint64, error) {
+		if incarnation > n.identity.Incarnation {
+			n.identity.Incarnation = incarnation
+			if err := n.writeIdentity(); err != nil {
+				return 0, err
+			}
+		}
+		witnessed, err := witness(incarnation)
+		if stored := n.identity.Incarnation; err == nil && incarnation == 0 && stored != 0 && witnessed > stored {
+			err = n.recordLostWrites(n.GetPath(logDirectoryName), 0)
+		}
+		return witnessed, err
+	}
 }
 
 func (n *Node) discardLostWrites() error {

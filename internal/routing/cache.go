@@ -189,6 +189,7 @@ func (r *Router) newLookup(row []byte, shardCount uint32) *pb.LocateShardsReques
 
 func (r *Router) learnLookup(response *pb.LocateShardsResponse) {
 	r.UpdateDirectory(response.GetDirectory())
+	raiseTimestamp(&r.lookupHistoryStart, response.GetHistory().GetStartTimestamp())
 	r.learnLocations(response.GetLocations(), false)
 }
 

@@ -45,6 +45,8 @@ type Router struct {
 	unansweredCount atomic.Int64
 	lookups         singleflight.Group
 	directory       atomic.Pointer[Directory]
+	// lookupHistoryStart is the greatest start of a history in the response to a lookup.
+	lookupHistoryStart atomic.Uint64
 
 	mutex  sync.RWMutex
 	shards shardmap.Map[*route]
@@ -138,6 +140,20 @@ func (r *Router) PollStore(ctx context.Context, nodeID uint64, request *pb.Reque
 }
 
 func (r *Router) startExchange(request *pb.Request, e *exchange) {
+	if r.isDirectoryCurrent() {
+		r.sendExchange(request, e)
+		return
+	}
+	go func() {
+		if err := r.refreshDirectory(e.ctx); err != nil {
+			e.finish(nil, err)
+		} else {
+			r.sendExchange(request, e)
+		}
+	}()
+}
+
+func (r *Router) sendExchange(request *pb.Request, e *exchange) {
 	if store, err := r.getStoreClient(e.nodeID, request.GetBulkScan() != nil || request.GetBackup() != nil); err != nil {
 		e.finish(nil, err)
 	} else {
@@ -153,9 +169,12 @@ type storeClientKey struct {
 }
 
 func (r *Router) getStoreClient(nodeID uint64, isBulk bool) (*storeClient, error) {
-	address := r.GetDirectory().Stores[nodeID].GetAddress()
+	record := r.GetDirectory().Stores[nodeID]
+	address := record.GetAddress()
 	if address == "" {
 		return nil, fmt.Errorf("store %x has no known address", nodeID)
+	} else if record.IsFenced {
+		return nil, fmt.Errorf("shards were recovered without store %q", record.Name)
 	}
 	key := storeClientKey{address, isBulk}
 	r.mutex.RLock()

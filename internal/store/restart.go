@@ -13,17 +13,19 @@ import (
 // registerIncarnation resolves the claim of the restart record, with the coordinators'
 // group as the witness. It runs between the opening of the catalog and that of the replicas.
 func (s *store) registerIncarnation() error {
-	witness := func(incarnation uint64) (uint64, error) {
+	witness := s.TrackIncarnations(func(incarnation uint64) (uint64, error) {
 		request := &pb.IncarnationRequest{NodeId: s.GetID(), Incarnation: incarnation}
 		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterStoreIncarnation, request)
 		return response.GetIncarnation(), err
-	}
+	})
 	witnessed, err := witness(0)
 	if err == nil {
 		err = s.ResolveRestartClaim(witnessed)
 	}
-	if err != nil || s.RestartRecord.CheckProof() == nil {
+	if err != nil {
 		return err
+	} else if s.RestartRecord.CheckProof() == nil {
+		return s.RestartRecord.Renew(witness)
 	}
 	return s.RestartRecord.Register(witness)
 }

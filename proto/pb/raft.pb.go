@@ -957,6 +957,8 @@ type NodeIdentity struct {
 	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In a store, the generation of the newest coordinator group that it has followed.
 	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	// In a store, the greatest incarnation that it has begun to register from this directory.
+	Incarnation uint64 `protobuf:"varint,131,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The CRC-32 of the binary encoding of the other fields. Unset before format version 5.
 	Checksum      *uint32 `protobuf:"fixed32,130,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1024,6 +1026,13 @@ func (x *NodeIdentity) GetClusterId() uint64 {
 func (x *NodeIdentity) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *NodeIdentity) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1130,7 +1139,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\rSnapshotChunk\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xd0\x01\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xf3\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x17\n" +
@@ -1139,7 +1148,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
-	"generation\x12 \n" +
+	"generation\x12!\n" +
+	"\vincarnation\x18\x83\x01 \x01(\x04R\vincarnation\x12 \n" +
 	"\bchecksum\x18\x82\x01 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
 	"\t_checksum2\x87\x01\n" +
 	"\x04Raft\x127\n" +

@@ -3,13 +3,17 @@ package replication
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const lostWritesPath = "/data/LOST_WRITES"
@@ -26,6 +30,24 @@ func (f *fixture) zeroLogTail(store *clustertest.Node, value string) string {
 	require.Positive(f.t, offset)
 	overwriteFile(f.t, store.Disk, path, offset, make([]byte, len(content)-offset))
 	return path
+}
+
+func (f *fixture) copyMemory(node *clustertest.Node) *vfs.MemFS {
+	memory := vfs.NewMem()
+	_, err := vfs.Clone(node.Memory, memory, "/", "/")
+	require.NoError(f.t, err)
+	return memory
+}
+
+// restoreStoppedStore copies the stopped store, commits "lost" in its next run, and restores the
+// disk. chooseMemory gets the copy of the restart record, and returns the one for the next start.
+func (f *fixture) restoreStoppedStore(store *clustertest.Node, chooseMemory func(copied *vfs.MemFS) *vfs.MemFS) {
+	store.Stop()
+	disk, memory := store.CopyDisk(), f.copyMemory(store)
+	store.Start()
+	f.setCell(leftRow, "lost")
+	store.Stop()
+	store.Disk, store.Memory = disk, chooseMemory(memory)
 }
 
 func (f *fixture) getHistoryStart() uint64 {
@@ -45,12 +67,15 @@ func TestSoleReplicaWithLostWritesServesOnlyInNewHistory(t *testing.T) {
 			return f.zeroLogTail(store, "lost")
 		},
 		"copy of the stopped store": func(f *fixture, store *clustertest.Node) string {
-			store.Stop()
-			disk := store.CopyDisk()
-			store.Start()
-			f.setCell(leftRow, "lost")
-			store.Stop()
-			store.Disk = disk
+			f.restoreStoppedStore(store, func(*vfs.MemFS) *vfs.MemFS { return store.Memory })
+			return logDirectory
+		},
+		"copy of the stopped store after a reboot": func(f *fixture, store *clustertest.Node) string {
+			f.restoreStoppedStore(store, func(*vfs.MemFS) *vfs.MemFS { return vfs.NewMem() })
+			return logDirectory
+		},
+		"copy of the stopped store with its restart record": func(f *fixture, store *clustertest.Node) string {
+			f.restoreStoppedStore(store, func(copied *vfs.MemFS) *vfs.MemFS { return copied })
 			return logDirectory
 		},
 	} {
@@ -124,10 +149,7 @@ func (f *fixture) commitWithoutThirdStore() *vfs.MemFS {
 	lost.Kill()
 	rolledBack.Kill()
 	reconnect()
-	f.retryUntilSuccess("declare the store lost", func() error {
-		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: lost.Name, IsLost: true})
-		return err
-	})
+	f.declareLost(lost)
 	return disk
 }
 
@@ -142,5 +164,48 @@ func TestStoreWithLostWritesExcusesNoLostStore(t *testing.T) {
 		require.ErrorContains(t, f.waitForExit(rolledBack), "lacks writes")
 		f.StoreNodes[0].Start()
 		require.Equal(t, "committed", f.getCell(leftRow))
+	})
+}
+
+// requireCommitOrOutage is the check of a known bug: a read must fail, or return the last commit.
+func (f *fixture) requireCommitOrOutage(bugName string) {
+	time.Sleep(electionDuration)
+	snapshot, err := f.client.NewSnapshot(f.ctx)
+	require.NoError(f.t, err)
+	cell, err := snapshot.Get(f.ctx, client.Key{Table: tableName, Row: leftRow, Column: plainColumn})
+	knownbug.ExpectFailure(f.t, bugName, func(t require.TestingT) {
+		if err == nil {
+			require.Equal(t, "committed", string(cell.Value))
+		}
+	})
+}
+
+// After a reboot, nothing tells a copy of a running store from its disk after a power loss.
+func TestRebootedStoreOnCopyOfItsLastRunExcusesNoLostStore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		restartWithDisk(f.StoreNodes[1], f.commitWithoutThirdStore())
+		f.requireCommitOrOutage("declare-lost-after-restored-copy")
+	})
+}
+
+// The disk and the restart record are copied together from a running store, as by a snapshot of
+// a virtual machine with its memory.
+func TestStoreOnSnapshotWithMemoryElectsNoLeaderThatLacksCommits(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		leader, restored := f.StoreNodes[0], f.StoreNodes[1]
+		f.transferLeader(leftRow, leader)
+		f.workload.verifyReplicas()
+		synctest.Wait()
+		disk, memory := restored.CopyDisk(), f.copyMemory(restored)
+		reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
+		f.setCell(leftRow, "committed")
+		leader.Kill()
+		restored.Kill()
+		reconnect()
+		restored.Disk, restored.Memory = disk, memory
+		restored.Start()
+		f.requireCommitOrOutage("snapshot-with-memory-loses-commits")
 	})
 }

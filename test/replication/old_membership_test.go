@@ -95,6 +95,8 @@ func TestLeaderCommitsNothingUnderUnregisteredMembership(t *testing.T) {
 		leader, spare := f.StoreNodes[0], f.AddStore()
 		f.transferLeader(leftRow, leader)
 		leaderID, move := f.getStoreID(leader), newMove(firstShardID, 0, f.getStoreID(spare))
+		// The leader learns the address of the new store from a heartbeat.
+		time.Sleep(2 * time.Second)
 		f.CoordinatorNodes[0].Stop()
 		promotionCount := f.countMessages(func(m message) bool {
 			return slices.ContainsFunc(m.raft.GetEntries(), func(entry *pb.RaftEntry) bool { return entry.Type != 0 }) && m.to == spare.Name

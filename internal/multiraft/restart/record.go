@@ -7,7 +7,7 @@
 //   - the tail of each log in the directory, written after each fsync and before anything
 //     that depends on the fsync is sent;
 //   - the recovery.Bounds of each replica that has recovered;
-//   - an incarnation, which a node replaces at every start without a proof.
+//   - an incarnation, which a node replaces at every start without a proof, and a store at every start.
 //
 // A process inherits the bounds if each log continues its recorded tail, and witnesses
 // hold the recorded incarnation as the node's last. The first condition excludes an older
@@ -62,6 +62,8 @@ type Record struct {
 	mutex       sync.Mutex
 	file        slotFile
 	incarnation uint64
+	// nextIncarnation, unless zero, is one that an interrupted Renew may have registered.
+	nextIncarnation uint64
 	// isClaimPending is set while the replicas are those of an earlier process, and the
 	// proof has neither failed nor been completed.
 	isClaimPending, isProven bool
@@ -90,7 +92,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Record, error) {
 	for kind, s := range slots[:logKindCount] {
 		r.uncheckedTails[kind] = raftlog.Tail{Salt: s[0], Length: s[1], NextSalt: s[2]}
 	}
-	r.incarnation = slots[incarnationSlot][0]
+	r.incarnation, r.nextIncarnation = slots[incarnationSlot][0], slots[incarnationSlot][1]
 	r.isClaimPending = r.incarnation != 0
 	for index := firstReplicaSlot; index < len(slots); index++ {
 		if s := slots[index]; s == (slot{}) {
@@ -166,10 +168,10 @@ func (r *Record) ResolveClaim(witnessed ...uint64) error {
 		return nil
 	case r.uncheckedTails != [logKindCount]raftlog.Tail{}:
 		return r.rejectClaim(errors.New("a recorded log was not opened"))
-	case last != r.incarnation:
+	case last != r.incarnation && (last != r.nextIncarnation || last == 0):
 		return r.rejectClaim(fmt.Errorf("the node last ran on this machine as incarnation %d, but the coordinators know incarnation %d", r.incarnation, last))
 	}
-	r.isClaimPending, r.isProven = false, true
+	r.incarnation, r.isClaimPending, r.isProven = last, false, true
 	return nil
 }
 
@@ -194,12 +196,14 @@ func (r *Record) rejectClaim(cause error) error {
 	return r.replaceIncarnation(r.incarnation)
 }
 
-// replaceIncarnation chooses one above floor. The random step keeps two copies of a
-// directory from choosing the same, and leaves room for 2^24 replacements.
 func (r *Record) replaceIncarnation(floor uint64) error {
-	r.incarnation = floor + 1 + rand.Uint64N(1<<40)
+	r.incarnation = chooseIncarnation(floor)
 	return r.file.writeSlot(incarnationSlot, slot{r.incarnation})
 }
+
+// chooseIncarnation returns one above floor. The random step keeps two copies of a
+// directory from choosing the same, and leaves room for 2^24 replacements.
+func chooseIncarnation(floor uint64) uint64 { return floor + 1 + rand.Uint64N(1<<40) }
 
 // A Witness durably raises the incarnation that it holds for the node to at least the
 // given one, and returns what it then holds. So zero only reads.
@@ -217,6 +221,31 @@ func (r *Record) Register(witness Witness) error {
 			return err
 		}
 	}
+}
+
+// Renew replaces the incarnation of a proven run at its only witness, so that a copy of the
+// record from before this run proves nothing. An interruption keeps the proof.
+func (r *Record) Renew(witness Witness) error {
+	r.mutex.Lock()
+	// The registration of an interrupted call may still arrive, so its incarnation is repeated.
+	if r.nextIncarnation <= r.incarnation {
+		r.nextIncarnation = chooseIncarnation(r.incarnation)
+	}
+	next, err := r.nextIncarnation, r.file.writeSlot(incarnationSlot, slot{r.incarnation, r.nextIncarnation})
+	r.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	witnessed, err := witness(next)
+	if err != nil {
+		return err
+	} else if witnessed != next {
+		return fmt.Errorf("another run of this node has registered incarnation %d", witnessed)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.incarnation = next
+	return r.file.writeSlot(incarnationSlot, slot{next})
 }
 
 func (r *Record) getIncarnationAbove(floor uint64) (incarnation uint64, err error) {

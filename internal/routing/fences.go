@@ -1,0 +1,28 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+)
+
+// A store that the recovery of a lost quorum has fenced may only be cut off from the
+// coordinators, and go on leading its shards. The fence precedes the start of the new history.
+// So a process that has learned of a history reads the directory before its next request.
+
+// isDirectoryCurrent reports whether the directory has the fences of the newest known history.
+func (r *Router) isDirectoryCurrent() bool {
+	return r.GetHistoryStart() <= r.lookupHistoryStart.Load()
+}
+
+// refreshDirectory returns once isDirectoryCurrent holds.
+func (r *Router) refreshDirectory(ctx context.Context) error {
+	for backoff := newBackoff(); ; {
+		// An error leaves the directory as it is.
+		if _ = r.Refresh(ctx, nil); r.isDirectoryCurrent() {
+			return nil
+		}
+		if cause := r.wait(ctx, &backoff); cause != nil {
+			return fmt.Errorf("read the stores of the new history from the coordinators: %w", cause)
+		}
+	}
+}
