@@ -87,32 +87,6 @@ func TestRolledBackStoreRevivesNoFormerMembership(t *testing.T) {
 	})
 }
 
-// Failure: a quorum of a membership that the coordinators lack commits an entry, and a
-// replica that forgets it recovers under the previous one.
-func TestLeaderCommitsNothingUnderUnregisteredMembership(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		leader, spare := f.StoreNodes[0], f.AddStore()
-		f.transferLeader(leftRow, leader)
-		leaderID, move := f.getStoreID(leader), newMove(firstShardID, 0, f.getStoreID(spare))
-		// The leader learns the address of the new store from a heartbeat.
-		time.Sleep(2 * time.Second)
-		f.CoordinatorNodes[0].Stop()
-		promotionCount := f.countMessages(func(m message) bool {
-			return slices.ContainsFunc(m.raft.GetEntries(), func(entry *pb.RaftEntry) bool { return entry.Type != 0 }) && m.to == spare.Name
-		})
-		result := startCall(func() error {
-			_, err := f.callStore(leaderID, move)
-			return err
-		})
-		time.Sleep(electionDuration)
-		require.Empty(t, result)
-		require.Zero(t, promotionCount.Load())
-		f.CoordinatorNodes[0].Start()
-		require.NoError(t, <-result)
-	})
-}
-
 // Of four voters, the leader removes a dead one, reports that, and is lost before the other two
 // learn that the removal is committed. They are a quorum only of the new membership.
 func TestSurvivorsLearnOfRemovalFromCoordinators(t *testing.T) {

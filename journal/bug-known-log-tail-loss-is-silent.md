@@ -1,0 +1,17 @@
+# With one replica, a zeroed end of the log silently lost commits
+
+**Found by** a model testing the documented limits. The store served 4 of 10 confirmed pages, with the same `index_id`.
+
+**Cause.** The restart record showed the loss, but that only withdrew the proof, and a sole voter has no peer to recover from.
+
+**Fix.** The node writes the evidence to `LOST_WRITES` before the record is replaced, so a second start or a reboot does not forget it. That covers the catalog and coordinators too. While the file exists, a replica does not recover if it and the lost voters are a quorum. The node exits, naming the log file and the way out. The file is deleted once the node has caught up.
+
+The operator of a store accepts the loss by renaming the file, and the store then starts a new history before any replica recovers. A flag was rejected: left in a configuration, it would accept the next loss too. A sole coordinator is rebuilt instead.
+
+A log that merely differs from the record may have been continued on another machine. That is evidence only if the coordinators know no later incarnation.
+
+**Tests.** `TestSoleReplicaWithLostWritesServesOnlyInNewHistory`. `TestSoleReplicaReturnsFromAnotherMachine` and `TestReplicaRecoversLostWritesFromItsPeers` check that nothing else is refused.
+
+**Cost.** The store stays down until an operator decides.
+
+**Limit.** If the machine also reboots before the next start, the record is gone, and the damage looks like a torn tail.
