@@ -10,7 +10,7 @@ The operator of a store accepts the loss by renaming the file, and the store the
 
 A log that merely differs from the record may have been continued on another machine. That is evidence only if the coordinators know no later incarnation.
 
-**Tests.** `TestSoleReplicaWithLostWritesServesOnlyInNewHistory`. `TestSoleReplicaReturnsFromAnotherMachine` and `TestReplicaRecoversLostWritesFromItsPeers` check that nothing else is refused.
+**Tests.** `TestSoleReplicaWithLostWritesServesOnlyInNewHistory` and `TestSoleCoordinatorWithLostWritesExits`. `TestSoleReplicaReturnsFromAnotherMachine` and `TestReplicaRecoversLostWritesFromItsPeers` check that nothing else is refused.
 
 **Cost.** The store stays down until an operator decides.
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -19,21 +20,24 @@ func (s *store) registerShards(shardIDs []uint64) (map[uint64]*pb.Membership, er
 		return nil, err
 	}
 	slices.Sort(shardIDs)
-	request := &pb.RegisteredShards{}
+	var local, registered []*pb.ShardDescriptor
 	for _, r := range s.listReplicas() {
 		if _, isRequested := slices.BinarySearch(shardIDs, r.id.Group); isRequested {
-			request.Shards = append(request.Shards, r.getShard())
+			local = append(local, r.getShard())
 		}
 	}
-	for {
+	for len(registered) < len(local) {
+		// A request becomes one command, whose size is limited.
+		shards := local[len(registered):]
+		request := &pb.RegisteredShards{Shards: shards[:queue.CountPrefix(shards, rpc.MaxBatchBytes, (*pb.ShardDescriptor).SizeVT)]}
 		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterShards, request)
 		if err == nil {
-			return getCurrentMemberships(request.Shards, response.Shards), nil
-		}
-		if rpc.Sleep(s.ctx, heartbeatInterval) != nil {
+			registered = append(registered, response.Shards...)
+		} else if rpc.Sleep(s.ctx, heartbeatInterval) != nil {
 			return nil, err
 		}
 	}
+	return getCurrentMemberships(local, registered), nil
 }
 
 // startHistory fences no store, so that its only effect is the new history.

@@ -30,7 +30,9 @@ func TestClientCommitsNothingOnStoresThatRecoveryHasFenced(t *testing.T) {
 		f.setCell(leftRow, "old")
 		f.workload.verifyReplicas()
 		isCutOff := func(name string) bool { return name == cutOff[0].Name || name == cutOff[1].Name }
-		reconnect := f.addFilter(func(m message) bool { return isCutOff(m.from) != isCutOff(m.to) && !strings.HasPrefix(m.from, "client") })
+		reconnect := f.addFilter(func(m message) bool {
+			return isCutOff(m.from) != isCutOff(m.to) && !strings.HasPrefix(m.from, "client")
+		})
 		for _, store := range cutOff {
 			f.declareLost(store)
 		}

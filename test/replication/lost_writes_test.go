@@ -209,3 +209,19 @@ func TestStoreOnSnapshotWithMemoryElectsNoLeaderThatLacksCommits(t *testing.T) {
 		f.requireCommitOrOutage("snapshot-with-memory-loses-commits")
 	})
 }
+
+// Failure: the only coordinator forgets its last commits, and allocates a shard ID again.
+func TestSoleCoordinatorWithLostWritesExits(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		coordinator := f.CoordinatorNodes[0]
+		disk := coordinator.CopyDisk()
+		f.allocateShardID()
+		coordinator.Stop()
+		coordinator.Disk = disk
+		coordinator.Start()
+		require.ErrorContains(t, f.waitForExit(coordinator), "--rebuild-from")
+		f.RebuildCoordinators()
+		f.setCell(leftRow, "value")
+	})
+}

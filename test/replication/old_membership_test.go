@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // electionDuration is the virtual time in which a group that is able to elect a leader does so.
@@ -169,9 +170,8 @@ func (f *fixture) growCoordinators() (disks []*vfs.MemFS) {
 	return disks
 }
 
-// requireNoVote restarts the coordinators, and fails if one of them votes or campaigns.
-func (f *fixture) requireNoVote(nodes []*clustertest.Node, disks []*vfs.MemFS, afterRestart func()) {
-	f.t.Helper()
+// countVotesAfterRestart restarts the coordinators, and counts their votes and campaigns.
+func (f *fixture) countVotesAfterRestart(nodes []*clustertest.Node, disks []*vfs.MemFS, afterRestart func()) int64 {
 	for _, node := range nodes {
 		node.Stop()
 		f.markCrashed(node.Name)
@@ -185,7 +185,7 @@ func (f *fixture) requireNoVote(nodes []*clustertest.Node, disks []*vfs.MemFS, a
 	}
 	afterRestart()
 	time.Sleep(electionDuration)
-	require.Zero(f.t, voteCount.Load())
+	return voteCount.Load()
 }
 
 // Failure: two of five coordinators remember a group of three, whose third has been replaced.
@@ -199,7 +199,7 @@ func TestRolledBackCoordinatorsReviveNoFormerMembership(t *testing.T) {
 		shardID := f.allocateShardID()
 		isRolledBack := func(name string) bool { return name == rolledBack[0].Name || name == rolledBack[1].Name }
 		reconnect := f.addFilter(func(m message) bool { return m.raft != nil && isRolledBack(m.to) && !isRolledBack(m.from) })
-		f.requireNoVote(rolledBack, disks, func() {})
+		require.Zero(t, f.countVotesAfterRestart(rolledBack, disks, func() {}))
 		reconnect()
 		f.waitForCoordinatorMembers()
 		require.Greater(t, f.allocateShardID(), shardID)
@@ -220,11 +220,35 @@ func TestCoordinatorWithOldAddressListExcusesNoMember(t *testing.T) {
 		nodes[3].Stop()
 		nodes[4].Stop()
 		f.CoordinatorNodes = nodes[:3]
-		f.requireNoVote(nodes[:1], disks, reconnectLagging)
+		require.Zero(t, f.countVotesAfterRestart(nodes[:1], disks, reconnectLagging))
 		f.CoordinatorNodes = nodes
 		restartWithDisk(nodes[0], nodes[0].Disk)
 		nodes[3].Start()
 		nodes[4].Start()
 		require.Greater(t, f.allocateShardID(), shardID)
+	})
+}
+
+// Two of three coordinators have moved to new addresses. The third is restored with its old
+// list, and the old addresses answer with a retired member and an empty node.
+func TestCoordinatorWithOldAddressListFormsNoQuorumWithRetiredMember(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		f.waitForCoordinatorMembers()
+		former := slices.Clone(f.CoordinatorNodes)
+		disks := []*vfs.MemFS{former[0].CopyDisk(), former[1].CopyDisk(), vfs.NewCrashableMem()}
+		for index := 1; index <= 2; index++ {
+			for _, node := range f.CoordinatorNodes {
+				node.Stop()
+			}
+			f.ReplaceCoordinator(index)
+			f.resizeCoordinators(f.CoordinatorNodes)
+		}
+		for _, node := range f.CoordinatorNodes {
+			node.Stop()
+		}
+		f.CoordinatorNodes = former
+		voteCount := f.countVotesAfterRestart(former, disks, func() {})
+		knownbug.ExpectFailure(t, "retired-coordinator-with-old-list-forks-group", func(t require.TestingT) { require.Zero(t, voteCount) })
 	})
 }
