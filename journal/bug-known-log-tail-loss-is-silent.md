@@ -8,6 +8,8 @@
 
 The operator of a store accepts the loss by renaming the file, and the store then starts a new history before any replica recovers. A flag was rejected: left in a configuration, it would accept the next loss too. A sole coordinator is rebuilt instead.
 
+The test for a sole coordinator failed at first. With no witness it had no incarnation, and inherited its bounds without any check of its log. That check no longer depends on an incarnation.
+
 A log that merely differs from the record may have been continued on another machine. That is evidence only if the coordinators know no later incarnation.
 
 **Tests.** `TestSoleReplicaWithLostWritesServesOnlyInNewHistory` and `TestSoleCoordinatorWithLostWritesExits`. `TestSoleReplicaReturnsFromAnotherMachine` and `TestReplicaRecoversLostWritesFromItsPeers` check that nothing else is refused.

@@ -120,7 +120,8 @@ func (r *Record) TrackLog(kind LogKind) raftlog.TailRecorder {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		// The replicas go before the tail is replaced, or the next start would inherit them.
-		if !isChecked && r.isClaimPending && !tail.Continues(r.uncheckedTails[kind]) {
+		// A sole coordinator has them without a claim, since it has no witness.
+		if !isChecked && (r.isClaimPending || len(r.replicas) > 0) && !tail.Continues(r.uncheckedTails[kind]) {
 			if err := r.rejectClaim(fmt.Errorf("the %s is not the one that the node last wrote on this machine", logNames[kind])); err != nil {
 				return err
 			}
