@@ -37,7 +37,9 @@ func listRoutes() []route {
 	queries.waiting = newConcurrencyLimit("queries with indexed_through", 1024)
 	lookups := newConcurrencyLimit("lookups", 128)
 	lookups.waiting = newConcurrencyLimit("lookups with indexed_through", 128)
-	waits := newConcurrencyLimit("waits and operator commands", 1024)
+	waits := newConcurrencyLimit("waits", 1024)
+	// These can be the remedy for what the waits are waiting for.
+	operatorCommands := newConcurrencyLimit("operator commands", 1024)
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
 	backups := newBufferingLimit("backup and restore requests", 64, 8<<20)
 	verifications := newBufferingLimit("verifications", 4, 64<<20)
@@ -80,8 +82,8 @@ func listRoutes() []route {
 		{get, "/v1/blocks", admin, (*service).handleBlocks, nil, queryTimeout, newConcurrencyLimit("block lists", 16)},
 		{post, "/v1/expire", admin, (*service).handleExpire, []string{"not_seen_since", "after", "dry_run", "since"}, 0, newBufferingLimit("expiry steps", 2, expiryStepPages*listItemBytes)},
 		{get, "/v1/observers", read, (*service).handleObservers, nil, queryTimeout, newConcurrencyLimit("observer lists", 16)},
-		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, waits},
-		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store"}, 0, waits},
-		{post, declareLostPath, admin, (*service).handleDeclareLost, []string{"store"}, queryTimeout, waits},
+		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, operatorCommands},
+		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store"}, 0, operatorCommands},
+		{post, declareLostPath, admin, (*service).handleDeclareLost, []string{"store"}, queryTimeout, operatorCommands},
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -105,8 +106,7 @@ func (a *applier) changeRange(change func() error) error {
 		}
 	case <-a.group.Stopping():
 		a.endRange()
-		_ = <-flushed // The replica is discarded in any case.
-		return multiraft.ErrStopped
+		return errors.Join(multiraft.ErrStopped, <-flushed)
 	}
 	return a.store.withLifecycle(a.group.Stopping(), change)
 }
