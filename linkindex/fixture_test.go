@@ -32,7 +32,12 @@ func newFixture(t *testing.T) *fixture {
 
 func newFixtureWithOptions(t *testing.T, options clustertest.Options) *fixture {
 	t.Helper()
-	cluster := clustertest.Start(t, options).NewClient()
+	return openFixture(t, clustertest.Start(t, options))
+}
+
+func openFixture(t *testing.T, nodes *clustertest.Cluster) *fixture {
+	t.Helper()
+	cluster := nodes.NewClient()
 	index, err := Open(t.Context(), cluster)
 	require.NoError(t, err)
 	return &fixture{t: t, cluster: cluster, index: index}

@@ -30,15 +30,40 @@ func TestOpenRecreatesOnlyTheLostMetadata(t *testing.T) {
 func TestRepairRecreatesMetadataThatANewHistoryLacks(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
-		f := &fixture{t: t, cluster: cluster.NewClient()}
-		var err error
-		f.index, err = Open(t.Context(), f.cluster)
-		require.NoError(t, err)
+		f := openFixture(t, cluster)
 		f.writeCells(func(transaction client.ReadWriter) {
 			transaction.Delete(schemaVersionKey)
 			transaction.Delete(suffixListKey)
 		})
 		cluster.RebuildCoordinators()
 		f.repairIndex()
+	})
+}
+
+// dropNotification clears the notifications of the page url without indexing it.
+func (f *fixture) dropNotification(url string) {
+	f.t.Helper()
+	ctx, subscription := f.t.Context(), client.Subscription{Observer: ObserverName, Table: pageTable, Column: sourceColumn}
+	storeIDs, err := f.cluster.ListStores(ctx)
+	require.NoError(f.t, err)
+	claim, err := f.cluster.ClaimRows(ctx, storeIDs[0], subscription, maxBatchPages)
+	require.NoError(f.t, err)
+	defer claim.Finish()
+	require.NoError(f.t, claim.Report(ctx, []client.RowResult{{Row: encodeURLKey(url), ProcessedThrough: f.takeSnapshot().Timestamp()}}))
+}
+
+// The earlier notification of another page holds the watermark below the lost one.
+func TestRepairNotifiesPagesThatAreHiddenBehindABacklog(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		f := openFixture(t, cluster)
+		f.writeChanges(parseChange(t, sourceA+"backlog", 1, `"links":[]`))
+		f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
+		f.dropNotification(sourceA)
+		cluster.RebuildCoordinators()
+		require.EqualValues(t, 2, f.repairIndex().PendingPages)
+		f.startWorker()
+		f.waitUntilIndexed(f.takeSnapshot().Timestamp())
+		require.Len(t, f.listVerifiedLinks(), 3)
 	})
 }

@@ -110,8 +110,28 @@ func (r *repairRound) repairSnapshot(ctx context.Context) error {
 
 func (r *repairRound) scanAndRepairDefects(ctx context.Context) error {
 	return r.continuePass(ctx, time.Time{}, func(result *rangeResult) error {
-		return errors.Join(r.addResult(result), commitCorrections(ctx, r, result.Defects, r.correctDefects))
+		return errors.Join(r.addResult(result), commitCorrections(ctx, r, result.Defects, r.correctDefects), r.notifyInheritedPages(ctx, result.pendingPages))
 	})
+}
+
+// notifyInheritedPages notifies those of pages that were written before the present history. A
+// restore or recovery may have lost their notifications, which no verification can tell while
+// an older notification holds the watermark below them.
+func (r *repairRound) notifyInheritedPages(ctx context.Context, pages []pendingPage) error {
+	historyStart := r.index.cluster.GetHistoryStart()
+	pages = slices.DeleteFunc(slices.Clone(pages), func(page pendingPage) bool { return page.timestamp > historyStart })
+	for batch := range slices.Chunk(pages, maxRepairBatchRows) {
+		_, err := r.index.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+			for _, page := range batch {
+				transaction.Notify(client.Key{Table: pageTable, Row: page.row, Column: sourceColumn})
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // correction is a difference that a transaction can correct.

@@ -110,11 +110,10 @@ func (r *passRun) scanFirstRows(ctx context.Context, rows *client.SizedRange) er
 	if err := decodeGob(encoded, &result); err != nil {
 		return err
 	}
-	var pendingCount int64
 	if len(result.UnindexedRows) > 0 {
 		var defects []defect
 		r.sourceCheckSlots <- struct{}{}
-		defects, pendingCount, err = r.checkUnindexedSources(ctx, result.UnindexedRows, maxSourceCheckCount)
+		defects, result.pendingPages, err = r.checkUnindexedSources(ctx, result.UnindexedRows, maxSourceCheckCount)
 		if <-r.sourceCheckSlots; err != nil {
 			return err
 		}
@@ -125,7 +124,7 @@ func (r *passRun) scanFirstRows(ctx context.Context, rows *client.SizedRange) er
 	if err := r.handleResult(&result); err != nil {
 		return err
 	}
-	r.state.Report.PendingPages += pendingCount
+	r.state.Report.PendingPages += int64(len(result.pendingPages))
 	r.state.ScannedRanges = append(r.state.ScannedRanges, scanned.Range)
 	if rows.Start, rows.ByteCount = scanned.End, max(rows.ByteCount-scanned.ByteCount, 0); scanned.End == rows.End {
 		*rows = client.SizedRange{}

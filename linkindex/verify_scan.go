@@ -61,6 +61,8 @@ type rangeResult struct {
 	Defects   []defect
 	// UnindexedRows has the pages whose source version is not the indexed one.
 	UnindexedRows []string
+	// pendingPages has those of them that are no defect. The caller of the reducer sets it.
+	pendingPages []pendingPage
 }
 
 // defect is a difference that a scan finds without a digest: a malformed cell or

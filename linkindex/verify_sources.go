@@ -13,30 +13,36 @@ import (
 // maxSourceCheckCount bounds the pages of one read.
 const maxSourceCheckCount = 64
 
-// checkUnindexedSources checks pages whose source version is not the indexed one. That
-// is correct only for a source version above the watermark that wins: a pending page.
-func (v *Verification) checkUnindexedSources(ctx context.Context, pageRows []string, batchSize int) (defects []defect, pendingCount int64, err error) {
-	for batch := range slices.Chunk(pageRows, batchSize) {
-		batchDefects, batchPendingCount, err := v.checkSourceBatch(ctx, batch)
-		if errors.Is(err, client.ErrTooLarge) && len(batch) > 1 {
-			batchDefects, batchPendingCount, err = v.checkUnindexedSources(ctx, batch, len(batch)/2)
-		}
-		if err != nil {
-			return nil, 0, err
-		}
-		defects, pendingCount = append(defects, batchDefects...), pendingCount+batchPendingCount
-	}
-	return defects, pendingCount, nil
+// pendingPage is a page whose source version, committed at timestamp, is above the watermark.
+type pendingPage struct {
+	row       string
+	timestamp client.Timestamp
 }
 
-func (v *Verification) checkSourceBatch(ctx context.Context, pageRows []string) (defects []defect, pendingCount int64, err error) {
+// checkUnindexedSources checks pages whose source version is not the indexed one. That
+// is correct only for a source version above the watermark that wins: a pending page.
+func (v *Verification) checkUnindexedSources(ctx context.Context, pageRows []string, batchSize int) (defects []defect, pending []pendingPage, err error) {
+	for batch := range slices.Chunk(pageRows, batchSize) {
+		batchDefects, batchPending, err := v.checkSourceBatch(ctx, batch)
+		if errors.Is(err, client.ErrTooLarge) && len(batch) > 1 {
+			batchDefects, batchPending, err = v.checkUnindexedSources(ctx, batch, len(batch)/2)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		defects, pending = append(defects, batchDefects...), append(pending, batchPending...)
+	}
+	return defects, pending, nil
+}
+
+func (v *Verification) checkSourceBatch(ctx context.Context, pageRows []string) (defects []defect, pending []pendingPage, err error) {
 	var keys []client.Key
 	for _, row := range pageRows {
 		keys = append(keys, client.Key{Table: pageTable, Row: row, Column: sourceColumn}, client.Key{Table: pageTable, Row: row, Column: indexedColumn})
 	}
 	cells, err := v.snapshot.BatchGet(ctx, keys)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	var pendingKeys []client.Key
 	var indexedCells []client.Cell
@@ -45,6 +51,7 @@ func (v *Verification) checkSourceBatch(ctx context.Context, pageRows []string) 
 			defects = append(defects, newUnindexedSourceDefect(source, indexed))
 		} else {
 			pendingKeys, indexedCells = append(pendingKeys, source.Key), append(indexedCells, indexed)
+			pending = append(pending, pendingPage{source.Row, source.Timestamp})
 		}
 	}
 	// A source version above the watermark may hide an earlier one that was never indexed.
@@ -54,7 +61,7 @@ func (v *Verification) checkSourceBatch(ctx context.Context, pageRows []string) 
 			defects = append(defects, newUnindexedSourceDefect(source, indexedCells[index]))
 		}
 	}
-	return defects, int64(len(pendingKeys)), err
+	return defects, pending, err
 }
 
 // readAtWatermark returns nothing if those versions are garbage-collected, since no query
