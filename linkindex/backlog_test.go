@@ -63,3 +63,17 @@ func TestRepairReleasesQuarantinedPagesThatFillTheBacklog(t *testing.T) {
 		f.waitForProgress(func(progress client.Progress) bool { return progress.BlockedCount == 0 })
 	})
 }
+
+// The first batch of the sweep fills the backlog before the second is committed.
+func TestFullBacklogAdmitsTheSweepOfABlock(t *testing.T) {
+	runSmallBacklogTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		var changes []*crawl.Change
+		for index := range 2*sweepBatchRows + 1 {
+			changes = append(changes, parseChange(t, fmt.Sprint(spamURL, index), 1, `"links":["https://ok.com/"]`))
+		}
+		f.indexChanges(changes...)
+		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
+		require.Empty(t, f.listVerifiedLinks())
+	})
+}

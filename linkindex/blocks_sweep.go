@@ -126,8 +126,10 @@ func (b *storedBlock) needsSweep() bool { return b.State == BlockApplying || b.S
 // sweepBlock returns once the block of change, which is being applied or removed, has its final state.
 func (x *Index) sweepBlock(ctx context.Context, change BlockStatus) error {
 	sweep := &blockSweep{index: x, change: change}
+	// The sweep bounds its own notifications, and a crawler that fills the backlog must not delay it.
+	ctx = client.WithDrainedObservers(client.WithDiskReserve(ctx), ObserverName)
 	for !sweep.isComplete {
-		if err := sweep.runStep(client.WithDiskReserve(ctx)); err != nil {
+		if err := sweep.runStep(ctx); err != nil {
 			return fmt.Errorf("update the pages for the block of %s %s: %w", change.Kind, change.Pattern, err)
 		}
 	}
