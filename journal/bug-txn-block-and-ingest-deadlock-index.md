@@ -6,7 +6,9 @@
 
 **Fix.** A prewrite names the observers whose backlog it drains, and their limits do not apply to it. A run names its observer and all that are upstream of it, which also covers two observers that write each other's columns. `verify --repair` names the link observer: quarantined pages can fill the backlog, and the repair that releases them was refused in the same way. Exempting every observer's writes was rejected, because a chain would no longer pass backpressure to its first writer.
 
-Blocked rows are soft state, so a stuck cluster drains once it runs this code.
+Blocked rows are soft state, so a stuck cluster drains once it runs this code. One that 997f42e had left with 31,232 blocked pages was up to date 2 s after its start.
+
+**Still open.** Two observers with `ThrottlesWrites` that write each other's columns deadlock if neither names the other in `Upstream`. A shard cannot tell that cycle from a chain. `TestFullBacklogsOfUndeclaredCycleDrain` shows it.
 
 **Tests.** `TestFullBacklogAdmitsTheWritesThatDrainIt`, `TestFullBacklogAdmitsRewritesOfBlockedLinks` and `TestRepairReleasesQuarantinedPagesThatFillTheBacklog`.
 

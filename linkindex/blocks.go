@@ -12,7 +12,8 @@ import (
 
 // A block acts on pages, not on queries. The observer replaces both versions of a blocked
 // page by a tombstone, and sets aside the links of other pages to it (blocks_rewrite.go).
-// So the views remain a function of the indexed versions, and no reader needs the blocks.
+// So the views remain a function of the indexed versions, and only a query that follows
+// redirects needs the blocks.
 // A sweep notifies the observer of the pages that were indexed earlier (blocks_sweep.go), once no
 // transaction with an older block list can commit (blocks_fence.go).
 

@@ -116,6 +116,24 @@ func (x *Index) IsBlocked(url string) bool {
 	return matcher.matchesURL(url)
 }
 
+// GetUnblockedRedirectTree is GetRedirectTree, except that a target which is blocked at the
+// snapshot of reader has no sources, so that it gets no links through them either.
+func (x *Index) GetUnblockedRedirectTree(ctx context.Context, reader client.Reader, target string) (*RedirectTree, error) {
+	tree, err := GetRedirectTree(ctx, reader, target)
+	if err != nil || len(tree.Sources) == 0 {
+		return tree, err
+	}
+	// The snapshot may be old, and zero keeps its list from replacing the cached one.
+	list, err := x.getBlockList(ctx, reader, 0)
+	if err != nil {
+		return nil, err
+	}
+	if matcher := x.newBlockMatcher(list.enforced); matcher.matchesURL(target) {
+		tree.Sources, tree.IsTruncated = nil, false
+	}
+	return tree, nil
+}
+
 // ReadBlockFilter returns a function that reports whether a normalized URL was blocked at one
 // instant during the call. That function is not safe for concurrent use.
 func (x *Index) ReadBlockFilter(ctx context.Context) (isBlocked func(url string) bool, err error) {

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +49,28 @@ func TestPrefixBlockMatchesOnlyURLsThatContinueIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "https://a.com/.", response.Pattern)
 	require.EqualValues(t, 1, gateway.getCount(targetURL, api.ReadOptions{}).Count)
+}
+
+func TestBlockedURLGetsNoLinksThroughRedirects(t *testing.T) {
+	t.Parallel()
+	const blockedURL, redirectURL = "https://spam.com/", "https://short.com/a"
+	gateway, _ := startSystem(t)
+	gateway.indexLines(formatLine(redirectURL, 1, `"redirect_to":"`+blockedURL+`"`), formatLine("https://a.com/", 1, `"links":[{"url":"`+redirectURL+`","anchor":"offer"}]`))
+	requireLinkCount := func(expected int) {
+		t.Helper()
+		query := "?follow_redirects=true&url=" + url.QueryEscape(blockedURL)
+		_, countBody := gateway.sendRaw(http.MethodGet, "/v1/count"+query, "")
+		require.Contains(t, countBody, fmt.Sprintf(`"count":%d,`, expected))
+		_, listBody := gateway.sendRaw(http.MethodGet, "/v1/inlinks"+query, "")
+		require.Equal(t, expected, strings.Count(listBody, "offer"), listBody)
+		_, redirectsBody := gateway.sendRaw(http.MethodGet, "/v1/redirects?url="+url.QueryEscape(blockedURL), "")
+		require.Contains(t, redirectsBody, redirectURL)
+	}
+	block := api.Block{Kind: "domain", Pattern: "spam.com"}
+	_, err := gateway.AddBlock(t.Context(), block)
+	require.NoError(t, err)
+	requireLinkCount(0)
+	_, err = gateway.RemoveBlock(t.Context(), block)
+	require.NoError(t, err)
+	requireLinkCount(1)
 }

@@ -19,15 +19,15 @@ const (
 	positionSeparator = "\x00"
 )
 
-// readRedirectTree returns the tree of target. read, unless it is nil, runs at the same snapshot.
+// readRedirectTree returns the tree of target from getTree. read, unless it is nil, runs at the same snapshot.
 func (s *service) readRedirectTree(ctx context.Context, incoming *request, target string, options api.ReadOptions,
-	read func(client.Reader, *linkindex.RedirectTree) error,
+	getTree func(context.Context, client.Reader, string) (*linkindex.RedirectTree, error), read func(client.Reader, *linkindex.RedirectTree) error,
 ) (tree *linkindex.RedirectTree, snapshot api.Snapshot, err error) {
 	if err := s.reserveMemory(incoming, linkindex.MaxRedirectSources*listItemBytes); err != nil {
 		return nil, snapshot, err
 	}
 	snapshot, err = s.readViews(ctx, options, func(reader client.Reader) (err error) {
-		if tree, err = linkindex.GetRedirectTree(ctx, reader, target); err != nil || read == nil {
+		if tree, err = getTree(ctx, reader, target); err != nil || read == nil {
 			return err
 		}
 		return read(reader, tree)
@@ -53,7 +53,7 @@ func (s *service) handleRedirects(ctx context.Context, incoming *request) (any, 
 		return nil, err
 	}
 	var chain linkindex.RedirectChain
-	tree, snapshot, err := s.readRedirectTree(ctx, incoming, url, options, func(reader client.Reader, _ *linkindex.RedirectTree) (err error) {
+	tree, snapshot, err := s.readRedirectTree(ctx, incoming, url, options, linkindex.GetRedirectTree, func(reader client.Reader, _ *linkindex.RedirectTree) (err error) {
 		chain, err = linkindex.GetRedirectChain(ctx, reader, url)
 		return err
 	})
@@ -71,7 +71,7 @@ func (s *service) handleRedirects(ctx context.Context, incoming *request) (any, 
 }
 
 func (s *service) countRedirectedInlinks(ctx context.Context, incoming *request, target string, options api.ReadOptions) (any, error) {
-	tree, snapshot, err := s.readRedirectTree(ctx, incoming, target, options, nil)
+	tree, snapshot, err := s.readRedirectTree(ctx, incoming, target, options, s.index.GetUnblockedRedirectTree, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (s *service) listRedirectedInlinks(ctx context.Context, incoming *request) 
 	var after linkindex.Inlink
 	after.Target, after.Source, _ = strings.Cut(query.after, positionSeparator)
 	var links []linkindex.Inlink
-	tree, snapshot, err := s.readRedirectTree(ctx, incoming, query.url, query.options, func(reader client.Reader, tree *linkindex.RedirectTree) (err error) {
+	tree, snapshot, err := s.readRedirectTree(ctx, incoming, query.url, query.options, s.index.GetUnblockedRedirectTree, func(reader client.Reader, tree *linkindex.RedirectTree) (err error) {
 		links, err = tree.ListInlinks(ctx, reader, after, query.limit+1)
 		return err
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // newThrottlingWriter returns an observer of observedColumn that sets writtenColumn to "done"
@@ -31,41 +32,51 @@ func newThrottlingWriter(observedColumn, writtenColumn string) observer.Observer
 	return observer.Observer{Name: observedColumn, Table: "t", Column: observedColumn, ThrottlesWrites: true, Observe: observeRows}
 }
 
-// The backlogs start at ten times the limit, at which blocked rows alone fill them.
-func TestFullBacklogAdmitsTheWritesThatDrainIt(t *testing.T) {
+// drainFullBacklogs returns the result of a Wait for the last of observers. Their backlogs start
+// at ten times the limit, at which blocked rows alone fill them.
+func drainFullBacklogs(t *testing.T, observers ...observer.Observer) error {
 	const maxBacklog, rowCount = 2, 20
+	f := startFixture(t, clustertest.Options{MaxBacklog: maxBacklog})
+	require.NoError(t, observer.Register(f.ctx, f.client, observers...))
+	fillBacklogs := func(transaction client.ReadWriter) error {
+		// The primary row has a request of its own, and notifies no observer.
+		transaction.Set(client.Key{Table: "primary", Row: "row", Column: "c"}, nil)
+		for index := range rowCount {
+			for _, target := range observers {
+				transaction.Set(client.Key{Table: "t", Row: fmt.Sprint(target.Name, index), Column: target.Column}, []byte("pending"))
+			}
+		}
+		return nil
+	}
+	timestamp, err := f.client.Update(f.ctx, fillBacklogs)
+	require.NoError(t, err)
+	f.waitUntil("the backlog is full", func() bool {
+		progress, err := observer.GetProgress(f.ctx, f.client, observers[0])
+		return err == nil && progress.Backlog == rowCount
+	})
+	_, err = f.client.Update(f.ctx, fillBacklogs)
+	require.ErrorIs(t, err, client.ErrOverloaded)
+
+	f.cluster.StartWorker(observers...)
+	ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+	defer cancel()
+	_, err = observer.Wait(ctx, f.client, observers[len(observers)-1], timestamp)
+	return err
+}
+
+func TestFullBacklogAdmitsTheWritesThatDrainIt(t *testing.T) {
 	upstream, downstream := newThrottlingWriter("a", "b"), newThrottlingWriter("b", "a")
 	downstream.Upstream = []observer.Observer{upstream}
 	for name, observers := range map[string][]observer.Observer{"own column": {newThrottlingWriter("a", "a")}, "upstream column": {upstream, downstream}} {
 		t.Run(name, func(t *testing.T) {
-			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := startFixture(t, clustertest.Options{MaxBacklog: maxBacklog})
-				require.NoError(t, observer.Register(f.ctx, f.client, observers...))
-				fillBacklogs := func(transaction client.ReadWriter) error {
-					// The primary row has a request of its own, and notifies no observer.
-					transaction.Set(client.Key{Table: "primary", Row: "row", Column: "c"}, nil)
-					for index := range rowCount {
-						for _, target := range observers {
-							transaction.Set(client.Key{Table: "t", Row: fmt.Sprint(target.Name, index), Column: target.Column}, []byte("pending"))
-						}
-					}
-					return nil
-				}
-				timestamp, err := f.client.Update(f.ctx, fillBacklogs)
-				require.NoError(t, err)
-				f.waitUntil("the backlog is full", func() bool {
-					progress, err := observer.GetProgress(f.ctx, f.client, observers[0])
-					return err == nil && progress.Backlog == rowCount
-				})
-				_, err = f.client.Update(f.ctx, fillBacklogs)
-				require.ErrorIs(t, err, client.ErrOverloaded)
-
-				f.cluster.StartWorker(observers...)
-				ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
-				defer cancel()
-				_, err = observer.Wait(ctx, f.client, observers[len(observers)-1], timestamp)
-				require.NoError(t, err)
-			})
+			clustertest.RunInVirtualTime(t, func(t *testing.T) { require.NoError(t, drainFullBacklogs(t, observers...)) })
 		})
 	}
+}
+
+func TestFullBacklogsOfUndeclaredCycleDrain(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		err := drainFullBacklogs(t, newThrottlingWriter("a", "b"), newThrottlingWriter("b", "a"))
+		knownbug.ExpectFailure(t, "undeclared-observer-cycle-deadlocks", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }
