@@ -38,10 +38,10 @@ type RestoreOptions struct {
 // ErrUnavailable. It is safe to repeat, also after an interrupted restore of the same
 // backup. A cluster with data is refused, and keeps serving.
 func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error {
-	if err := validateTable(options.MetadataTable); err != nil {
+	step, err := c.newClosingStep(ctx, options)
+	if err != nil {
 		return err
 	}
-	step := &pb.RestoreState{Phase: pb.RestoreState_CLOSED, BackupId: options.BackupID, MetadataPrefix: encodeRowKey(options.MetadataTable, "")}
 	timestamp, err := c.inspectShards(ctx, step)
 	if err == nil && timestamp == 0 {
 		// The second inspection finds what was committed since the first.
@@ -53,7 +53,7 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 		// An interrupted call may also have closed shards.
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
-		return errors.Join(err, c.sendRestoreStep(abortContext, &pb.RestoreState{Phase: pb.RestoreState_ABORTED, BackupId: options.BackupID}))
+		return errors.Join(err, c.abortRestore(abortContext, options.BackupID))
 	}
 	if err == nil && timestamp == 0 {
 		if _, err = routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AdvanceOracle, &pb.AdvanceOracleRequest{Timestamp: uint64(options.Snapshot)}); err == nil {
@@ -67,6 +67,36 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 		return err
 	}
 	return c.sendRestoreStep(ctx, &pb.RestoreState{Phase: pb.RestoreState_IMPORTING, BackupId: step.BackupId, MetadataPrefix: step.MetadataPrefix, Timestamp: timestamp})
+}
+
+// CheckRestore changes nothing, and fails with ErrRestoreRefused if BeginRestore would.
+func (c *Client) CheckRestore(ctx context.Context, options RestoreOptions) error {
+	step, err := c.newClosingStep(ctx, options)
+	if err != nil {
+		return err
+	}
+	timestamp, err := c.inspectShards(ctx, step)
+	if err != nil || timestamp == 0 {
+		return err
+	}
+	return c.checkImportHistory(ctx, timestamp)
+}
+
+func (c *Client) newClosingStep(ctx context.Context, options RestoreOptions) (*pb.RestoreState, error) {
+	if err := validateTable(options.MetadataTable); err != nil {
+		return nil, err
+	}
+	timestamp, err := c.router.AllocateTimestamp(ctx)
+	return &pb.RestoreState{Phase: pb.RestoreState_CLOSED, BackupId: options.BackupID, MetadataPrefix: encodeRowKey(options.MetadataTable, ""), Timestamp: timestamp}, err
+}
+
+// abortRestore opens the shards that have been closed so far, and keeps steps in transit from closing any.
+func (c *Client) abortRestore(ctx context.Context, backupID string) error {
+	timestamp, err := c.router.AllocateTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	return c.sendRestoreStep(ctx, &pb.RestoreState{Phase: pb.RestoreState_ABORTED, BackupId: backupID, Timestamp: timestamp})
 }
 
 // checkImportHistory refuses a restore that began in an earlier history. Chunks that it
@@ -84,20 +114,27 @@ func (c *Client) checkImportHistory(ctx context.Context, importTimestamp uint64)
 // If there is none, it returns zero for an empty cluster and otherwise ErrRestoreRefused.
 func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (importTimestamp uint64, err error) {
 	var refusal error
+	var finishedTimestamp uint64
 	request := &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{MetadataPrefix: step.MetadataPrefix}}}
 	err = c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(response *pb.Response) {
 		switch restore, row := response.Occupancy.Restore, response.Occupancy.OccupiedRow; {
 		case restore != nil && restore.Phase != pb.RestoreState_FINISHED && restore.BackupId != step.BackupId:
 			refusal = fmt.Errorf("%w: the cluster has an incomplete restore of backup %q; finish that, or start from empty data directories", ErrRestoreRefused, restore.BackupId)
 		case restore.GetPhase() == pb.RestoreState_IMPORTING:
-			importTimestamp = restore.Timestamp
+			// Concurrent calls of BeginRestore give the shards different timestamps.
+			importTimestamp = max(importTimestamp, restore.Timestamp)
+		case restore.GetPhase() == pb.RestoreState_FINISHED && restore.BackupId == step.BackupId:
+			finishedTimestamp = max(finishedTimestamp, restore.Timestamp)
 		case len(row) > 0 && refusal == nil:
 			refusal = fmt.Errorf("%w: the cluster is not empty: table %q has data", ErrRestoreRefused, decodeKey(row, nil).Table)
 		}
 	})
 	if importTimestamp != 0 {
 		// The shards that have finished have data.
-		refusal = nil
+		importTimestamp, refusal = max(importTimestamp, finishedTimestamp), nil
+	} else if finishedTimestamp != 0 {
+		// The caller may have been interrupted after the last step, and not know that.
+		refusal = fmt.Errorf("%w: the cluster is not empty: a restore of this backup has already completed, and later commits are kept", ErrRestoreRefused)
 	}
 	return importTimestamp, cmp.Or(convertError(err), refusal)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,8 +19,12 @@ import (
 // constant memory. It compares totals that the tables store redundantly, and so detects
 // missing ranges of rows. Only Verify detects altered ones. It is safe for concurrent use.
 type Tally struct {
-	mutex  sync.Mutex
-	totals Totals
+	// ListsPendingRows enables GetPendingRows, at the cost of memory for each pending page.
+	ListsPendingRows bool
+
+	mutex       sync.Mutex
+	pendingRows [][]byte
+	totals      Totals
 	// A pending page has a source version that is not the indexed one.
 	storedPages, pendingPages, notifiedPages rowBitmap
 }
@@ -105,6 +110,23 @@ func (t *Tally) GetTotals() Totals {
 	return t.totals
 }
 
+// GetPendingRows returns the row keys, with their table, of the pages that are not indexed, in order.
+func (t *Tally) GetPendingRows() [][]byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slices.SortFunc(t.pendingRows, bytes.Compare)
+	return t.pendingRows
+}
+
+func (t *Tally) addPendingPage(row []byte) {
+	t.pendingPages.addRow(row)
+	if t.ListsPendingRows {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.pendingRows = append(t.pendingRows, append([]byte(pageTable+":"), row...))
+	}
+}
+
 // AddCell counts a cell of any table. If isCopy is set, the cell refers to a later column
 // of its row, and value is ignored.
 func (r *RangeTally) AddCell(table, row, column, value []byte, isCopy bool) {
@@ -148,7 +170,7 @@ func (r *RangeTally) addPageCell(row, column, value []byte, isCopy bool) {
 	case string(column) == sourceColumn && r.isIndexedCopy:
 		r.addIndexedVersion(value)
 	case string(column) == sourceColumn && !bytes.Equal(value, r.indexedValue):
-		r.parent.pendingPages.addRow(row)
+		r.parent.addPendingPage(row)
 	}
 }
 

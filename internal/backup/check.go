@@ -23,25 +23,48 @@ var ErrInconsistent = errors.New("the backup is inconsistent")
 
 // CheckContent verifies the checksum of every file and decodes every chunk, parallelism
 // files at a time. Only if all are intact can it fail with ErrInconsistent. It adds its
-// progress to checkedBytes. The totals of a partition are left to JoinSummaries.
+// progress to checkedBytes. Partition 1 of a whole backup checks the files of all partitions.
+// The totals of any other partition are left to JoinSummaries.
 func (r *Reader) CheckContent(ctx context.Context, parallelism int, checkedBytes *atomic.Int64) (Summary, error) {
-	tally := new(linkindex.Tally)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelism)
-	for _, file := range r.Files {
-		group.Go(func() error {
-			return tally.AddRange(func(rows *linkindex.RangeTally) error { return r.checkFile(ctx, file, rows, checkedBytes) })
-		})
-	}
-	err := group.Wait()
-	summary := Summary{tally.GetTotals(), r.Observers}
-	if err != nil || !r.Partition.IsWhole() {
-		return summary, err
-	}
 	hasNotifications := slices.ContainsFunc(r.Observers, func(observer api.Observer) bool {
 		return observer.Name == linkindex.ObserverName && !observer.IsBackfilling
 	})
+	hasAllFiles := r.Partition.IsWhole() || (r.isSelection && r.Partition.Index == 0)
+	tally := &linkindex.Tally{ListsPendingRows: hasNotifications && !r.Partition.IsWhole() && !r.isSelection}
+	checkFiles := func(files []File) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallelism)
+		for _, file := range files {
+			group.Go(func() error {
+				return tally.AddRange(func(rows *linkindex.RangeTally) error { return r.checkFile(ctx, file, rows, checkedBytes) })
+			})
+		}
+		return group.Wait()
+	}
+	err := checkFiles(r.Files)
+	summary := Summary{tally.GetTotals(), r.Observers, tally.GetPendingRows()}
+	if err != nil || !hasAllFiles {
+		return summary, err
+	}
+	if err := checkFiles(r.otherFiles); err != nil {
+		return summary, err
+	}
 	return summary, checkTotals(tally, hasNotifications)
+}
+
+// CountCheckedBytes returns the size of the files that CheckContent reads.
+func (r *Reader) CountCheckedBytes() int64 {
+	return r.CountBytes() + (&Manifest{Files: r.otherFiles}).CountBytes()
+}
+
+// BuildNotificationChunk returns a chunk that notifies the link observer of pageRows, a part of
+// Summary.PendingPageRows. Its run has no effect on a page that is indexed.
+func (r *Reader) BuildNotificationChunk(pageRows [][]byte) []byte {
+	chunk := &pb.BackupChunk{}
+	for _, row := range pageRows {
+		chunk.Notifications = append(chunk.Notifications, &pb.BackupNotification{Observer: linkindex.ObserverName, Row: row, Timestamp: uint64(r.Snapshot)})
+	}
+	return api.CompressChunk(pb.MustMarshal(chunk))
 }
 
 func checkTotals(tally *linkindex.Tally, hasNotifications bool) error {

@@ -17,7 +17,11 @@ func (r *Reader) SelectPartition(partition client.Partition) error {
 	case !r.Partition.IsWhole():
 		return fmt.Errorf("the directory has partition %s of a backup, not partition %s", r.Partition, partition)
 	default:
-		r.Files, r.Partition = r.GroupFiles(partition.Count)[partition.Index], partition
+		groups := r.GroupFiles(partition.Count)
+		r.Files, r.Partition, r.isSelection = groups[partition.Index], partition, true
+		if partition.Index == 0 {
+			r.otherFiles = slices.Concat(groups[1:]...)
+		}
 		return nil
 	}
 }
@@ -36,6 +40,9 @@ func (m *Manifest) GroupFiles(groupCount int) [][]File {
 type Summary struct {
 	Totals    linkindex.Totals
 	Observers []api.Observer
+	// PendingPageRows has the rows of the pages that are not indexed, if their notifications
+	// are in another directory and so could not be checked.
+	PendingPageRows [][]byte `json:"-"`
 }
 
 // JoinSummaries returns the observers of a backup, from the summaries of all its

@@ -20,6 +20,10 @@ import (
 type Reader struct {
 	*Manifest
 	directory string
+	// isSelection is set if SelectPartition has selected a part of a whole backup.
+	isSelection bool
+	// otherFiles is the rest of that backup, in partition 1 only.
+	otherFiles []File
 }
 
 // Open refuses a backup that is incomplete, has another format version, or has a

@@ -76,6 +76,9 @@ func (r *restoreRun) restoreBackup(ctx context.Context) (pending []client.Partit
 		err = r.importFiles(ctx, progress.Receipts)
 	}
 	if err == nil {
+		err = r.notifyPendingPages(ctx, summary.PendingPageRows)
+	}
+	if err == nil {
 		pending, err = r.finishRestore(ctx, summary)
 	}
 	if err != nil {
@@ -86,7 +89,7 @@ func (r *restoreRun) restoreBackup(ctx context.Context) (pending []client.Partit
 
 func (r *restoreRun) checkBackup(ctx context.Context) (backup.Summary, error) {
 	var byteCount atomic.Int64
-	defer r.showProgress("checked", &byteCount)()
+	defer r.showProgress("checked", &byteCount, r.reader.CountCheckedBytes())()
 	summary, err := r.reader.CheckContent(ctx, r.parallelism, &byteCount)
 	return summary, r.explainInconsistency(err)
 }
@@ -105,9 +108,9 @@ func (r *restoreRun) explainInconsistency(err error) error {
 	}
 }
 
-// showProgress shows byteCount, labelled with verb, as a part of the backup's size.
-func (r *restoreRun) showProgress(verb string, byteCount *atomic.Int64) (stop func()) {
-	totalSize := humanize.IBytes(uint64(r.reader.CountBytes()))
+// showProgress shows byteCount, labelled with verb, as a part of totalBytes.
+func (r *restoreRun) showProgress(verb string, byteCount *atomic.Int64, totalBytes int64) (stop func()) {
+	totalSize := humanize.IBytes(uint64(totalBytes))
 	return r.connection.stderr.showProgress(func() string {
 		return fmt.Sprintf("%s %s of %s", verb, humanize.IBytes(uint64(byteCount.Load())), totalSize)
 	})
@@ -117,6 +120,19 @@ func (r *restoreRun) importChunk(ctx context.Context, chunk []byte, startsShard 
 	return r.connection.sendRequest(ctx, func(ctx context.Context) error {
 		return r.connection.gateway.ImportBackupChunk(ctx, r.reader.ID, chunk, startsShard)
 	})
+}
+
+// notificationsPerChunk keeps a chunk of the longest rows at about the size of a backup's own.
+const notificationsPerChunk = 512
+
+// notifyPendingPages makes sure that the pages get indexed, whatever partition 1 has.
+func (r *restoreRun) notifyPendingPages(ctx context.Context, pageRows [][]byte) error {
+	for rows := range slices.Chunk(pageRows, notificationsPerChunk) {
+		if err := r.importChunk(ctx, r.reader.BuildNotificationChunk(rows), false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // restoreShardsPerStore is about what placement arrives at by itself.
@@ -157,7 +173,7 @@ func (r *restoreRun) visitFiles(ctx context.Context, files []backup.File, visit 
 // verifies their checksums again.
 func (r *restoreRun) importFiles(ctx context.Context, receipts map[string]string) error {
 	var byteCount atomic.Int64
-	defer r.showProgress("restored", &byteCount)()
+	defer r.showProgress("restored", &byteCount, r.reader.CountBytes())()
 	chunkSlots := semaphore.NewWeighted(int64(r.parallelism))
 	return r.visitFiles(ctx, r.reader.Files, func(ctx context.Context, file backup.File) error {
 		if _, isImported := receipts[r.getFileReceiptName(file)]; isImported {

@@ -36,8 +36,8 @@ func (r *restoreRun) getProgress(ctx context.Context) (*api.RestoreProgress, err
 	})
 }
 
-// beginRestore leaves the request to partition 1/N, since concurrent ones could give the
-// shards different timestamps.
+// beginRestore leaves the request to partition 1/N, which makes the checks that need
+// the whole backup.
 func (r *restoreRun) beginRestore(ctx context.Context) (*api.RestoreProgress, error) {
 	if manifest := r.reader.Manifest; manifest.Partition.Index == 0 {
 		err := r.connection.sendRequest(ctx, func(ctx context.Context) error {
@@ -55,6 +55,8 @@ func (r *restoreRun) beginRestore(ctx context.Context) (*api.RestoreProgress, er
 	for {
 		if progress, err := r.getProgress(ctx); err != nil || len(progress.Receipts) > 0 {
 			return progress, err
+		} else if progress.Refusal != "" {
+			return nil, &api.Error{StatusCode: api.GetStatusCode(api.CodeRestoreRefused), Code: api.CodeRestoreRefused, Message: progress.Refusal}
 		}
 		if err := rpc.Sleep(ctx, beginPollInterval); err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 
 	"github.com/cutwater/cutwater/client"
@@ -91,6 +92,15 @@ func (s *service) handleListReceipts(ctx context.Context, incoming *request) (an
 	if err != nil {
 		return nil, err
 	}
+	progress := api.RestoreProgress{Receipts: receipts}
+	if len(receipts) == 0 {
+		if err := s.cluster.CheckRestore(ctx, newRestoreOptions(backupID)); errors.Is(err, client.ErrRestoreRefused) {
+			progress.Refusal = err.Error()
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	stores, err := s.cluster.ListStores(ctx)
-	return api.RestoreProgress{Receipts: receipts, StoreCount: len(stores)}, err
+	progress.StoreCount = len(stores)
+	return progress, err
 }

@@ -1460,6 +1460,7 @@ components:
       required: [receipts, store_count]
       properties:
         receipts: {type: object, additionalProperties: {type: string}}
+        refusal: {type: string, description: "Present if there are no receipts, and `/v1/restore/begin` would refuse this cluster."}
         store_count: {$ref: "#/components/schemas/Count"}
 
     RowCounts:

@@ -70,7 +70,7 @@ func (a *applier) begin() {
 	a.state = &pb.ShardState{
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
-		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, Spills: old.Spills, Gaps: old.Gaps,
+		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, RestoreAbortTimestamp: old.RestoreAbortTimestamp, Spills: old.Spills, Gaps: old.Gaps,
 		PendingSplit: old.PendingSplit, ObserverRemovals: old.ObserverRemovals,
 	}
 }

@@ -15,7 +15,8 @@ import (
 //	IMPORTING   chunks are written at one timestamp, allocated after all shards closed
 //	FINISHED    the shard serves again, with its safe point at that timestamp
 //
-// So a read either precedes the restore, fails, or sees all of the backup.
+// So a read either precedes the restore, fails, or sees all of the backup. Any step may arrive
+// late or twice. A shard finishes each backup once, and timestamps order CLOSED and ABORTED.
 
 func isRestoring(state *pb.ShardState) bool {
 	return state.Restore != nil && state.Restore.Phase != pb.RestoreState_FINISHED
@@ -28,17 +29,31 @@ func checkNotRestoring(state *pb.ShardState) error {
 	return nil
 }
 
-// admitDuringRestore refuses a request whose answer would depend on partly restored rows.
+// admitDuringRestore refuses every request but those that are known not to depend on partly
+// restored rows or registrations.
 func admitDuringRestore(c call, state *pb.ShardState) error {
 	if !isRestoring(state) {
 		return nil
 	}
-	prefix := state.Restore.MetadataPrefix
-	readsMetadata := bytes.HasPrefix(c.Start, prefix) && bytes.HasPrefix(c.End, prefix)
-	if (c.GetRead() != nil && !readsMetadata) || c.GetPrewrite() != nil || c.GetBackup() != nil || c.GetObserve() != nil || c.GetProgress().GetObserver() != "" {
-		return checkNotRestoring(state)
+	switch body := c.Body.(type) {
+	case *pb.Request_Occupancy, *pb.Request_Restore, *pb.Request_Import:
+		return nil
+	case *pb.Request_Split, *pb.Request_Merge, *pb.Request_Move, *pb.Request_AwaitMoves, *pb.Request_TransferLeader, *pb.Request_Sample, *pb.Request_SafePoint:
+		// Placement goes on. A pending split sends an empty SafePoint request.
+		return nil
+	case *pb.Request_FinishClaim, *pb.Request_AwaitRetry, *pb.Request_Inspect, *pb.Request_StartChecksum:
+		// These end earlier work, or describe the replica as it is.
+		return nil
+	case *pb.Request_Progress:
+		if body.Progress.GetObserver() == "" {
+			return nil
+		}
+	case *pb.Request_Read:
+		if prefix := state.Restore.MetadataPrefix; bytes.HasPrefix(c.Start, prefix) && bytes.HasPrefix(c.End, prefix) {
+			return nil
+		}
 	}
-	return nil
+	return checkNotRestoring(state)
 }
 
 // checkOccupancy returns the restore state and a row with data. In a closed shard the answer is final.
@@ -80,27 +95,41 @@ func (a *applier) applyRestoreStep(step *pb.RestoreState) error {
 	isSameBackup := current != nil && current.BackupId == step.BackupId
 	switch {
 	case step.Phase == pb.RestoreState_ABORTED:
-		if isSameBackup && current.Phase == pb.RestoreState_CLOSED {
+		a.state.RestoreAbortTimestamp = max(a.state.RestoreAbortTimestamp, step.Timestamp)
+		if isSameBackup && current.Phase == pb.RestoreState_CLOSED && step.Timestamp >= current.Timestamp {
 			a.state.Restore = nil
 		}
 	case step.Phase == pb.RestoreState_CLOSED && !isRestoring(a.state):
+		if step.Timestamp != 0 && (isSameBackup || step.Timestamp < max(a.state.RestoreAbortTimestamp, current.GetTimestamp())) {
+			return pb.NewFailure(pb.Failure_INVALID, "shard %d has finished or aborted a restore since this one of backup %q began", a.id.Group, step.BackupId)
+		}
 		if a.isMerging() {
 			return errPending
 		}
+		a.state.Restore = step
+	case isSameBackup && step.Phase == pb.RestoreState_CLOSED && current.Phase == step.Phase && step.Timestamp > current.Timestamp:
+		// The abort of an earlier attempt must not open the shard during this one.
 		a.state.Restore = step
 	case isSameBackup && step.Phase <= current.Phase:
 	case isSameBackup && step.Phase == pb.RestoreState_IMPORTING:
 		a.state.Restore = step
 	case isSameBackup && step.Phase == pb.RestoreState_FINISHED && current.Phase == pb.RestoreState_IMPORTING:
-		a.state.Restore = &pb.RestoreState{Phase: step.Phase, BackupId: step.BackupId, Timestamp: current.Timestamp}
 		a.hasFinishedRestore = true
-		a.setRegistrations(notification.RestoreRegistrations(a.state, step.ObservedColumns, current.Timestamp))
-		// No shard has an older lock, so the safe point need not wait for the fence.
-		a.state.Fence, a.state.SafePoint = max(a.state.Fence, current.Timestamp), max(a.state.SafePoint, current.Timestamp)
+		a.setRegistrations(finishImport(a.state, step.ObservedColumns))
 	default:
 		return a.newRestoreRefusal(step.BackupId)
 	}
 	return nil
+}
+
+// finishImport opens a shard that is importing. It returns the registrations that the shard
+// has with the backup's observedColumns.
+func finishImport(state *pb.ShardState, observedColumns []*pb.ObservedColumn) notification.Registrations {
+	timestamp := state.Restore.Timestamp
+	state.Restore = &pb.RestoreState{Phase: pb.RestoreState_FINISHED, BackupId: state.Restore.BackupId, Timestamp: timestamp}
+	// No shard has an older lock, so the safe point need not wait for the fence.
+	state.Fence, state.SafePoint = max(state.Fence, timestamp), max(state.SafePoint, timestamp)
+	return notification.RestoreRegistrations(state, observedColumns, timestamp)
 }
 
 func (a *applier) newRestoreRefusal(backupID string) error {

@@ -166,5 +166,10 @@ func (l *leader) serve(c call, response *pb.Response) error {
 	default:
 		err = pb.NewFailure(pb.Failure_INVALID, "store %q does not know the request type", l.store.Name)
 	}
+	// A restore that began during a scan may have shown it part of the backup.
+	if isScan := c.GetBulkScan() != nil || c.GetBackup() != nil || c.GetOccupancy() != nil; isScan && l.replica.state.Load().Restore != restore {
+		response.BulkScan, response.Backup, response.Occupancy = nil, nil, nil
+		return errPending
+	}
 	return err
 }

@@ -554,6 +554,8 @@ type ShardState struct {
 	Spills               *SpillState `protobuf:"bytes,30,opt,name=spills,proto3" json:"spills,omitempty"`
 	// Set from the start of a restore on.
 	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The timestamp of the last step ABORTED of a restore. No earlier step closes the shard.
+	RestoreAbortTimestamp uint64 `protobuf:"varint,21,opt,name=restore_abort_timestamp,json=restoreAbortTimestamp,proto3" json:"restore_abort_timestamp,omitempty"`
 	// Hints for scans, which are right without them.
 	Gaps []*Gap `protobuf:"bytes,31,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Set from a split of this shard until the right shard has a quorum of replicas.
@@ -676,6 +678,13 @@ func (x *ShardState) GetRestore() *RestoreState {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *ShardState) GetRestoreAbortTimestamp() uint64 {
+	if x != nil {
+		return x.RestoreAbortTimestamp
+	}
+	return 0
 }
 
 func (x *ShardState) GetGaps() []*Gap {
@@ -2346,7 +2355,8 @@ type RestoreState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Phase    RestoreState_Phase     `protobuf:"varint,1,opt,name=phase,proto3,enum=cutwater.RestoreState_Phase" json:"phase,omitempty"`
 	BackupId string                 `protobuf:"bytes,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// From IMPORTING on, the commit timestamp of all that is imported.
+	// From IMPORTING on, the commit timestamp of all that is imported. With CLOSED and
+	// ABORTED it orders the steps, which may arrive late; 997f42e sent zero.
 	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The common prefix of the row keys that nodes read in order to start. They stay
 	// readable, and do not make a shard non-empty.
@@ -2640,7 +2650,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10oldest_timestamp\x18\x03 \x01(\x04R\x0foldestTimestamp\x12#\n" +
-	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xc5\x05\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xfd\x05\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -2655,7 +2665,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x06freeze\x18\t \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\x125\n" +
 	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x12,\n" +
 	"\x06spills\x18\x1e \x01(\v2\x14.cutwater.SpillStateR\x06spills\x120\n" +
-	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\x12!\n" +
+	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\x126\n" +
+	"\x17restore_abort_timestamp\x18\x15 \x01(\x04R\x15restoreAbortTimestamp\x12!\n" +
 	"\x04gaps\x18\x1f \x03(\v2\r.cutwater.GapR\x04gaps\x12;\n" +
 	"\rpending_split\x18( \x01(\v2\x16.cutwater.PendingSplitR\fpendingSplit\x12L\n" +
 	"\x11observer_removals\x18  \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"J\n" +

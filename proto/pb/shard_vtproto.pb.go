@@ -179,6 +179,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.MaxReadLockTimestamp = m.MaxReadLockTimestamp
 	r.Spills = m.Spills.CloneVT()
 	r.Restore = m.Restore.CloneVT()
+	r.RestoreAbortTimestamp = m.RestoreAbortTimestamp
 	r.PendingSplit = m.PendingSplit.CloneVT()
 	if rhs := m.ObservedColumns; rhs != nil {
 		tmpContainer := make([]*ObservedColumn, len(rhs))
@@ -1232,6 +1233,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if !this.Restore.EqualVT(that.Restore) {
+		return false
+	}
+	if this.RestoreAbortTimestamp != that.RestoreAbortTimestamp {
 		return false
 	}
 	if !this.Spills.EqualVT(that.Spills) {
@@ -2881,6 +2885,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.RestoreAbortTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreAbortTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Restore != nil {
 		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
@@ -4935,6 +4946,9 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestoreAbortTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreAbortTimestamp))
 	}
 	if m.Spills != nil {
 		l = m.Spills.SizeVT()
@@ -7040,6 +7054,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreAbortTimestamp", wireType)
+			}
+			m.RestoreAbortTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreAbortTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Spills", wireType)
@@ -12814,6 +12847,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreAbortTimestamp", wireType)
+			}
+			m.RestoreAbortTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreAbortTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Spills", wireType)

@@ -39,6 +39,8 @@ type RestoreProgress struct {
 	// Receipts is empty before and after the restore.
 	Receipts   map[string]string `json:"receipts"`
 	StoreCount int               `json:"store_count"`
+	// Refusal says why the restore cannot begin, if it has no receipts and cannot.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 // AddRestoreReceipt records a completed step of a restore that has begun.
