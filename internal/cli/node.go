@@ -24,7 +24,11 @@ const (
 	addressTypeName      = "host:port"
 	// orphanExitTimeout bounds the orderly stop of a node whose launcher has died.
 	orphanExitTimeout = 5 * time.Second
+	// logFlushTimeout bounds the wait of a node that has stopped for a blocked stderr.
+	logFlushTimeout = 3 * time.Second
 )
+
+var errStdinClosed = errors.New("stdin was closed")
 
 // nodeOptions holds the flags that all four roles have.
 type nodeOptions struct {
@@ -60,7 +64,9 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if options.coordinators, err = resolveCoordinators(options.coordinators, areCoordinatorsOptional); err != nil {
 			return err
 		}
-		options.logger = newNodeLogger(command.ErrOrStderr(), logLevel, logsJSON)
+		logQueue := monitor.NewLogQueue(command.ErrOrStderr())
+		defer logQueue.Flush(logFlushTimeout)
+		options.logger = newNodeLogger(logQueue, logLevel, logsJSON)
 		defer func() {
 			if _, isUsage := errors.AsType[usageError](err); err != nil && !isUsage && logsJSON {
 				options.logger.Error("failed", "error", err)
@@ -70,15 +76,16 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if err := options.security.load(command, options.coordinators, options.logger); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithCancel(command.Context())
-		defer cancel()
+		ctx, cancel := context.WithCancelCause(command.Context())
+		defer cancel(nil)
 		if exitOnStdinClose {
-			go exitAfterClose(command.InOrStdin(), cancel)
+			go exitAfterClose(command.InOrStdin(), func() { cancel(errStdinClosed) })
 		}
 		if options.budget == 0 {
 			options.budget = getDefaultBudget(command.Name(), memory.ReadAvailable(), options.logger)
 		}
 		options.monitor = newNodeMonitor(ctx, command.Name(), options)
+		options.monitor.AddSource(logQueue.ReadMetrics)
 		if config := options.security.tlsConfig; config != nil {
 			reportExpiry(options, "node", config)
 		}
@@ -100,7 +107,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if err != nil && !isInterruption(ctx, err) {
 			return err
 		}
-		options.logger.Info("stopped")
+		options.logger.Info("stopped", "cause", context.Cause(ctx))
 		return nil
 	}
 	return command
