@@ -16,20 +16,21 @@ func (c *coordinator) publishMetrics() {
 // readMetrics describes the cluster only on the leader, so that sums count it once.
 func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	l, err := c.getLeader()
-	scrape.AddFlag("coordinator_is_leader", "Whether the coordinator leads.", err == nil)
+	// A stalled replica has not yet told its state machine that the term has ended.
+	isLeader := err == nil && l.replica.group.GetLeaderNodeID() == c.GetID()
+	scrape.AddFlag("coordinator_is_leader", "Whether the coordinator leads.", isLeader)
 	scrape.AddGauge("coordinator_gc_retention_seconds", "The value of --gc-retention.", c.config.Retention.Seconds())
 	// Until every live store has reported to a new leader, all shards look leaderless.
-	if err != nil || time.Since(l.startTime) < suspectTimeout {
+	if !isLeader || time.Since(l.startTime) < suspectTimeout {
 		return
 	}
-	if cluster, err := c.GetStatus(c.ctx, &pb.Empty{}); err == nil {
-		readNodeMetrics(scrape, cluster)
-		underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
-		scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.limitingDisk.Load() != nil)
-		scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
-		scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas voters on stores that send heartbeats.", float64(underReplicatedCount))
-		scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a quorum on such stores.", float64(leaderlessCount))
-	}
+	cluster := l.buildStatus()
+	readNodeMetrics(scrape, cluster)
+	underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
+	scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.limitingDisk.Load() != nil)
+	scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
+	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas voters on stores that send heartbeats.", float64(underReplicatedCount))
+	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a quorum on such stores.", float64(leaderlessCount))
 }
 
 func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {

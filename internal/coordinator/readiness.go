@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 )
 
@@ -20,9 +21,10 @@ func (c *coordinator) checkCaughtUp() error {
 	}
 }
 
-// checkServing succeeds if the coordinator has caught up since its start, and is in touch now.
+// checkServing succeeds if the coordinator has caught up since its start, and is in touch
+// and making progress now.
 func (c *coordinator) checkServing() error {
-	if err := c.CheckReadiness(); err != nil {
+	if err := cmp.Or(c.CheckReadiness(), c.host.CheckProgress()); err != nil {
 		return err
 	}
 	if r := c.replica.Load(); r == nil || r.group.GetLeaderNodeID() == 0 {

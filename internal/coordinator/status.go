@@ -41,6 +41,12 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 	if err := l.confirm(); err != nil {
 		return nil, err
 	}
+	return l.buildStatus(), nil
+}
+
+// buildStatus waits for no disk or peer, and so does not confirm the leadership.
+func (l *leader) buildStatus() *pb.ClusterStatus {
+	c := l.coordinator
 	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Pins: l.collector.pins.listHolding(), Workers: l.workers.ListWorkers(time.Now())}
 	cluster.IsLeaderNew = time.Since(l.startTime) < suspectTimeout
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
@@ -76,7 +82,7 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 	for _, nodeID := range listSurplusVoters(l.replica.getMembership(), peers) {
 		cluster.Coordinators = append(cluster.Coordinators, &pb.CoordinatorStatus{NodeId: nodeID, State: "down"})
 	}
-	return cluster, nil
+	return cluster
 }
 
 // collectMemberNodeIDs returns the set of the stores that have a voter or a learner.

@@ -59,6 +59,7 @@ type Group struct {
 	replayed     chan struct{}
 	leaderNodeID atomic.Uint64
 	hasKeptUp    atomic.Bool
+	progress     applyProgress
 
 	// The event loop owns the remaining fields.
 	node           *raft.RawNode

@@ -95,6 +95,8 @@ type Config struct {
 	// CheckLostWrites, if not nil, returns an error while the disk is known to lack synced
 	// writes. It fails the node if a group's other disks may lack them too. It must not block.
 	CheckLostWrites func() error
+	// TakeLongestRead, if not nil, returns the longest read of the disk since its last call.
+	TakeLongestRead func() time.Duration
 	DialOptions     []grpc.DialOption
 	Logger          *slog.Logger
 }
@@ -110,9 +112,11 @@ type Host struct {
 	closing            chan struct{}
 	// tasks counts snapshot transfers and truncations; loops, the permanent goroutines.
 	tasks, loops sync.WaitGroup
-	// writeStart is nil unless the log is being written. longestDelay is a time.Duration.
+	// writeStart is nil unless the log is being written. longestDelay and longestStall
+	// are of type time.Duration.
 	writeStart    atomic.Pointer[time.Time]
 	longestDelay  atomic.Int64
+	longestStall  atomic.Int64
 	syncDurations prometheus.Histogram
 	// snapshotSlots is a semaphore of the snapshots being sent.
 	snapshotSlots chan struct{}
@@ -168,6 +172,7 @@ func (h *Host) runEventLoop() {
 		case tickTime := <-ticker.C:
 			h.recordDelay(time.Since(tickTime))
 			h.truncateLogs()
+			h.updateStalls()
 			isRoundDue := h.prober.Tick()
 			for _, group := range h.groups {
 				group.updateKeptUp()
@@ -201,9 +206,12 @@ func (h *Host) recordDelay(delay time.Duration) {
 	h.longestDelay.Store(max(h.longestDelay.Load(), int64(delay)))
 }
 
-// TakeLongestDelay returns the longest log write, finished or not, or the longest
-// wait of a tick for the event loop, since the last call.
+// TakeLongestDelay returns the longest log write or disk read, finished or not, overdue
+// apply, or wait of a tick for the event loop, since the last call.
 func (h *Host) TakeLongestDelay() time.Duration {
+	if h.config.TakeLongestRead != nil {
+		h.recordDelay(h.config.TakeLongestRead())
+	}
 	return max(h.getPendingWriteAge(), time.Duration(h.longestDelay.Swap(0)))
 }
 

@@ -129,7 +129,7 @@ func (g *Group) ConfirmLeadership(term uint64) error {
 // updateLeadership follows Raft's role, and submits what the leader has queued.
 func (g *Group) updateLeadership() {
 	status := g.node.BasicStatus()
-	g.term = status.GetTerm()
+	g.term, g.progress.commitIndex = status.GetTerm(), status.GetCommit()
 	if g.probe.IsActive(status.Lead) {
 		g.leaderNodeID.Store(g.probe.FindNodeID(status.Lead))
 	} else {

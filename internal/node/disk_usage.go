@@ -16,32 +16,38 @@ func (n *Node) GetLogBytes() int64 { return n.Disk.GetFileTotals(logDirectoryNam
 // countingFS adds its writes and positioned reads to the usage of the process. The kernel's
 // count of writes for a process is no substitute: it includes the whole page cache folio, of
 // up to 2 MiB, each time a write makes one dirty.
-type countingFS struct{ vfs.FS }
+type countingFS struct {
+	vfs.FS
+	readTimer *readTimer
+}
 
 func (f countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return newCountingFile(f.FS.Create(name, category))
+	return f.newCountingFile(f.FS.Create(name, category))
 }
 
 func (f countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return newCountingFile(f.FS.Open(name, options...))
+	return f.newCountingFile(f.FS.Open(name, options...))
 }
 
 func (f countingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return newCountingFile(f.FS.OpenReadWrite(name, category, options...))
+	return f.newCountingFile(f.FS.OpenReadWrite(name, category, options...))
 }
 
-func newCountingFile(file vfs.File, err error) (vfs.File, error) {
+func (f countingFS) newCountingFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return countingFile{file}, nil
+	return countingFile{file, f.readTimer}, nil
 }
 
-type countingFile struct{ vfs.File }
+type countingFile struct {
+	vfs.File
+	readTimer *readTimer
+}
 
 func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	rpc.RecordFileRead()
-	return f.File.ReadAt(buffer, offset)
+	return f.readTimer.timeRead(func() (int, error) { return f.File.ReadAt(buffer, offset) })
 }
 
 func (f countingFile) Write(data []byte) (int, error) {

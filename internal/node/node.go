@@ -74,6 +74,7 @@ type Node struct {
 	identity      *pb.NodeIdentity
 	isNew         bool
 	log           *raftlog.Log
+	readTimer     *readTimer
 	raftService   multiraft.Service
 	cancel        context.CancelCauseFunc
 	handOver      atomic.Pointer[func(context.Context)]
@@ -93,12 +94,12 @@ type fatalError struct{ error }
 // handover that the end of ctx begins.
 // Before it returns, runRole must stop Server and close the host that it made.
 func Run(ctx context.Context, config Config, role string, runRole func(context.Context, *Node) error) (err error) {
-	n := &Node{Config: config}
+	n := &Node{Config: config, readTimer: newReadTimer()}
 	n.Logger = cmp.Or(n.Logger, slog.Default())
 	if n.FS == nil {
 		n.FS = vfs.Default
 	}
-	n.FS = countingFS{n.FS}
+	n.FS = countingFS{n.FS, n.readTimer}
 	if n.Listener == nil {
 		if n.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", n.ListenAddress); err != nil {
 			return err
@@ -195,6 +196,7 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry, m
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
 		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, Disk: n.Disk,
 		MembershipSource: memberships, RegistersMemberships: registry != nil, CheckLostWrites: n.checkLostWrites,
+		TakeLongestRead: n.readTimer.takeLongestRead,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -36,6 +37,20 @@ func (s *store) handOverWhileExhausted() {
 	})
 }
 
+// handOverStalledShards runs until the store stops. The takeover from a slow store does not
+// suffice, since at most a third of the stores count as slow.
+func (s *store) handOverStalledShards() {
+	rpc.Repeat(s.ctx, multiraft.StallCheckInterval, func() {
+		var group sync.WaitGroup
+		for _, r := range s.listReplicas() {
+			if r.group.IsStalledLeader() {
+				group.Go(func() { s.HandOverStalledGroup(s.ctx, r.group, r.handOverLeadership) })
+			}
+		}
+		group.Wait()
+	})
+}
+
 // handOverLeadership repeats the offers for as long as a peer refuses only because it is catching up.
 func (r *replica) handOverLeadership(ctx context.Context) {
 	for {
@@ -61,8 +76,8 @@ func (l *leader) offerLeadership(nodeID uint64) bool {
 	return !isRefused
 }
 
-// checkLeadershipOffer refuses to lead the shard of row while the store is stopping or out of
-// space, or with OVERLOADED while it is starting and the shard's requests would wait for its replica.
+// checkLeadershipOffer refuses to lead the shard of row while the store is stopping, stalled or
+// out of space, or with OVERLOADED while it is starting and the shard's requests would wait for its replica.
 func (s *store) checkLeadershipOffer(row []byte) error {
 	if s.IsStopping() {
 		return pb.NewFailure(pb.Failure_INVALID, "store %q is stopping", s.Name)
@@ -70,7 +85,11 @@ func (s *store) checkLeadershipOffer(row []byte) error {
 	if s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED {
 		return pb.NewFailure(pb.Failure_INVALID, "the disk of store %q is exhausted", s.Name)
 	}
-	if r := s.findReplica(row); s.CheckReadiness() != nil && r != nil && !r.group.HasKeptUp() {
+	r := s.findReplica(row)
+	if r != nil && !r.group.IsMakingProgress() {
+		return pb.NewFailure(pb.Failure_INVALID, "store %q is not applying the committed entries of shard %d", s.Name, r.id.Group)
+	}
+	if s.CheckReadiness() != nil && r != nil && !r.group.HasKeptUp() {
 		return pb.NewFailure(pb.Failure_OVERLOADED, "store %q is catching up on shard %d", s.Name, r.id.Group)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -30,9 +31,10 @@ func (s *store) checkCaughtUp() error {
 	return err
 }
 
-// checkServing succeeds if the store has caught up since its start, and is in touch now.
+// checkServing succeeds if the store has caught up since its start, and is in touch and
+// making progress now.
 func (s *store) checkServing() error {
-	if err := s.CheckReadiness(); err != nil {
+	if err := cmp.Or(s.CheckReadiness(), s.host.CheckProgress()); err != nil {
 		return err
 	}
 	replicas := s.listReplicas()

@@ -155,6 +155,7 @@ func (s *store) run() (err error) {
 		s.tasks.Go(s.runStableRounds)
 		s.tasks.Go(s.runMaintenance)
 		s.tasks.Go(s.handOverWhileExhausted)
+		s.tasks.Go(s.handOverStalledShards)
 		s.tasks.Go(s.runStorageJobs)
 		s.tasks.Go(func() { s.AwaitReadiness(s.ctx, s.checkCaughtUp) })
 		s.tasks.Go(func() { s.ReportRecoveryWaits(s.ctx, s.host, s.describeMissingStore) })

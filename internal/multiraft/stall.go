@@ -1,0 +1,68 @@
+package multiraft
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// A leader sends heartbeats without its disk or its state machine, so no follower times it
+// out when one of those hangs. A replica therefore measures how long it has applied nothing
+// while a committed entry was waiting. It applies only what it has written, so that covers
+// its log too. If all disks are equally slow, no entry commits before the replica has it.
+
+const (
+	// stallTimeout exceeds the apply of the largest entry on a busy machine, and leaves time
+	// for a handover within the 10 s that a gateway waits for a write.
+	stallTimeout = 3 * time.Second
+	// StallCheckInterval is how often an owner should look for stalled leaders.
+	StallCheckInterval = 500 * time.Millisecond
+)
+
+// applyProgress counts ticks, so that a pause of the process is not taken for a stall.
+type applyProgress struct {
+	// commitIndex is Raft's, as of the last process. lastAppliedIndex is as of the last tick.
+	commitIndex, lastAppliedIndex uint64
+	stallDuration                 atomic.Int64
+}
+
+// updateStalls runs at every tick, also for quiescent replicas.
+func (h *Host) updateStalls() {
+	var longest int64
+	for _, g := range h.groups {
+		p := &g.progress
+		if g.appliedIndex == p.lastAppliedIndex && g.appliedIndex < p.commitIndex {
+			longest = max(longest, p.stallDuration.Add(int64(tickInterval)))
+		} else {
+			p.stallDuration.Store(0)
+		}
+		p.lastAppliedIndex = g.appliedIndex
+	}
+	h.longestStall.Store(longest)
+	if time.Duration(longest) >= stallTimeout {
+		h.recordDelay(time.Duration(longest))
+	}
+}
+
+// IsStalledLeader reports whether the replica leads, and has applied no committed entry for
+// stallTimeout. Its owner should then hand the leadership to a peer that is making progress.
+func (g *Group) IsStalledLeader() bool {
+	return time.Duration(g.progress.stallDuration.Load()) >= stallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
+}
+
+// IsMakingProgress reports whether the replica may succeed a stalled leader. Its limit is
+// lower, so that a cause which stalls all replicas at about the same time moves no leader.
+func (g *Group) IsMakingProgress() bool {
+	return time.Duration(g.progress.stallDuration.Load()) < stallTimeout/3
+}
+
+// CheckProgress fails while a log write or an apply is overdue. It does not block.
+func (h *Host) CheckProgress() error {
+	if age := h.getPendingWriteAge(); age >= stallTimeout {
+		return fmt.Errorf("a write of the Raft log has been pending for %s", age.Round(time.Second))
+	}
+	if duration := time.Duration(h.longestStall.Load()); duration >= stallTimeout {
+		return fmt.Errorf("a replica has applied no committed entry for %s", duration.Round(time.Second))
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// attachDiskFaults restarts the nodes one by one.
+func (f *fixture) attachDiskFaults(nodes []*clustertest.Node) map[*clustertest.Node]*diskFault {
+	faults := map[*clustertest.Node]*diskFault{}
+	for _, node := range nodes {
+		faults[node] = f.attachDiskFault(node)
+		time.Sleep(5 * time.Second)
+	}
+	return faults
+}
+
+func (d *diskFault) delayOperations(matches func(errorfs.Op) bool, delay time.Duration) {
+	d.setInjector(func(operation errorfs.Op) error {
+		if matches(operation) {
+			_ = rpc.Sleep(d.f.ctx, delay)
+		}
+		return nil
+	})
+}
+
+func (f *fixture) isStoreSlow(node *clustertest.Node) bool {
+	return slices.ContainsFunc(f.getStatus().Stores, func(store *pb.StoreStatus) bool {
+		return store.Store.Name == node.Name && store.SlowCause != ""
+	})
+}
+
+// Only one of three stores can count as slow, so no takeover ends this leadership.
+func TestStoreWithHungDiskHandsOverWhileAnotherIsSlow(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		faults := f.attachDiskFaults(f.StoreNodes)
+		leader := f.findLeader(firstShardID, f.StoreNodes)
+		follower := excludeNode(f.StoreNodes, leader)[0]
+		faults[follower].delayOperations(isLogSync, 300*time.Millisecond)
+		f.waitUntil("the follower is slow", func() bool {
+			f.setCell("a", "value")
+			return f.isStoreSlow(follower)
+		})
+		_, unblock := faults[leader].blockOperations(isLogSync)
+		defer unblock()
+		ctx, cancel := context.WithTimeout(f.ctx, 8*time.Second)
+		defer cancel()
+		_, err := f.router.CallRow(ctx, encodeRow("b"), newPrewrite("b", "b", f.allocateTimestamp()))
+		require.NoError(t, err)
+	})
+}
+
+// Failure: only writes are timed, so the store keeps its leaders.
+func TestStoreWithSlowReadsIsNamedAndLosesItsLeaders(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Second, time.Hour} {
+		t.Run(delay.String(), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.setCell("a", "value")
+				// A split moves the row from memory to a run file.
+				f.splitShard("m")
+				faults := f.attachDiskFaults(f.StoreNodes)
+				leader := f.findLeader(firstShardID, f.StoreNodes)
+				faults[leader].delayOperations(func(operation errorfs.Op) bool {
+					return operation.Kind == errorfs.OpFileReadAt && isRunFile(operation.Path)
+				}, delay)
+				f.startTask(func(ctx context.Context) {
+					for rpc.Sleep(ctx, 100*time.Millisecond) == nil {
+						timestamp, _ := f.router.AllocateTimestamp(ctx)
+						_, _ = f.router.CallRow(ctx, encodeRow("a"), newRead("a", timestamp))
+					}
+				})
+				time.Sleep(10 * time.Second)
+				require.True(t, f.isStoreSlow(leader))
+				require.NotEqual(t, leader.Name, f.findLeader(firstShardID, f.StoreNodes).Name)
+				require.Equal(t, "value", f.getCell("a"))
+			})
+		})
+	}
+}
