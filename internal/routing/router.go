@@ -154,7 +154,7 @@ func (r *Router) startExchange(request *pb.Request, e *exchange) {
 }
 
 func (r *Router) sendExchange(request *pb.Request, e *exchange) {
-	if store, err := r.getStoreClient(e.nodeID, request.GetBulkScan() != nil || request.GetBackup() != nil); err != nil {
+	if store, err := r.getStoreClient(e.nodeID, request); err != nil {
 		e.finish(nil, err)
 	} else {
 		store.send(request, e)
@@ -162,13 +162,14 @@ func (r *Router) sendExchange(request *pb.Request, e *exchange) {
 }
 
 // storeClientKey gives the scans of exports and backups a connection of their own. On a
-// slow link, each of their responses would otherwise delay all others for seconds.
+// slow link, each of their responses would otherwise delay all others for seconds. The
+// renewals of locks and claims have another, since they would expire behind large prewrites.
 type storeClientKey struct {
-	address string
-	isBulk  bool
+	address           string
+	isBulk, isRenewal bool
 }
 
-func (r *Router) getStoreClient(nodeID uint64, isBulk bool) (*storeClient, error) {
+func (r *Router) getStoreClient(nodeID uint64, request *pb.Request) (*storeClient, error) {
 	record := r.GetDirectory().Stores[nodeID]
 	address := record.GetAddress()
 	if address == "" {
@@ -176,7 +177,11 @@ func (r *Router) getStoreClient(nodeID uint64, isBulk bool) (*storeClient, error
 	} else if record.IsFenced {
 		return nil, fmt.Errorf("shards were recovered without store %q", record.Name)
 	}
-	key := storeClientKey{address, isBulk}
+	key := storeClientKey{
+		address:   address,
+		isBulk:    request.GetBulkScan() != nil || request.GetBackup() != nil,
+		isRenewal: request.GetRenewClaim() != nil || request.GetDecide().GetAction() == pb.DecideRequest_KEEP_ALIVE,
+	}
 	r.mutex.RLock()
 	store := r.stores[key]
 	r.mutex.RUnlock()

@@ -37,6 +37,7 @@ type fixture struct {
 	cluster *clustertest.Cluster
 	client  *client.Client
 	router  *routing.Router
+	network *memnet.Network
 
 	areResolversEnabled atomic.Bool
 	// checkCount counts the answers that resolvers have received.
@@ -47,8 +48,8 @@ type fixture struct {
 
 func startFixture(t *testing.T, options clustertest.Options, nodeDialOptions ...grpc.DialOption) *fixture {
 	t.Helper()
-	f := &fixture{t: t}
-	options.LogLevel, options.Network = slog.LevelError, &memnet.Network{}
+	f := &fixture{t: t, network: &memnet.Network{}}
+	options.LogLevel, options.Network = slog.LevelError, f.network
 	options.GetDialOptions = func(string) []grpc.DialOption {
 		return append([]grpc.DialOption{interceptRequests(f.interceptResolver)}, nodeDialOptions...)
 	}

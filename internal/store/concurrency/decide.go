@@ -48,6 +48,12 @@ func (d *decide) evaluate(m *Manager, inputs Inputs) Step {
 		return Step{Action: ActionReply, Outcome: d.outcome}
 	case d.startTimestamp < inputs.SafePoint:
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{Outcome: pb.DecideResponse_UNKNOWN}}
+	case action == pb.DecideRequest_KEEP_ALIVE:
+		// On a slow link, the primary lock may arrive long after the first secondary one.
+		m.earlyExpiries[d.startTimestamp] = inputs.Now.Add(pb.LockTTL)
+		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}
+	case action == pb.DecideRequest_CHECK_OVERDUE && inputs.Now.Before(m.earlyExpiries[d.startTimestamp]):
+		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}
 	case action == pb.DecideRequest_COMMIT || action == pb.DecideRequest_ROLL_BACK || action == pb.DecideRequest_CHECK_OVERDUE:
 		// A rollback is recorded even without a lock, to refuse one that is on its way.
 		return d.proposeOutcome(m, 0, inputs.Now)

@@ -18,6 +18,7 @@ package concurrency
 
 import (
 	"iter"
+	"maps"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/invariants"
@@ -35,6 +36,9 @@ type Manager struct {
 	// timestamp. The channel is nil until a second operation waits.
 	latches     map[uint64]chan struct{}
 	retryQueues map[cellHash]*retryQueue
+	// earlyExpiries has, by start timestamp, the end of the TTL of each transaction that was
+	// kept alive before its primary lock had arrived.
+	earlyExpiries map[uint64]time.Time
 	// A writer that started above maxReadLockTimestamp looks for no committed read lock.
 	maxReadLockTimestamp uint64
 	timestamps           Timestamps
@@ -48,6 +52,7 @@ func NewManager(state *pb.ShardState, locks mvcc.LockTable, now time.Time) *Mana
 		locks:                newLockIndex(),
 		history:              commitHistory{lowWaterMark: state.MaxTimestamp},
 		latches:              map[uint64]chan struct{}{},
+		earlyExpiries:        map[uint64]time.Time{},
 		retryQueues:          map[cellHash]*retryQueue{},
 		maxReadLockTimestamp: state.MaxReadLockTimestamp,
 	}
@@ -121,6 +126,9 @@ func (m *Manager) CountLockedRows() (rowCount int) {
 	return rowCount
 }
 
-// ForgetOldCommits bounds the age of the history. It is meant to be called about once
-// a second.
-func (m *Manager) ForgetOldCommits(now time.Time) { m.history.rotateIfOld(now) }
+// ForgetOldCommits bounds the age of the history and of the keep-alives without a lock. It
+// is meant to be called about once a second.
+func (m *Manager) ForgetOldCommits(now time.Time) {
+	m.history.rotateIfOld(now)
+	maps.DeleteFunc(m.earlyExpiries, func(_ uint64, expiry time.Time) bool { return now.After(expiry) })
+}

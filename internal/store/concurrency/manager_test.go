@@ -43,6 +43,16 @@ func TestRollbackDuringWaitRefusesPrimaryLock(t *testing.T) {
 	waiting.expectSteps("read", "fail CONFLICT")
 }
 
+func TestKeepAliveBeforePrimaryLockDelaysRollbackByOneTTL(t *testing.T) {
+	f := newFixture(t)
+	f.decide(10, "a", pb.DecideRequest_KEEP_ALIVE).expectSteps("reply UNDECIDED")
+	f.decide(10, "a", pb.DecideRequest_CHECK_OVERDUE).expectSteps("reply UNDECIDED")
+	f.Now = f.Now.Add(pb.LockTTL + 1)
+	f.decide(10, "a", pb.DecideRequest_CHECK_OVERDUE).expectSteps("roll back").applyChange()
+	f.ForgetOldCommits(f.Now)
+	require.Empty(t, f.earlyExpiries)
+}
+
 func TestCommitWaitsForRollbackInFlight(t *testing.T) {
 	f := newFixture(t)
 	f.prewrite(10, "a", "=a").expectSteps("lock a-a").applyChange()

@@ -1,0 +1,82 @@
+package protocol_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/link"
+)
+
+const (
+	slowLinkBytesPerSecond = 1 << 20
+	slowLinkPacketBytes    = 16 << 10
+)
+
+// slowConnection shares the bandwidth of each direction with the other connections of its
+// client. They take turns, one packet at a time, through the two semaphores.
+type slowConnection struct {
+	net.Conn
+	upload, download chan struct{}
+}
+
+func transmitPacket(semaphore chan struct{}, byteCount int) {
+	semaphore <- struct{}{}
+	time.Sleep(time.Duration(byteCount) * time.Second / slowLinkBytesPerSecond)
+	<-semaphore
+}
+
+func (c slowConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), slowLinkPacketBytes)])
+	transmitPacket(c.download, byteCount)
+	return byteCount, err
+}
+
+func (c slowConnection) Write(data []byte) (writtenCount int, err error) {
+	for writtenCount < len(data) && err == nil {
+		packet := data[writtenCount:min(len(data), writtenCount+slowLinkPacketBytes)]
+		transmitPacket(c.upload, len(packet))
+		_, err = c.Conn.Write(packet)
+		writtenCount += len(packet)
+	}
+	return writtenCount, err
+}
+
+func (f *fixture) newSlowClient() *client.Client {
+	host, upload, download := f.network.NewHost("slow-client"), make(chan struct{}, 1), make(chan struct{}, 1)
+	// The last packets of the closed connections must leave before the virtual time ends.
+	f.t.Cleanup(func() { time.Sleep(time.Second) })
+	return f.cluster.NewClient(link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := host.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return slowConnection{connection, upload, download}, nil
+	}))
+}
+
+// Failure: the keep-alives wait behind the prewrites, or the primary lock does, and the
+// stores roll the transaction back.
+func TestLiveTransactionOnSlowLinkIsNotRolledBack(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.enableResolvers()
+		slowClient := f.newSlowClient()
+		// The primary row is random, so its lock is early in some attempts and late in others.
+		for range 4 {
+			transaction, err := slowClient.Begin(f.ctx)
+			require.NoError(t, err)
+			for index := range 100 {
+				transaction.Set(parseKey(fmt.Sprintf("t:%03d", index)), make([]byte, 100<<10))
+			}
+			_, err = transaction.Commit(f.ctx)
+			require.NoError(t, err)
+		}
+	})
+}
