@@ -34,7 +34,9 @@ func (p *pool) updateExclusion(caller *worker, isCutOff bool, now time.Time) boo
 	}
 	if caller.isExcluded(now) {
 		for _, other := range p.workers {
-			if !other.isExcluded(now) && !now.After(other.expiry) {
+			// Failing workers activate no further one, so they yield to a worker whose fault may have ended.
+			mayHaveHealed := len(p.active) >= maxFailingWorkers && other.cutOffTime.IsZero() && other.exclusionEnd.Before(caller.exclusionEnd)
+			if (!other.isExcluded(now) || (isCutOff && mayHaveHealed)) && !now.After(other.expiry) {
 				return true
 			}
 		}

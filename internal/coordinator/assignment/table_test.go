@@ -222,6 +222,23 @@ func TestWorkerThatCannotReachLeaderGivesBackItsStores(t *testing.T) {
 	require.Equal(t, cutOffActiveWorker("2", 5*time.Second), s.listActiveWorkers(), "no other worker is better")
 }
 
+// Failure: all three workers are excluded, and the two that are still cut off keep the stores.
+func TestHealedWorkerReplacesTwoThatAreCutOff(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(3, 3)
+	s.runFor(time.Second)
+	for _, worker := range s.workers {
+		worker.unreachableAddresses, worker.failingNodeID = []string{"2"}, 2
+	}
+	s.runFor(10 * time.Second)
+	require.Len(t, s.listActiveWorkers(), 2)
+	healedID := slices.DeleteFunc([]uint64{1, 2, 3}, func(id uint64) bool { return len(s.workers[id].nodeIDs) > 0 })[0]
+	s.workers[healedID].unreachableAddresses, s.workers[healedID].failingNodeID = nil, 0
+	s.runFor(5 * time.Second)
+	require.Equal(t, []uint64{healedID}, s.listActiveWorkers())
+	require.Equal(t, []uint64{1, 2, 3}, s.workers[healedID].nodeIDs)
+}
+
 func TestLostStoreIsUnassigned(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(3, 2)
