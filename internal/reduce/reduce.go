@@ -67,7 +67,7 @@ func (c *Cache) findOrAddEntry(name, argumentHash string, argument []byte) func(
 		return func() (Function, error) { return nil, ErrArgumentMissing }
 	}
 	argument = slices.Clone(argument)
-	entry := cacheEntry{name, argumentHash, sync.OnceValues(func() (Function, error) { return factoryByName[name](argument) })}
+	entry := cacheEntry{name, argumentHash, sync.OnceValues(func() (Function, error) { return newGuardedFunction(name, argument) })}
 	c.entries = append(c.entries[max(0, len(c.entries)+1-cacheCapacity):], entry)
 	return entry.getFunction
 }

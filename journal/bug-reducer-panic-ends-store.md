@@ -1,0 +1,13 @@
+# A panic in a reducer ends a store
+
+**Who found it:** a model reading the code.
+
+**How it showed:** a reducer that panics on a row or an argument ended the process, and would do so on each next leader of those rows.
+
+**Cause:** nothing recovered it.
+
+**Fix:** a panic in a reducer's own code fails its request, and the stack is logged. A reducer only reads. A panic in the store's code, also in the part that supplies a reducer's pages or in any RPC handler, still ends the process on purpose: it may have left a mutex held or a lock table half-changed, and a restart rebuilds both from the log.
+
+**Test:** `TestPanicOfReducerFailsOnlyItsRequest`, `TestPanicOfStoreDuringReductionIsNotRecovered`.
+
+**Cost:** none.
