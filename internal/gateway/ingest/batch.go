@@ -16,6 +16,9 @@ import (
 // That is far above a write's latency, and below the time of a failover.
 const blockedPageAge = time.Second
 
+// minUploadBytesPerSecond extends the timeout of a batch by the transfer of its largest page.
+const minUploadBytesPerSecond = 512 << 10
+
 // batch is the pages of one SubmitPages call. The batcher's mutex guards it.
 type batch struct {
 	batcher *Batcher
@@ -34,11 +37,13 @@ func (b *batch) writePages(isPaced bool) {
 		ctx = pacing.WithPacing(ctx)
 	}
 	versions := make([]linkindex.Version, len(b.pages))
+	timeout := config.WriteTimeout
 	for index, page := range b.pages {
 		versions[index], page.firstAttempt = page.version, cmp.Or(page.firstAttempt, b.startTime)
+		timeout = max(timeout, config.WriteTimeout+time.Duration(page.byteCount/minUploadBytesPerSecond)*time.Second)
 	}
-	defer time.AfterFunc(config.WriteTimeout, func() {
-		cancel(fmt.Errorf("%w: no answer within %s", client.ErrUnavailable, config.WriteTimeout))
+	defer time.AfterFunc(timeout, func() {
+		cancel(fmt.Errorf("%w: no answer within %s", client.ErrUnavailable, timeout))
 	}).Stop()
 	defer b.batcher.runAfter(blockedPageAge, func() {
 		// If no shard is prompt, the whole cluster is slow, and a full queue slows the senders.

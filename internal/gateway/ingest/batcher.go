@@ -35,7 +35,7 @@ type Limits struct {
 	// MaxBlockedBytes separately bounds the pages whose shards have not answered within
 	// blockedPageAge. If it is zero, they keep their share of the queue.
 	MaxBlockedBytes int64
-	// WriteTimeout bounds a page's wait for its shard.
+	// WriteTimeout bounds a page's wait for its shard. A large page has longer.
 	WriteTimeout time.Duration
 	// RetryTimeout bounds the retries of a refused page, from its first attempt.
 	RetryTimeout time.Duration

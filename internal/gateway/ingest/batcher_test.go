@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func TestSteadyStreamIsSentOnceARoundAndAPageAfterAPauseAtOnce(t *testing.T) {
@@ -129,6 +133,23 @@ func TestSlowClusterSlowsTheSendersAndFailsNoPage(t *testing.T) {
 	runBatcherTest(t, smallLimits, func(t *testing.T, f *fixture) {
 		f.setFault(func(ctx context.Context) error { return rpc.Sleep(ctx, 8*blockedPageAge) })
 		require.NoError(t, f.sendRequest(500, "a.org"))
+	})
+}
+
+// At 8 Mbit/s, the upload of such a page alone takes longer than WriteTimeout.
+func TestLargePageHasTimeForItsUpload(t *testing.T) {
+	runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+		change := &crawl.Change{URL: "http://a.org/", FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive}
+		for index := range 12_000 {
+			change.Links = append(change.Links, crawl.Link{URL: fmt.Sprintf("http://b.org/%05d/%s", index, strings.Repeat("x", 1000))})
+		}
+		version, err := linkindex.NewVersion(change)
+		require.NoError(t, err)
+		f.setFault(func(ctx context.Context) error { return rpc.Sleep(ctx, 12*time.Second) })
+		submission := f.NewSubmission()
+		require.NoError(t, submission.SubmitPage(t.Context(), version))
+		_, err = submission.WaitForPages(t.Context())
+		require.NoError(t, err)
 	})
 }
 
