@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -67,6 +68,7 @@ type coordinator struct {
 	host   *multiraft.Host
 
 	witnesses       *witnessState
+	callers         *callerCheck
 	timestampServer *routing.TimestampServer
 
 	// identity is what Identify answers.
@@ -87,6 +89,8 @@ func Run(ctx context.Context, config Config) error {
 	if config.Clock == nil {
 		config.Clock = time.Now
 	}
+	callers := &callerCheck{}
+	config.Node.ServerOptions = append(slices.Clip(config.Node.ServerOptions), grpc.ChainUnaryInterceptor(callers.interceptCall))
 	return node.Run(ctx, config.Node, "coordinator", func(ctx context.Context, n *node.Node) error {
 		if len(config.Peers) == 0 {
 			config.Peers = []string{n.AdvertiseAddress}
@@ -95,7 +99,8 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("peers %q do not include this coordinator's address %s", config.Peers, n.AdvertiseAddress)
 		}
 		config.Peers = slices.Compact(slices.Sorted(slices.Values(config.Peers)))
-		return (&coordinator{Node: n, config: config, ctx: ctx, witnesses: newWitnessState()}).run()
+		callers.coordinator = &coordinator{Node: n, config: config, ctx: ctx, witnesses: newWitnessState(), callers: callers}
+		return callers.coordinator.run()
 	})
 }
 
@@ -105,7 +110,7 @@ func (c *coordinator) run() (err error) {
 	}
 	defer c.router.Close()
 	c.AttachLinks(c.router.GetLinks())
-	if c.peers, err = newPeerTracker(c.config.Peers, c.DialOptions); err != nil {
+	if c.peers, err = newPeerTracker(c.config.Peers, append(slices.Clip(c.DialOptions), grpc.WithChainUnaryInterceptor(c.identifyCaller))); err != nil {
 		return err
 	}
 	defer c.peers.close()
@@ -153,6 +158,9 @@ func (c *coordinator) run() (err error) {
 
 // getLeader returns the leader's state, if this coordinator leads.
 func (c *coordinator) getLeader() (*leader, error) {
+	if c.callers.isStray() {
+		return nil, errStray
+	}
 	if r := c.replica.Load(); r != nil {
 		if l := r.leader.Load(); l != nil {
 			return l, nil

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -21,7 +24,10 @@ const (
 	generationCheckCount = 5
 )
 
-var errSuperseded = errors.New("the stores follow a rebuilt coordinator group, which has replaced this one; delete this data directory")
+var (
+	errSuperseded = errors.New("the stores follow a rebuilt coordinator group, which has replaced this one; delete this data directory")
+	errNoStore    = status.Error(codes.Unavailable, "the coordinators' leader has not heard from any store")
+)
 
 // getStoreClusterID returns the cluster ID of the stores, which only after a rebuild
 // differs from that of the coordinators.
@@ -39,12 +45,14 @@ func (l *leader) checkGeneration(storeGeneration uint64) error {
 	return nil
 }
 
-// watchGeneration asks silent stores, at once and then periodically.
+// watchGeneration asks silent stores, at once and then periodically. A leader that has
+// stores allocates nothing until one has answered or reported.
 func (l *leader) watchGeneration() {
 	l.router.UpdateDirectory(l.replica.getDirectory())
 	l.askSilentStores()
-	// With no store in reach there is nothing to protect.
-	l.markCurrent()
+	if !slices.ContainsFunc(l.replica.getDirectory().GetStores(), func(store *pb.StoreRecord) bool { return !store.IsLost }) {
+		l.markCurrent()
+	}
 	rpc.Repeat(l.ctx, suspectTimeout, l.askSilentStores)
 }
 
@@ -73,7 +81,13 @@ func (l *leader) awaitOracle() error {
 	}
 	select {
 	case <-l.isCurrent:
-	case <-l.ctx.Done():
+	default:
+		select {
+		case <-l.isCurrent:
+		case <-l.ctx.Done():
+		case <-time.After(generationCheckTimeout):
+			return errNoStore
+		}
 	}
 	if l.ctx.Err() != nil {
 		return errNotLeader

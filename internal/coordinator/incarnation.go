@@ -84,13 +84,13 @@ func (c *coordinator) storePeerIncarnation(request *pb.IncarnationRequest) (uint
 	next := w.stored.CloneVT()
 	if next == nil {
 		next = &pb.PeerIncarnations{}
-		if err := c.readChecksummedFile(incarnationsFileName, next.UnmarshalVT); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := c.ReadChecksummedFile(incarnationsFileName, next.UnmarshalVT); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return 0, err
 		}
 	}
 	// The file of an earlier process is written again, in case that did not sync its name.
 	if raiseIncarnation(&next.Incarnations, request) || w.stored == nil {
-		if err := c.WriteFile(incarnationsFileName, appendChecksum(pb.MustMarshal(next))); err != nil {
+		if err := c.WriteChecksummedFile(incarnationsFileName, pb.MustMarshal(next)); err != nil {
 			return 0, err
 		}
 	}

@@ -26,11 +26,14 @@ type leader struct {
 	workers    assignment.Table
 	linkFaults linkFaults
 
-	// hasState is false during a rebuild. markCurrent closes isCurrent, once the stores
-	// have shown no sign of a later group.
+	// hasState is false during a rebuild. markCurrent closes isCurrent, once a store
+	// has shown no sign of a later group.
 	hasState    atomic.Bool
 	isCurrent   chan struct{}
 	markCurrent func()
+
+	// limitSignal is signalled when a store reports a timestamp limit above the committed one.
+	limitSignal chan struct{}
 
 	// limitingDisk is the balancer's value for pb.HeartbeatResponse.
 	limitingDisk atomic.Pointer[pb.DiskStatus]
@@ -53,10 +56,11 @@ func startLeader(r *replica, term uint64) *leader {
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	l.oracle = newOracle(l, r.state.TimestampCeiling)
 	l.collector = &collector{leader: l, pins: newPinTable()}
-	l.isCurrent = make(chan struct{})
+	l.isCurrent, l.limitSignal = make(chan struct{}), make(chan struct{}, 1)
 	l.markCurrent = sync.OnceFunc(func() { close(l.isCurrent) })
 	l.hasState.Store(!r.isRebuilding())
 	c.tasks.Go(l.watchGeneration)
+	c.tasks.Go(l.followStoredLimits)
 	c.tasks.Go(func() {
 		if l.hasState.Load() || l.finishRebuild() == nil {
 			l.hasState.Store(true)

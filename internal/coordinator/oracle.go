@@ -45,14 +45,18 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		return 0, err
 	}
 	for {
-		now := o.leader.getClockMilliseconds() << pb.TimestampCounterBits
+		limit := o.leader.replica.getTimestampLimit()
+		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, max(limit, limitReserve)-limitReserve)
 		o.mutex.Lock()
 		first := max(o.last+1, now)
 		last, ceiling := first+count-1, o.ceiling
-		if last <= ceiling {
+		if last <= min(ceiling, limit) {
 			o.last = last
 		}
 		o.mutex.Unlock()
+		if last > limit {
+			return 0, errTimestampLimit
+		}
 		nextCeiling := max(now+ceilingWindow, last+ceilingMargin)
 		if last > ceiling {
 			if err := o.raiseCeiling(nextCeiling); err != nil {
@@ -78,6 +82,13 @@ func (o *oracle) raiseCeiling(ceiling uint64) error {
 	defer o.mutex.Unlock()
 	o.ceiling = max(o.ceiling, ceiling)
 	return nil
+}
+
+// getLastTimestamp returns a timestamp that the next allocation exceeds.
+func (o *oracle) getLastTimestamp() uint64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.last
 }
 
 // advance makes the later allocations of this term exceed timestamp.

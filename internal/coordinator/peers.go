@@ -103,7 +103,7 @@ func (c *coordinator) IsLost(nodeID uint64) bool {
 func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
 	identity := c.identity.Load().CloneVT()
 	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.CheckReadiness() == nil && !c.IsStopping()
-	identity.PeerCount = uint32(len(c.config.Peers))
+	identity.StoreClusterId = c.getKnownStoreClusterID()
 	identity.PeerAddresses = c.config.Peers
 	identity.RecoveryWaits = slices.Concat(c.ListRecoveryWaits(), c.listStoreWaits())
 	return identity, nil

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -19,10 +21,14 @@ import (
 // A rebuilt group replaces one that has lost its quorum. It is founded empty, and takes
 // the cluster ID of the first store that reports to it. The stores' heartbeats then fill
 // the directory and the shard map as usual. It allocates no timestamp until a leader has
-// reported for every row, and with it the greatest timestamp that its shard holds.
+// reported for every row, and enough stores have reported their pb.Barriers.
+
+// generationMargin exceeds the shard IDs and directory versions that a group uses up, in
+// case the clock is behind the former group's generation.
+const generationMargin = 1 << 20
 
 // rebuildMargin is added to the greatest timestamp that the stores have seen. It covers
-// those that were allocated after their last stable round, and the oracle's ceiling.
+// the later ones of a former group of release 997f42e, which had no timestamp limit.
 const rebuildMargin = uint64(10*time.Second/time.Millisecond) << pb.TimestampCounterBits
 
 var errRebuilding = status.Error(codes.Unavailable, "the coordinators are rebuilding their state from the stores")
@@ -89,7 +95,7 @@ func (l *leader) adoptCluster(request *pb.HeartbeatRequest) error {
 	case request.ClusterId == 0:
 		return errRebuilding
 	}
-	generation := max(l.getClockMilliseconds(), request.Generation+1)
+	generation := max(l.getClockMilliseconds(), request.Generation) + generationMargin
 	return l.propose(&pb.CoordinatorCommand{Rebuild: &pb.Rebuild{ClusterId: request.ClusterId, Generation: generation}}, nil)
 }
 
@@ -97,29 +103,101 @@ func (l *leader) adoptCluster(request *pb.HeartbeatRequest) error {
 func (l *leader) getTimestampFloor() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.lastStoreTimestamp + rebuildMargin
+	floor := l.lastStoreTimestamp + rebuildMargin
+	for _, last := range l.heartbeats {
+		floor = max(floor, last.timestampLimit+1)
+	}
+	return floor
 }
 
-// findUnreportedRow returns the first row for which no leader has reported in this term.
-func (l *leader) findUnreportedRow() (row []byte, exists bool) {
+// restoreDirectory records the stores that a former group has barred, as one store remembers
+// them. During a rebuild it also adds the other stores of that group, with their drain marks.
+func (l *leader) restoreDirectory(barriers *pb.Barriers) error {
+	if len(barriers.GetFencedNodeIds())+len(barriers.GetStores()) == 0 {
+		return nil
+	}
+	l.directoryMutex.Lock()
+	defer l.directoryMutex.Unlock()
+	stores, command := l.replica.getDirectory().GetStores(), &pb.CoordinatorCommand{}
+	if l.replica.isRebuilding() {
+		command.Stores = slices.DeleteFunc(slices.Clone(barriers.Stores), func(store *pb.StoreRecord) bool { return findStore(stores, store.NodeId) != nil })
+	}
+	for _, nodeID := range barriers.FencedNodeIds {
+		store := findStore(stores, nodeID)
+		if store.GetIsFenced() {
+			continue
+		}
+		if store != nil && !l.replica.isRebuilding() {
+			// The store may have served rows that the recovered shards now take over.
+			command.HistoryStartTimestamp = l.oracle.getLastTimestamp() + 1
+		}
+		store = cmp.Or(store.CloneVT(), &pb.StoreRecord{NodeId: nodeID, Name: formatNodeID(nodeID)})
+		store.IsLost, store.IsFenced, command.Stores = true, true, append(command.Stores, store)
+	}
+	if len(command.Stores) == 0 {
+		return nil
+	}
+	// Later terms must not allocate below the new history either.
+	command.TimestampCeiling = command.HistoryStartTimestamp
+	return l.propose(command, nil)
+}
+
+// findUnreportedRow returns the first row for which this term lacks the reports that a rebuild
+// needs. If silentNodeID is zero, the row has no leader, and otherwise it waits for that store.
+func (l *leader) findUnreportedRow() (row []byte, silentNodeID uint64, exists bool) {
+	l.mutex.Lock()
+	heartbeats := maps.Clone(l.heartbeats)
+	l.mutex.Unlock()
+	// A store's last timestamp limit is final for the former group once it has this generation.
+	generation := l.replica.getRebuild().GetGeneration()
+	maps.DeleteFunc(heartbeats, func(_ uint64, last heartbeat) bool { return last.generation != generation })
+	// The directory is read later, so it has the fences of all those heartbeats.
+	stores := l.replica.getDirectory().GetStores()
 	for _, shard := range l.listShardStatuses(nil, math.MaxInt) {
 		if shard.LeaderNodeId == 0 || !bytes.Equal(shard.Report.Shard.Start, row) {
 			break
 		}
+		if silentNodeID, isComplete := checkShardReports(shard, stores, heartbeats); !isComplete {
+			return row, silentNodeID, true
+		}
 		row = shard.Report.Shard.End
 	}
-	return row, !bytes.Equal(row, mvcc.MaxRow)
+	return row, 0, !bytes.Equal(row, mvcc.MaxRow)
+}
+
+// checkShardReports needs heartbeats from a majority of the voters that are not barred.
+//
+// Barred stores that start by themselves form such a majority too, and only another member
+// knows better. So it needs all members that are not declared lost, unless the leader has
+// run since a former group admitted it.
+func checkShardReports(shard *pb.ShardStatus, stores []*pb.StoreRecord, heartbeats map[uint64]heartbeat) (silentNodeID uint64, isComplete bool) {
+	membership, reportedVoterCount := shard.Report.Shard.Membership, 0
+	for _, member := range membership.Members {
+		_, hasReported := heartbeats[member.NodeId]
+		switch store := findStore(stores, member.NodeId); {
+		case store.GetIsLost():
+		case !hasReported:
+			silentNodeID = member.NodeId
+		case !member.IsLearner:
+			reportedVoterCount++
+		}
+	}
+	return silentNodeID, reportedVoterCount > membership.CountVoters()/2 && (silentNodeID == 0 || heartbeats[shard.LeaderNodeId].hasFollowedFormerGroup)
 }
 
 // finishRebuild returns once the shard map is complete and the oracle is above the stores.
 func (l *leader) finishRebuild() error {
 	const pollInterval, pollsPerWarning = 100 * time.Millisecond, 50
 	for pollCount := 1; ; pollCount++ {
-		row, exists := l.findUnreportedRow()
+		row, silentNodeID, exists := l.findUnreportedRow()
 		if !exists {
 			break
 		}
-		if pollCount%pollsPerWarning == 0 {
+		switch {
+		case pollCount%pollsPerWarning != 0:
+		case silentNodeID != 0:
+			l.Logger.Warn("rebuild is waiting for a store, which may know that the running ones are barred; start it or, if its disk is gone, run: cutwater declare-lost "+formatNodeID(silentNodeID), "row", pb.FormatRowKey(row))
+		default:
 			l.Logger.Warn("rebuild is waiting for the leader of a shard", "row", pb.FormatRowKey(row), "store_count", len(l.replica.getDirectory().GetStores()))
 		}
 		if rpc.Sleep(l.ctx, pollInterval) != nil {
@@ -134,6 +212,6 @@ func (l *leader) finishRebuild() error {
 		return err
 	}
 	l.oracle.advance(floor)
-	l.Logger.Warn("coordinator state was rebuilt from the stores; drain and declare-lost marks are gone", "generation", rebuild.Generation, "timestamp_floor", floor)
+	l.Logger.Warn("coordinator state was rebuilt from the stores; declare-lost marks are gone", "generation", rebuild.Generation, "timestamp_floor", floor)
 	return nil
 }

@@ -38,7 +38,7 @@ func (l *leader) registerStore(store *pb.StoreRecord, isEmpty bool) error {
 				return err
 			}
 			// An equal address proves nothing: the other store may return at a new one.
-			if other.Name == store.Name {
+			if isNamesake(store, other) {
 				lost := other.CloneVT()
 				lost.IsLost = true
 				command.Stores = append(command.Stores, lost)
@@ -48,11 +48,16 @@ func (l *leader) registerStore(store *pb.StoreRecord, isEmpty bool) error {
 	return l.propose(command, nil)
 }
 
+// isNamesake ignores a default name, which is only the store's address.
+func isNamesake(store, other *pb.StoreRecord) bool {
+	return store.Name == other.Name && store.Name != store.Address
+}
+
 // checkDisplacement fails if store may not take the name or the address of other. store is
 // empty or, if isReturning, marked as lost.
 func (l *leader) checkDisplacement(store, other *pb.StoreRecord, isReturning bool) error {
 	isRunning := l.hasRecentHeartbeat(other.NodeId)
-	switch hasName, hasAddress := other.Name == store.Name, other.Address == store.Address; {
+	switch hasName, hasAddress := isNamesake(store, other), other.Address == store.Address; {
 	case hasAddress && isReturning && isRunning:
 		// This may be a delayed heartbeat of the disk that other has replaced.
 		return status.Errorf(codes.Unavailable, "another store at %s is still sending heartbeats", store.Address)

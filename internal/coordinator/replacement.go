@@ -76,7 +76,7 @@ func (c *coordinator) getMaxPeerCount() int {
 	peerCount := len(c.config.Peers)
 	for _, p := range c.peers.listPeers() {
 		if p.isUp {
-			peerCount = max(peerCount, int(p.identity.PeerCount))
+			peerCount = max(peerCount, len(p.identity.PeerAddresses))
 		}
 	}
 	return peerCount

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"slices"
 	"sync"
@@ -31,29 +30,10 @@ type replica struct {
 	registry shardRegistry
 }
 
-func appendChecksum(data []byte) []byte {
-	hash := crc32.NewIEEE()
-	hash.Write(data)
-	return hash.Sum(data)
-}
-
-// readChecksummedFile passes the content of a file, without its checksum, to decode.
-func (c *coordinator) readChecksummedFile(name string, decode func([]byte) error) error {
-	data, err := c.ReadFile(name)
-	if err != nil {
-		return err
-	}
-	encoded := slices.Clip(data[:max(len(data)-crc32.Size, 0)])
-	if !slices.Equal(appendChecksum(encoded), data) {
-		return fmt.Errorf("%s is corrupt: its checksum does not match", c.GetPath(name))
-	}
-	return decode(encoded)
-}
-
 // loadState returns nil if the node has no state yet.
 func (c *coordinator) loadState() (*pb.CoordinatorState, error) {
 	state := &pb.CoordinatorState{}
-	err := c.readChecksummedFile(stateFileName, state.UnmarshalVT)
+	err := c.ReadChecksummedFile(stateFileName, state.UnmarshalVT)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -61,7 +41,7 @@ func (c *coordinator) loadState() (*pb.CoordinatorState, error) {
 }
 
 func (c *coordinator) saveState(state *pb.CoordinatorState) error {
-	return c.WriteFile(stateFileName, appendChecksum(pb.MustMarshal(state)))
+	return c.WriteChecksummedFile(stateFileName, pb.MustMarshal(state))
 }
 
 func (c *coordinator) startReplica(state *pb.CoordinatorState) (err error) {
@@ -116,6 +96,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state := r.state
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
+	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)
 	r.applyShardTerms(command.ShardTerms)
 	raiseIncarnation(&state.StoreIncarnations, command.StoreIncarnation)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -25,6 +26,9 @@ type heartbeat struct {
 	usage                    *pb.ProcessUsage
 	recoveryWaits            []*pb.RecoveryWait
 	disk                     *pb.DiskStatus
+	generation               uint64
+	timestampLimit           uint64
+	hasFollowedFormerGroup   bool
 }
 
 // Heartbeat implements pb.CoordinatorServer.
@@ -46,6 +50,9 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 			return nil, err
 		}
 	}
+	if err := l.restoreDirectory(request.Barriers); err != nil {
+		return nil, err
+	}
 	nodeID := request.Store.GetNodeId()
 	if err := l.registerStore(request.Store, request.ClusterId == 0); err != nil {
 		return nil, err
@@ -57,9 +64,12 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	if err := l.createFirstShard(); err != nil {
 		return nil, err
 	}
+	if request.Barriers.GetTimestampLimit() > l.replica.getTimestampLimit() {
+		queue.Signal(l.limitSignal)
+	}
 	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
 	l.addSlowStores(response, nodeID)
-	response.LimitingDisk = l.limitingDisk.Load()
+	response.LimitingDisk, response.TimestampLimit = l.limitingDisk.Load(), l.getRequestedLimit()
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)
 	}
@@ -82,6 +92,7 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 	l.heartbeats[nodeID] = heartbeat{
 		time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage, recoveryWaits: request.RecoveryWaits,
 		delay: time.Duration(request.DelayUs) * time.Microsecond, appendDelaysMicroseconds: request.AppendDelaysUs, isCatchingUp: request.IsCatchingUp, disk: request.Disk,
+		generation: request.Generation, timestampLimit: request.Barriers.GetTimestampLimit(), hasFollowedFormerGroup: request.HasFollowedFormerGroup,
 	}
 	l.lastStoreTimestamp = max(l.lastStoreTimestamp, request.LastTimestamp)
 	for _, report := range request.Reports {

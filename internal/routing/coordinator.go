@@ -107,13 +107,14 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
 		attemptContext, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 		defer cancel()
-		response, err = method(pb.NewCoordinatorClient(connection), attemptContext, request)
+		response, err = method(pb.NewCoordinatorClient(connection), WithHeaderID(attemptContext, ClusterHeader, r.history.clusterID.Load()), request)
+		if historyError := r.learnHistory(findHistory(response, err)); historyError != nil {
+			response, err = *new(Response), historyError
+		}
 		return err
 	})
-	if carrier, hasHistory := any(response).(interface{ GetHistory() *pb.History }); hasHistory {
-		if err := r.learnHistory(carrier.GetHistory()); err != nil {
-			return *new(Response), true, err
-		}
+	if cause := context.Cause(r.ctx); errors.Is(cause, ErrClusterReplaced) {
+		return *new(Response), true, cause
 	}
 	return response, isFinal, err
 }

@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -21,7 +25,8 @@ type knownHistory struct {
 
 // learnHistory must be called before anything else of a coordinator's response is used.
 // The history of another cluster ends the router: its routes, timestamps and calls in
-// progress all belong to the first. history may be nil.
+// progress all belong to the first. But while some coordinator still serves the first, only
+// the response is refused. history may be nil.
 func (r *Router) learnHistory(history *pb.History) error {
 	clusterID := history.GetClusterId()
 	if clusterID == 0 {
@@ -31,6 +36,9 @@ func (r *Router) learnHistory(history *pb.History) error {
 		r.history.clusterID.CompareAndSwap(0, clusterID)
 	}
 	if known := r.history.clusterID.Load(); known != clusterID {
+		if slices.ContainsFunc(r.IdentifyCoordinators(r.ctx), func(identity *pb.IdentifyResponse) bool { return identity.GetStoreClusterId() == known }) {
+			return status.Errorf(codes.Unavailable, "one coordinator serves cluster %x instead of %x", clusterID, known)
+		}
 		r.cancel(fmt.Errorf("%w: this process belongs to cluster %x, but the coordinators serve cluster %x", ErrClusterReplaced, known, clusterID))
 		return context.Cause(r.ctx)
 	}
@@ -38,8 +46,28 @@ func (r *Router) learnHistory(history *pb.History) error {
 	return nil
 }
 
+// BindCluster makes a new router belong to clusterID, unless that is zero.
+func (r *Router) BindCluster(clusterID uint64) { r.history.clusterID.CompareAndSwap(0, clusterID) }
+
 // GetHistoryStart returns the greatest pb.History.StartTimestamp in any response so far.
 func (r *Router) GetHistoryStart() uint64 { return r.history.startTimestamp.Load() }
+
+// RecordHistoryStart tells the router of a history start that another process of its cluster knows.
+func (r *Router) RecordHistoryStart(timestamp uint64) {
+	raiseTimestamp(&r.history.startTimestamp, timestamp)
+}
+
+// checkTimestamps learns the history of a response from the oracle or a relay. It refuses
+// timestamps that precede the known history, as all of a replaced coordinator group do.
+func (r *Router) checkTimestamps(response *pb.TimestampResponse) error {
+	if err := r.learnHistory(response.History); err != nil {
+		return err
+	}
+	if start := r.GetHistoryStart(); response.First < start {
+		return status.Errorf(codes.Unavailable, "timestamp %d precedes the history that starts at %d; its coordinators may have been replaced", response.First, start)
+	}
+	return nil
+}
 
 // GetContext returns a context that ends with the router. Its cause is ErrClosed or
 // an ErrClusterReplaced.

@@ -184,7 +184,7 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 			}
 			s.uploadedBytes.Store(int64(max(byteCount, rpc.MaxBatchBytes)))
 			// Recv reports why a Send failed.
-			if transport.Send(&pb.RequestBatch{Requests: batch, ClusterId: c.router.history.clusterID.Load()}) != nil {
+			if transport.Send(&pb.RequestBatch{Requests: batch, ClusterId: c.router.history.clusterID.Load(), HistoryStartTimestamp: c.router.GetHistoryStart()}) != nil {
 				return
 			}
 		}

@@ -153,7 +153,7 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 	startTime := time.Now()
 	response, err := stream.exchange(r.ctx, relay.connection, request, r.relays.getTimeout())
 	r.relays.recordResult(relay, time.Since(startTime), err)
-	if r.learnHistory(response.GetHistory()) != nil {
+	if err != nil || r.checkTimestamps(response) != nil {
 		return nil
 	}
 	r.relays.updateList(response.GetRelayList())
@@ -163,14 +163,16 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 // requestFromOracle tries each coordinator once.
 func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, timeout time.Duration) (response *pb.TimestampResponse, err error) {
 	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		response, err = stream.exchange(r.ctx, connection, request, timeout)
-		return err
+		if response, err = stream.exchange(r.ctx, connection, request, timeout); err != nil {
+			return err
+		}
+		return r.checkTimestamps(response)
 	})
-	if err := r.learnHistory(response.GetHistory()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	r.relays.updateList(response.GetRelayList())
-	return response, err
+	return response, nil
 }
 
 // timestampStream is open to a coordinator or a relay, until its first error or a

@@ -61,6 +61,9 @@ func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
 	if err != nil {
 		return nil, fmt.Errorf("fence the lost stores: %w", err)
 	}
+	if err := s.waitForFences(ctx); err != nil {
+		return nil, err
+	}
 	// A log can hold splits and merges, so the plan is made again once it is applied.
 	for {
 		if isApplied, err := s.commitLogs(ctx); err != nil {
@@ -76,6 +79,26 @@ func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
 		return nil, err
 	}
 	return s.listRanges(), s.waitForLeaders(ctx)
+}
+
+// waitForFences returns once every store has the fences on disk, so that they outlast the coordinators.
+func (s *survey) waitForFences(ctx context.Context) error {
+	fencedNodeIDs := s.listLostVoters()
+	for nodeID, store := range s.stores {
+		for !store.IsLost {
+			description, err := s.describeStore(ctx, nodeID, &pb.DescribeRequest{ListsReplicas: true})
+			if err != nil {
+				return err
+			}
+			if !slices.ContainsFunc(fencedNodeIDs, func(fenced uint64) bool { return !slices.Contains(description.FencedNodeIds, fenced) }) {
+				break
+			}
+			if err := rpc.Sleep(ctx, pollInterval); err != nil {
+				return fmt.Errorf("store %q has not recorded that the lost stores are barred: %w", store.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *survey) listRanges() (ranges []Range) {

@@ -48,6 +48,9 @@ func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error)
 	if s.pieces = planPieces(shardMap, s.replicas, s.isLost); len(s.pieces) == 0 {
 		return nil, ErrQuorumIntact
 	}
+	if len(s.listLostVoters()) == 0 {
+		return nil, fmt.Errorf("no store is declared lost, so row %q is on a store that the coordinators have not heard from; start it, or declare it lost by its ID", pb.FormatRowKey(s.pieces[0].start))
+	}
 	return s, s.checkStoresAreGone(ctx)
 }
 
@@ -56,23 +59,36 @@ func (s *survey) isLost(nodeID uint64) bool { return s.stores[nodeID].GetIsLost(
 // listReplicas needs every store that is not lost, since any may have the newest copy.
 func (s *survey) listReplicas(ctx context.Context) error {
 	nodeIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(s.stores)), s.isLost)
-	responses, errs := make([]*pb.Response, len(nodeIDs)), make([]error, len(nodeIDs))
+	descriptions, errs := make([]*pb.StoreDescription, len(nodeIDs)), make([]error, len(nodeIDs))
 	var group sync.WaitGroup
 	for index, nodeID := range nodeIDs {
 		group.Go(func() {
-			responses[index], errs[index] = s.callStore(ctx, nodeID, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}})
+			descriptions[index], errs[index] = s.describeStore(ctx, nodeID, &pb.DescribeRequest{ListsReplicas: true})
 		})
 	}
 	group.Wait()
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("every store must answer or be declared lost; nothing was changed:\n%w", err)
 	}
-	for index, response := range responses {
-		for _, description := range response.Description.GetReplicas() {
+	for index := range descriptions {
+		for _, nodeID := range descriptions[index].StoreNodeIds {
+			if s.stores[nodeID] == nil {
+				return fmt.Errorf("store %q knows of a store that the coordinators have not heard from; start it, or run declare-lost %016x", s.stores[nodeIDs[index]].Name, nodeID)
+			}
+		}
+		for _, description := range descriptions[index].Replicas {
 			s.replicas = append(s.replicas, &replica{description, nodeIDs[index]})
 		}
 	}
 	return nil
+}
+
+func (s *survey) describeStore(ctx context.Context, nodeID uint64, request *pb.DescribeRequest) (*pb.StoreDescription, error) {
+	response, err := s.callStore(ctx, nodeID, &pb.Request{Body: &pb.Request_Describe{Describe: request}})
+	if store := s.stores[nodeID]; err == nil && response.Description.GetNodeId() != nodeID {
+		return nil, fmt.Errorf("store %q: another store answers at %s", store.Name, store.Address)
+	}
+	return response.GetDescription(), err
 }
 
 func (s *survey) callStore(ctx context.Context, nodeID uint64, request *pb.Request) (*pb.Response, error) {
@@ -84,7 +100,11 @@ func (s *survey) callStore(ctx context.Context, nodeID uint64, request *pb.Reque
 }
 
 // listLostVoters returns the lost stores that could restore the quorum of a piece.
+// Any of them may hold a piece that has no descriptor.
 func (s *survey) listLostVoters() (nodeIDs []uint64) {
+	if slices.ContainsFunc(s.pieces, func(p *piece) bool { return p.shard == nil }) {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(s.stores)), func(nodeID uint64) bool { return !s.isLost(nodeID) })
+	}
 	for _, p := range s.pieces {
 		for _, member := range p.shard.GetMembership().GetMembers() {
 			if s.isLost(member.NodeId) && !slices.Contains(nodeIDs, member.NodeId) {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,10 @@ type heartbeater struct {
 	// reported has the last report of each led shard to the coordinator's term.
 	coordinatorTerm uint64
 	reported        map[uint64]*pb.ShardReport
+	// firstGeneration is that of the first group, not counting an unfinished rebuild, that
+	// has admitted this process. It is nil until one has.
+	firstGeneration *uint64
+	barriers        barrierState
 	// leaderlessSince is replaced, not modified, because scrapes read it.
 	leaderlessSince atomic.Pointer[map[*replica]time.Time]
 	// peakDelay is the longest delay of the Raft host, or heartbeat round trip, since peakDelayTime.
@@ -46,10 +51,14 @@ type heartbeater struct {
 	slow          slowState
 }
 
-func newHeartbeater(s *store) *heartbeater { return &heartbeater{store: s, startTime: time.Now()} }
+func newHeartbeater(s *store) *heartbeater {
+	s.router.BindCluster(s.GetClusterID())
+	return &heartbeater{store: s, startTime: time.Now(), barriers: barrierState{signal: make(chan struct{}, 1)}}
+}
 
 func (h *heartbeater) run() {
 	h.slow.publishTo(h.Monitor)
+	h.tasks.Go(h.runBarrierWrites)
 	for {
 		startTime := time.Now()
 		response, err := h.exchange()
@@ -85,6 +94,10 @@ func (h *heartbeater) run() {
 
 // exchange sends one heartbeat, and waits for as long as the coordinator is down.
 func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
+	barriers, err := h.reportBarriers()
+	if err != nil {
+		return nil, err
+	}
 	request := &pb.HeartbeatRequest{
 		ClusterId:        h.GetClusterID(),
 		Store:            &pb.StoreRecord{NodeId: h.GetID(), Name: h.Name, Address: h.AdvertiseAddress, FailureDomain: h.config.FailureDomain},
@@ -98,7 +111,9 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		RecoveryWaits:    h.ListRecoveryWaits(),
 		Usage:            rpc.ReadUsage(),
 		Disk:             h.getDiskStatus(),
+		Barriers:         barriers,
 	}
+	request.HasFollowedFormerGroup = h.firstGeneration != nil && *h.firstGeneration < request.Generation
 	if request.IsCatchingUp = h.CheckReadiness() != nil; !request.IsCatchingUp {
 		request.AppendDelaysUs = h.host.TakeAppendDelays()
 	}
@@ -115,6 +130,8 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	response, err := routing.CallCoordinator(h.ctx, h.router, pb.CoordinatorClient.Heartbeat, request)
 	if status.Code(err) == codes.FailedPrecondition {
 		return nil, errors.New(status.Convert(err).Message())
+	} else if errors.Is(err, routing.ErrClusterReplaced) {
+		return nil, fmt.Errorf("the data directory of store %q does not match its coordinators: %w", h.Name, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -125,7 +142,11 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	if err := cmp.Or(h.JoinCluster(response.ClusterId), h.RaiseGeneration(response.Generation)); err != nil {
 		return nil, err
 	}
+	h.router.BindCluster(response.ClusterId)
 	h.router.UpdateDirectory(response.Directory)
+	if h.requestBarriers(response.TimestampLimit); h.firstGeneration == nil && response.TimestampLimit != 0 {
+		h.firstGeneration = &response.Generation
+	}
 	h.limitingDisk.Store(response.LimitingDisk)
 	return response, nil
 }

@@ -12,12 +12,15 @@ import (
 // These requests carry out the plan of package salvage for shards that have lost their quorum.
 
 func (s *store) describe(request *pb.DescribeRequest) (*pb.StoreDescription, error) {
-	description := &pb.StoreDescription{ClusterId: s.GetClusterID(), Generation: s.GetGeneration()}
+	description := &pb.StoreDescription{ClusterId: s.GetClusterID(), Generation: s.GetGeneration(), NodeId: s.GetID()}
 	if !request.ListsReplicas {
 		return description, nil
 	}
 	if !s.hasReplayed() {
 		return nil, errPending
+	}
+	if err := s.describeBarriers(description); err != nil {
+		return nil, err
 	}
 	// The lock keeps both halves of a split in the list.
 	return description, s.withLifecycle(s.ctx.Done(), func() error {

@@ -91,6 +91,7 @@ func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.R
 		if batch.ClusterId != 0 && batch.ClusterId != s.GetClusterID() {
 			return fmt.Errorf("requests for cluster %x reached store %q of cluster %x", batch.ClusterId, s.Name, s.GetClusterID())
 		}
+		s.router.RecordHistoryStart(batch.HistoryStartTimestamp)
 		for requests := range slices.Chunk(batch.Requests, maxChangesPerEntry) {
 			for stream.unansweredCount.Load()+int64(len(requests)) > maxStreamRequests {
 				select {

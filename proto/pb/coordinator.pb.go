@@ -125,8 +125,6 @@ type IdentifyResponse struct {
 	IsRebuilt bool `protobuf:"varint,41,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
 	// Those of the node and, if it leads, of the live stores.
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
-	// The number of addresses in the node's list of coordinators.
-	PeerCount uint32 `protobuf:"varint,120,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
 	// As History.cluster_id. Zero if the node does not know it yet.
 	StoreClusterId uint64 `protobuf:"fixed64,121,opt,name=store_cluster_id,json=storeClusterId,proto3" json:"store_cluster_id,omitempty"`
 	// The node's list of coordinators.
@@ -212,13 +210,6 @@ func (x *IdentifyResponse) GetRecoveryWaits() []*RecoveryWait {
 		return x.RecoveryWaits
 	}
 	return nil
-}
-
-func (x *IdentifyResponse) GetPeerCount() uint32 {
-	if x != nil {
-		return x.PeerCount
-	}
-	return 0
 }
 
 func (x *IdentifyResponse) GetStoreClusterId() uint64 {
@@ -450,6 +441,8 @@ type Barriers struct {
 	TimestampLimit uint64 `protobuf:"varint,1,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	// The stores with StoreRecord.is_fenced, in ascending order.
 	FencedNodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
+	// The stores that are not lost, by ascending ID. They may hold rows that no other store knows of.
+	Stores        []*StoreRecord `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +487,13 @@ func (x *Barriers) GetTimestampLimit() uint64 {
 func (x *Barriers) GetFencedNodeIds() []uint64 {
 	if x != nil {
 		return x.FencedNodeIds
+	}
+	return nil
+}
+
+func (x *Barriers) GetStores() []*StoreRecord {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -943,7 +943,7 @@ type HeartbeatRequest struct {
 	LastTimestamp uint64          `protobuf:"varint,41,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,90,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	Disk          *DiskStatus     `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
-	// Those that are durable.
+	// Those that are durable. Their stores are sent only with the full reports to a new term.
 	Barriers *Barriers `protobuf:"bytes,120,opt,name=barriers,proto3" json:"barriers,omitempty"`
 	// This process was admitted by a group of an earlier generation.
 	HasFollowedFormerGroup bool `protobuf:"varint,121,opt,name=has_followed_former_group,json=hasFollowedFormerGroup,proto3" json:"has_followed_former_group,omitempty"`
@@ -2958,7 +2958,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\x8c\x03\n" +
+	"\x05Empty\"\xed\x02\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -2969,9 +2969,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\bis_ready\x18( \x01(\bR\aisReady\x12\x1d\n" +
 	"\n" +
 	"is_rebuilt\x18) \x01(\bR\tisRebuilt\x12=\n" +
-	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12\x1d\n" +
-	"\n" +
-	"peer_count\x18x \x01(\rR\tpeerCount\x12(\n" +
+	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12(\n" +
 	"\x10store_cluster_id\x18y \x01(\x06R\x0estoreClusterId\x12&\n" +
 	"\x0epeer_addresses\x18\x82\x01 \x03(\tR\rpeerAddresses\"\xd3\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
@@ -2994,10 +2992,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_fenced\x18( \x01(\bR\bisFenced\x12-\n" +
-	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\"[\n" +
+	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\"\x8a\x01\n" +
 	"\bBarriers\x12'\n" +
 	"\x0ftimestamp_limit\x18\x01 \x01(\x04R\x0etimestampLimit\x12&\n" +
-	"\x0ffenced_node_ids\x18\x02 \x03(\x06R\rfencedNodeIds\"T\n" +
+	"\x0ffenced_node_ids\x18\x02 \x03(\x06R\rfencedNodeIds\x12-\n" +
+	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\"T\n" +
 	"\tDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\"n\n" +
@@ -3346,104 +3345,105 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	30, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	4,  // 2: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	47, // 3: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	6,  // 4: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	48, // 5: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	49, // 6: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	0,  // 7: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	4,  // 8: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	10, // 9: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	39, // 10: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	40, // 11: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,  // 12: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	30, // 13: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	11, // 14: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,  // 15: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	6,  // 16: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	49, // 17: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	49, // 18: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	11, // 19: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
-	15, // 20: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,  // 21: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	6,  // 22: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	48, // 23: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	41, // 24: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	49, // 25: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	50, // 26: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	42, // 27: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	33, // 28: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	34, // 29: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	35, // 30: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	32, // 31: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	17, // 32: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	51, // 33: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	48, // 34: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,  // 35: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 36: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 37: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	43, // 38: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	11, // 39: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 40: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	10, // 41: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	50, // 42: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	6,  // 43: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	49, // 44: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	49, // 45: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	44, // 46: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	37, // 47: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	45, // 48: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	49, // 49: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	4,  // 50: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	49, // 51: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	49, // 52: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	46, // 53: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	37, // 54: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	27, // 55: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	49, // 56: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	1,  // 57: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	52, // 58: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	7,  // 59: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 60: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	12, // 61: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	14, // 62: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	17, // 63: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	18, // 64: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	19, // 65: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	20, // 66: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	22, // 67: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	21, // 68: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	24, // 69: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	25, // 70: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 71: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	53, // 72: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	27, // 73: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	27, // 74: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 75: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 76: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	54, // 77: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	8,  // 78: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	9,  // 79: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	13, // 80: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	16, // 81: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 82: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 83: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 84: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 85: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	23, // 86: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 87: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	24, // 88: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	25, // 89: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	26, // 90: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 91: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	28, // 92: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	28, // 93: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	31, // 94: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	76, // [76:95] is the sub-list for method output_type
-	57, // [57:76] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
+	4,  // 3: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	47, // 4: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	6,  // 5: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	48, // 6: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	49, // 7: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,  // 8: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	4,  // 9: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	10, // 10: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	39, // 11: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	40, // 12: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,  // 13: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	30, // 14: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	11, // 15: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,  // 16: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	6,  // 17: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	49, // 18: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	49, // 19: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	11, // 20: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
+	15, // 21: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,  // 22: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	6,  // 23: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	48, // 24: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	41, // 25: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	49, // 26: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	50, // 27: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	42, // 28: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	33, // 29: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	34, // 30: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	35, // 31: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	32, // 32: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	17, // 33: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	51, // 34: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	48, // 35: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,  // 36: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 37: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 38: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	43, // 39: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	11, // 40: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 41: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	10, // 42: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	50, // 43: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	6,  // 44: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	49, // 45: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	49, // 46: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	44, // 47: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	37, // 48: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	45, // 49: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	49, // 50: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	4,  // 51: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	49, // 52: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	49, // 53: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	46, // 54: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	37, // 55: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	27, // 56: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	49, // 57: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	1,  // 58: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	52, // 59: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	7,  // 60: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 61: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	12, // 62: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	14, // 63: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	17, // 64: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	18, // 65: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	19, // 66: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	20, // 67: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	22, // 68: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	21, // 69: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	24, // 70: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	25, // 71: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 72: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	53, // 73: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	27, // 74: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	27, // 75: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 76: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 77: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	54, // 78: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	8,  // 79: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	9,  // 80: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	13, // 81: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	16, // 82: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 83: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 84: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 85: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 86: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	23, // 87: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 88: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	24, // 89: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	25, // 90: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	26, // 91: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 92: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	28, // 93: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	28, // 94: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	31, // 95: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	77, // [77:96] is the sub-list for method output_type
+	58, // [58:77] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

@@ -48,7 +48,6 @@ func (m *IdentifyResponse) CloneVT() *IdentifyResponse {
 	r.Usage = m.Usage.CloneVT()
 	r.IsReady = m.IsReady
 	r.IsRebuilt = m.IsRebuilt
-	r.PeerCount = m.PeerCount
 	r.StoreClusterId = m.StoreClusterId
 	if rhs := m.FounderNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -136,6 +135,13 @@ func (m *Barriers) CloneVT() *Barriers {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.FencedNodeIds = tmpContainer
+	}
+	if rhs := m.Stores; rhs != nil {
+		tmpContainer := make([]*StoreRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Stores = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1080,9 +1086,6 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 			}
 		}
 	}
-	if this.PeerCount != that.PeerCount {
-		return false
-	}
 	if this.StoreClusterId != that.StoreClusterId {
 		return false
 	}
@@ -1201,6 +1204,23 @@ func (this *Barriers) EqualVT(that *Barriers) bool {
 		vy := that.FencedNodeIds[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Stores) != len(that.Stores) {
+		return false
+	}
+	for i, vx := range this.Stores {
+		vy := that.Stores[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoreRecord{}
+			}
+			if q == nil {
+				q = &StoreRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2636,13 +2656,6 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc9
 	}
-	if m.PeerCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerCount))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc0
-	}
 	if len(m.RecoveryWaits) > 0 {
 		for iNdEx := len(m.RecoveryWaits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RecoveryWaits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2922,6 +2935,18 @@ func (m *Barriers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Stores) > 0 {
+		for iNdEx := len(m.Stores) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Stores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.FencedNodeIds) > 0 {
 		for iNdEx := len(m.FencedNodeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -5368,9 +5393,6 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.PeerCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerCount))
-	}
 	if m.StoreClusterId != 0 {
 		n += 10
 	}
@@ -5466,6 +5488,12 @@ func (m *Barriers) SizeVT() (n int) {
 	}
 	if len(m.FencedNodeIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FencedNodeIds)*8)) + len(m.FencedNodeIds)*8
+	}
+	if len(m.Stores) > 0 {
+		for _, e := range m.Stores {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6654,25 +6682,6 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 120:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeerCount", wireType)
-			}
-			m.PeerCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeerCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 121:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreClusterId", wireType)
@@ -7268,6 +7277,40 @@ func (m *Barriers) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodeIds", wireType)
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stores = append(m.Stores, &StoreRecord{})
+			if err := m.Stores[len(m.Stores)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13733,25 +13776,6 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 120:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeerCount", wireType)
-			}
-			m.PeerCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeerCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 121:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreClusterId", wireType)
@@ -14363,6 +14387,40 @@ func (m *Barriers) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodeIds", wireType)
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stores = append(m.Stores, &StoreRecord{})
+			if err := m.Stores[len(m.Stores)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

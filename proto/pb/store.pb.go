@@ -2533,8 +2533,9 @@ type StoreDescription struct {
 	Generation uint64                `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas   []*ReplicaDescription `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	NodeId     uint64                `protobuf:"fixed64,120,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// As in Barriers.
+	// Both are from Barriers, and set only with the replicas.
 	FencedNodeIds []uint64 `protobuf:"fixed64,121,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
+	StoreNodeIds  []uint64 `protobuf:"fixed64,122,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2600,6 +2601,13 @@ func (x *StoreDescription) GetNodeId() uint64 {
 func (x *StoreDescription) GetFencedNodeIds() []uint64 {
 	if x != nil {
 		return x.FencedNodeIds
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetStoreNodeIds() []uint64 {
+	if x != nil {
+		return x.StoreNodeIds
 	}
 	return nil
 }
@@ -4213,7 +4221,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
 	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"8\n" +
 	"\x0fDescribeRequest\x12%\n" +
-	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\"\xcc\x01\n" +
+	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\"\xf2\x01\n" +
 	"\x10StoreDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -4222,7 +4230,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"generation\x128\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1c.cutwater.ReplicaDescriptionR\breplicas\x12\x17\n" +
 	"\anode_id\x18x \x01(\x06R\x06nodeId\x12&\n" +
-	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\"|\n" +
+	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\x12$\n" +
+	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\"|\n" +
 	"\x12ReplicaDescription\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +

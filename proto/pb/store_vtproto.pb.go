@@ -944,6 +944,11 @@ func (m *StoreDescription) CloneVT() *StoreDescription {
 		copy(tmpContainer, rhs)
 		r.FencedNodeIds = tmpContainer
 	}
+	if rhs := m.StoreNodeIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoreNodeIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3197,6 +3202,15 @@ func (this *StoreDescription) EqualVT(that *StoreDescription) bool {
 	}
 	for i, vx := range this.FencedNodeIds {
 		vy := that.FencedNodeIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.StoreNodeIds) != len(that.StoreNodeIds) {
+		return false
+	}
+	for i, vx := range this.StoreNodeIds {
+		vy := that.StoreNodeIds[i]
 		if vx != vy {
 			return false
 		}
@@ -6171,6 +6185,17 @@ func (m *StoreDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StoreNodeIds) > 0 {
+		for iNdEx := len(m.StoreNodeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreNodeIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoreNodeIds)*8))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.FencedNodeIds) > 0 {
 		for iNdEx := len(m.FencedNodeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -8494,6 +8519,9 @@ func (m *StoreDescription) SizeVT() (n int) {
 	}
 	if len(m.FencedNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.FencedNodeIds)*8)) + len(m.FencedNodeIds)*8
+	}
+	if len(m.StoreNodeIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.StoreNodeIds)*8)) + len(m.StoreNodeIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14358,6 +14386,58 @@ func (m *StoreDescription) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodeIds", wireType)
+			}
+		case 122:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StoreNodeIds = append(m.StoreNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StoreNodeIds) == 0 {
+					m.StoreNodeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StoreNodeIds = append(m.StoreNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreNodeIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -22683,6 +22763,58 @@ func (m *StoreDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodeIds", wireType)
+			}
+		case 122:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StoreNodeIds = append(m.StoreNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StoreNodeIds) == 0 {
+					m.StoreNodeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StoreNodeIds = append(m.StoreNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreNodeIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

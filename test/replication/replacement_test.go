@@ -239,3 +239,19 @@ func TestStoreWhoseAddressIsTakenIsNotLost(t *testing.T) {
 		require.Equal(t, "committed", f.getCell(leftRow))
 	})
 }
+
+func TestStoreWithoutNameDoesNotMarkFormerHolderOfItsAddressAsLost(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		const address = "reused-address"
+		for nodeID := range uint64(2) {
+			_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.Heartbeat, &pb.HeartbeatRequest{Store: &pb.StoreRecord{NodeId: nodeID + 1, Name: address, Address: address}})
+			require.NoError(t, err)
+			f.advanceTime(3 * time.Second)
+		}
+		require.Len(t, f.getStatus().Stores, 3)
+		require.ErrorContains(t, f.client.DeclareLost(f.ctx, address), "give the ID instead")
+		require.NoError(t, f.client.DeclareLost(f.ctx, "0000000000000001"))
+		require.Len(t, f.getStatus().Stores, 2)
+	})
+}

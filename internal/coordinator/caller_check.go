@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// An empty coordinator that is started without its list founds a cluster of one, although the
+// nodes of another cluster have its address. It must give them no shard ID, term or timestamp.
+
+const (
+	// peerClusterHeader has the cluster ID of a coordinator that calls an address of its list.
+	peerClusterHeader = "cutwater-peer-cluster"
+	// strayDuration outlasts the interval of such calls.
+	strayDuration = 4 * peerPollInterval
+)
+
+var errStray = status.Error(codes.Unavailable, "this coordinator has founded a cluster of its own at an address of another group; start it with an empty data directory and that group's --coordinators")
+
+// callerCheck keeps a coordinator from serving the processes of another cluster.
+type callerCheck struct {
+	// coordinator is set before the server starts.
+	coordinator *coordinator
+	// strayTime is when another group last called this coordinator as its peer.
+	strayTime atomic.Pointer[time.Time]
+}
+
+// interceptCall is a grpc.UnaryServerInterceptor.
+func (k *callerCheck) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	c, clusterID := k.coordinator, k.coordinator.getKnownStoreClusterID()
+	if clusterID == 0 {
+		return handle(ctx, request)
+	}
+	if peerClusterID := routing.GetHeaderID(ctx, peerClusterHeader); peerClusterID != 0 && peerClusterID != c.identity.Load().ClusterId && c.isUnusedSoleMember() {
+		if k.strayTime.Swap(new(time.Now())) == nil {
+			c.Logger.Error(status.Convert(errStray).Message())
+		}
+	}
+	if callerClusterID := routing.GetHeaderID(ctx, routing.ClusterHeader); callerClusterID != 0 && callerClusterID != clusterID {
+		return nil, routing.NewClusterMismatchError(clusterID)
+	}
+	return handle(ctx, request)
+}
+
+// isStray reports whether the coordinator is to serve nobody, not even a process that has no cluster yet.
+func (k *callerCheck) isStray() bool {
+	strayTime := k.strayTime.Load()
+	return strayTime != nil && time.Since(*strayTime) < strayDuration
+}
+
+// identifyCaller is the grpc.UnaryClientInterceptor of the calls to peers.
+func (c *coordinator) identifyCaller(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	return invoke(routing.WithHeaderID(ctx, peerClusterHeader, c.identity.Load().GetClusterId()), method, request, reply, connection, options...)
+}
+
+// isUnusedSoleMember reports whether the coordinator is a group of one that has no data to serve.
+func (c *coordinator) isUnusedSoleMember() bool {
+	r := c.replica.Load()
+	return len(c.config.Peers) == 1 && r != nil && r.getFirstShard() == nil && r.getRebuild() == nil
+}
+
+// getKnownStoreClusterID returns the value of pb.IdentifyResponse.StoreClusterId.
+func (c *coordinator) getKnownStoreClusterID() uint64 {
+	var rebuild *pb.Rebuild
+	if r := c.replica.Load(); r != nil {
+		rebuild = r.getRebuild()
+	}
+	identity := c.identity.Load()
+	if rebuild != nil || identity.IsRebuilt || len(identity.FounderNodeIds) == 0 {
+		return rebuild.GetClusterId()
+	}
+	return identity.ClusterId
+}
