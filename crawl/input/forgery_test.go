@@ -12,6 +12,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const (
@@ -40,6 +42,10 @@ func formatDownload(fields string, payload []byte) []byte {
 	block := slices.Concat([]byte("HTTP/1.1 200 OK\r\nContent-Type: image/png\r\n\r\n"), payload)
 	return fmt.Appendf(nil, "WARC/1.1\r\n%sWARC-Type: response\r\nWARC-Date: 2027-01-01T00:00:00Z\r\nWARC-Target-URI: https://site.example/\r\n"+
 		"WARC-Block-Digest: sha256:%x\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", fields, sha256.Sum256(block), len(block), block)
+}
+
+func removeDigest(download []byte) []byte {
+	return bytes.Replace(download, []byte("WARC-Block-Digest"), []byte("Comment"), 1)
 }
 
 func listPaths(records []Record) (paths []string) {
@@ -85,11 +91,46 @@ func TestDeclaredEndInLaterPayloadForgesNoPage(t *testing.T) {
 	later := formatDownload(warcinfoField, slices.Concat([]byte("\r\n\r\n"), formatForgedRecord()))
 	missingBytes := bytes.Index(later, formatForgedRecord()) - len("\r\n\r\n")
 	for _, payloadBytes := range []int{1000, 34 << 20} {
-		download := formatDownload(warcinfoField, make([]byte, payloadBytes))
-		records := readAll(t, slices.Concat(download[:len(download)-len("\r\n\r\n")-missingBytes], later, []byte(formatIdentifiedRecord(1))))
-		require.ErrorContains(t, records[0].Err, "does not match its digest")
-		require.Equal(t, []string{"/1"}, listPaths(records))
+		withDigest := formatDownload(warcinfoField, make([]byte, payloadBytes))
+		for _, download := range [][]byte{withDigest, removeDigest(withDigest)} {
+			records := readAll(t, slices.Concat(download[:len(download)-len("\r\n\r\n")-missingBytes], later, []byte(formatIdentifiedRecord(1))))
+			require.ErrorContains(t, records[0].Err, "seems to be cut")
+			require.Equal(t, []string{"/1"}, listPaths(records))
+		}
 	}
+}
+
+func TestIntactDownloadOfWARCFileCostsNoRecord(t *testing.T) {
+	forged := formatForgedRecord()
+	// Only a digest or compression tells the download of a cut file from a cut record.
+	cutFile, next := formatDownload("", forged[:len(forged)-10]), []byte(formatWARCRecord(1))
+	quotation := bytes.ReplaceAll(forged[:len(forged)-10], []byte("\r"), nil)
+	for _, file := range [][]byte{
+		slices.Concat(removeDigest(formatDownload("", forged)), next),
+		slices.Concat(removeDigest(formatDownload("", quotation)), next),
+		slices.Concat(cutFile, next),
+		slices.Concat(compressGzip(t, removeDigest(cutFile)), compressGzip(t, next)),
+	} {
+		records := readAll(t, file)
+		require.Equal(t, map[string]int{"non_html": 1, "live": 1}, countOutcomes(records))
+	}
+}
+
+func TestTooShortLengthThatEndsAtTerminatorInPayload(t *testing.T) {
+	payload := slices.Concat([]byte("\r\n\r\n"), formatForgedRecord())
+	records := readAll(t, slices.Concat(removeDigest(bytes.TrimSuffix(formatDownload("", nil), []byte("\r\n\r\n"))), payload, []byte("\r\n\r\n")))
+	knownbug.ExpectFailure(t, "warc-length-ends-in-payload", func(t require.TestingT) {
+		require.Empty(t, listPaths(records))
+	})
+}
+
+func TestFlippedBitInLineOfZstdFrameWithoutChecksum(t *testing.T) {
+	frame := storeZstd(t, []byte(formatLine(0)))
+	frame[bytes.Index(frame, []byte("com/0"))+len("com/")] ^= 1
+	records := readAll(t, frame)
+	knownbug.ExpectFailure(t, "zstd-frame-without-checksum", func(t require.TestingT) {
+		require.Empty(t, listPaths(records))
+	})
 }
 
 func TestReadingResumesOnlyAtRecordWithRandomKnownID(t *testing.T) {

@@ -214,9 +214,7 @@ func (s *splitter) skipLineMembers(ctx context.Context, damage *memberDamage) er
 }
 
 func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage *memberDamage) error {
-	if s.records == nil {
-		s.records = warc.NewReader(stream)
-	}
+	s.startWARCReader(stream)
 	// A cut member whose decoder has run on into appended ones contains their magic.
 	if s.damage == nil && damage.hasKnownExtent && len(damage.content) < maxBufferedBytes &&
 		!bytes.Contains(damage.content, []byte(s.members.codec.magic)) && warc.HasOnlyWholeRecords(damage.content) {
@@ -257,10 +255,16 @@ func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err 
 	return err
 }
 
-func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
+// startWARCReader keeps the reader of an earlier run of members, which knows the crawler's IDs.
+func (s *splitter) startWARCReader(stream io.Reader) {
 	if s.records == nil {
 		s.records = warc.NewReader(stream)
+		s.records.IsCompressed = s.members != nil
 	}
+}
+
+func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
+	s.startWARCReader(stream)
 	for {
 		record, err := s.records.ReadRecord()
 		_, s.offset = s.records.GetPosition()

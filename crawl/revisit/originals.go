@@ -141,7 +141,7 @@ func (r *Resolver) resolveRevisit(stored storedRevisit) (*warc.Record, error) {
 var converter = warc.NewConverter()
 
 func isVoidedBy(request warc.RequestKind, original *warc.Record) bool {
-	if request <= warc.RequestPage {
+	if request == warc.RequestUnrecorded || request == warc.RequestPage {
 		return false
 	}
 	result, _ := converter.ConvertRecord(original, time.Now()) // Exchange is valid beside an error.
@@ -159,8 +159,10 @@ func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request war
 	if err != nil || request.IsKnown() {
 		return original, request, err
 	}
-	if exchange := warc.DescribeExchange(original); exchange != nil {
-		request, err = r.FindRequest(exchange)
+	exchange := warc.DescribeExchange(original)
+	if exchange == nil {
+		return original, request, nil
 	}
-	return original, request, err
+	found, err := r.FindRequest(exchange)
+	return original, max(request, found), err
 }

@@ -53,7 +53,7 @@ func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, visit func(*
 	}}
 	storeKinds := func() error {
 		for rank, pairing, ok := pairer.PopItem(); ok; rank, pairing, ok = pairer.PopItem() {
-			if rank != "" && pairing.Request.IsKnown() {
+			if rank != "" && pairing.Request >= warc.RequestMissing {
 				_ = r.storeRequestKind(originalRequestPrefix+rank, pairing.Request)
 			}
 		}

@@ -134,7 +134,7 @@ func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle
 		revisit, err := r.loadRevisit(sequenceNumber)
 		return revisit.Request, err
 	}
-	return input.ReadRecords(ctx, reader, input.Options{Budget: budget, FindRequest: findRequest}, func(record input.Record) error {
+	err = input.ReadRecords(ctx, reader, input.Options{Budget: budget, FindRequest: findRequest}, func(record input.Record) error {
 		revisit, err := r.loadRevisit(sequenceNumber)
 		if err != nil {
 			return err
@@ -143,6 +143,10 @@ func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle
 		record.Position = revisit.Position
 		return handle(revisit.InputIndex, record)
 	})
+	if revisitCount := r.revisitCount.Load(); err == nil && sequenceNumber != revisitCount {
+		return fmt.Errorf("resolved records gave %d outcomes for %d revisits", sequenceNumber, revisitCount)
+	}
+	return err
 }
 
 // writeResolved writes exactly one record for each revisit.

@@ -3,6 +3,7 @@ package revisit
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -153,6 +154,7 @@ func TestNotModifiedConfirmsLatestCompleteAnswerToGET(t *testing.T) {
 		formatFetch(13, get, formatPage("Content-Length: 99\r\n", "cut")),
 		formatFetch(14, get, "HTTP/1.1 404\r\n"+validator+"\r\n"),
 		formatFetch(15, get, formatPage("ETag: \"2\"\r\n", "variant")),
+		formatOriginal("WARC-Date: 2020-01-16T00:00:00Z\r\nWARC-Concurrent-To: <urn:absent>\r\n", formatPage("", "unknown-method")),
 		formatFetch(21, get, formatPage("", "later")),
 	}
 	require.Equal(t, unresolved, readRevisitOutcome(t, revisit, others[1:]...))
@@ -194,6 +196,14 @@ func TestOtherSiteCannotChangePageThroughItsRevisit(t *testing.T) {
 	require.NoError(t, errors.Join(err, writer.Close()))
 	revisit := formatRevisit(digestField, "HTTP/1.1 200\r\nContent-Type: text/html\r\nContent-Encoding: gzip\r\n\r\n")
 	require.Equal(t, resolvedPage, readRevisitOutcome(t, revisit, formatOriginal(otherSite, htmlHeader+compressed.String())))
+}
+
+func TestRevisitOfPageThatEndsInsideQuotedRecord(t *testing.T) {
+	block := htmlHeader + pageBody + "WARC/1.1\r\n" + sameURLField + "Content-Length: 99\r\n\r\n"
+	original := formatOriginal(fmt.Sprintf("WARC-Block-Digest: sha256:%x\r\n", sha256.Sum256([]byte(block))), block)
+	outcomes, err := readOutcomes(t, strings.Repeat(formatRevisit(digestField, htmlHeader), 2)+original)
+	require.NoError(t, err)
+	require.Equal(t, []string{resolvedPage, resolvedPage}, []string{outcomes[1], outcomes[2]})
 }
 
 func TestStreamKeepsTextOfAnyTypeForRevisits(t *testing.T) {

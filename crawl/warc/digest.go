@@ -1,8 +1,6 @@
 package warc
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
@@ -81,50 +79,4 @@ func (r *Record) HasWrongDigest() bool {
 	}
 	verifier := startVerification(r.header, r.block)
 	return verifier != nil && !verifier.isMatch()
-}
-
-func containsVersionLine(data []byte) bool {
-	return bytes.Contains(data, []byte("WARC/")) && versionLinePattern.Match(data)
-}
-
-// spliceDetector is an io.Writer for the block of a record that was perhaps cut and followed
-// by other records. Its declared end can then lie in a later payload, whose site supplies a
-// terminator and records of its own. Such a block has a version line and a wrong digest.
-type spliceDetector struct {
-	// verifier is nil if there is no digest to check.
-	verifier       *digestVerifier
-	hasVersionLine bool
-	// tail is the end of the last write, since a version line may straddle two.
-	tail []byte
-}
-
-// newSpliceDetector takes the part of the block that record keeps.
-func newSpliceDetector(record *Record, block []byte) *spliceDetector {
-	detector := &spliceDetector{}
-	detector.scanBytes(block)
-	if detector.hasVersionLine || int64(len(block)) < record.blockLength {
-		detector.verifier = startVerification(record.header, block)
-	}
-	return detector
-}
-
-func (d *spliceDetector) scanBytes(data []byte) {
-	d.tail = append(d.tail, data[:min(len(data), maxVersionLineBytes)]...)
-	d.hasVersionLine = cmp.Or(d.hasVersionLine, containsVersionLine(d.tail), containsVersionLine(data))
-	if len(data) > maxVersionLineBytes {
-		d.tail = append(d.tail[:0], data[len(data)-maxVersionLineBytes:]...)
-	}
-	d.tail = d.tail[max(0, len(d.tail)-maxVersionLineBytes):]
-}
-
-func (d *spliceDetector) Write(data []byte) (int, error) {
-	if d.verifier == nil {
-		return len(data), nil
-	}
-	d.scanBytes(data)
-	return d.verifier.Write(data)
-}
-
-func (d *spliceDetector) isSpliced() bool {
-	return d.hasVersionLine && d.verifier != nil && !d.verifier.isMatch()
 }

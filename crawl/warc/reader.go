@@ -8,7 +8,9 @@ package warc
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"slices"
@@ -48,13 +50,22 @@ func (r *Record) CountBytes() int {
 // AppendTo appends a WARC file of this one record to buffer. It converts to the same
 // result, provided that the block is within the size limit.
 func (r *Record) AppendTo(buffer []byte) []byte {
-	buffer = r.header.appendTo(append(buffer, "WARC/1.1\r\n"...))
+	buffer = append(buffer, "WARC/1.1\r\n"...)
+	if containsVersionLine(r.block) {
+		// It shows a Reader that the record is not cut. The first of repeated fields counts.
+		buffer = fmt.Appendf(buffer, "WARC-Block-Digest:sha256:%x\n", sha256.Sum256(r.block))
+	}
+	buffer = r.header.appendTo(buffer)
 	return append(append(buffer, r.block...), terminator...)
 }
 
 // Reader splits a decompressed WARC stream into records. It is not safe for
 // concurrent use.
 type Reader struct {
+	// IsCompressed says that a cut record shows as damaged compression. A record without a
+	// digest may then end inside a record of its payload.
+	IsCompressed bool
+
 	source *replayReader
 	stream *bufio.Reader
 
@@ -231,15 +242,17 @@ func (r *Reader) readBlock(record *Record) error {
 		keptLength = maxHeaderBytes
 	}
 	block, err := readBytes(r.stream, int(keptLength))
-	detector := newSpliceDetector(record, block)
-	if err == nil && keptLength < record.blockLength {
-		_, err = io.CopyN(detector, r.stream, record.blockLength-keptLength)
+	var content blockContent
+	if err == nil {
+		content, err = inspectBlock(record, block, r.stream)
+	} else {
+		content.hasHeader = containsVersionLine(block)
 	}
 	isTerminated := false
 	if err == nil {
 		isTerminated, err = r.peekTerminator()
 	}
-	if isTerminated && !detector.isSpliced() {
+	if isTerminated && !content.hasWrongDigest && (r.IsCompressed || !content.endsInsideRecord) {
 		record.block = block
 		return nil
 	}
@@ -249,7 +262,7 @@ func (r *Reader) readBlock(record *Record) error {
 	// A length that is too great swallows later records. They are read again, but
 	// no byte more than twice, which keeps the total time linear.
 	isBlockBuffered := r.getOffset() == blockOffset+int64(len(block))
-	if isBlockBuffered && blockOffset >= r.replayEndOffset && (err == nil || detector.hasVersionLine) {
+	if isBlockBuffered && blockOffset >= r.replayEndOffset && (err == nil || content.hasHeader) {
 		r.replayEndOffset = r.getOffset()
 		r.pushBack(block)
 	} else if err != nil {
@@ -258,7 +271,7 @@ func (r *Reader) readBlock(record *Record) error {
 	targetURI := record.header.getValue("WARC-Target-URI")
 	switch {
 	case isTerminated:
-		return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q does not match its digest, and seems to be cut and followed by other records", targetURI)
+		return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q seems to be cut: it ends inside another record, or contains one and does not match its digest", targetURI)
 	case err != nil:
 		return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q has a Content-Length of %d bytes: %w", targetURI, record.blockLength, io.ErrUnexpectedEOF)
 	}

@@ -7,6 +7,7 @@ the environment has a write token in CUTWATER_TOKEN, and a path in CUTWATER_CA_F
 """
 
 import asyncio
+import hashlib
 import ipaddress
 import os
 import time
@@ -93,6 +94,7 @@ def format_warc_record(page: FetchedPage) -> bytes:
             f"WARC-Record-ID: <{uuid.uuid4().urn}>\r\n"
             f"WARC-Target-URI: {page.url}\r\n"
             f"WARC-Date: {page.fetched_at.astimezone(UTC):%Y-%m-%dT%H:%M:%S.%fZ}\r\n"
+            f"WARC-Block-Digest: sha256:{hashlib.sha256(block).hexdigest()}\r\n"
             f"Content-Type: application/http; msgtype={record_type}\r\n"
             f"{fields}Content-Length: {len(block)}\r\n\r\n"
         )

@@ -43,7 +43,14 @@ func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentL
 			return sequential.readLines(reader, handle)
 		}
 	}
-	return revisit.ReadStream(ctx, reader, input.NewBudget(parallelism), handle)
+	err := revisit.ReadStream(ctx, reader, input.NewBudget(parallelism), handle)
+	if err == nil && contentLength > 0 {
+		// A rejection may cover the rest of the body. A client that is still sending that would
+		// see a reset connection instead of the response.
+		defer closeOnCancel(ctx, body)()
+		_, err = io.Copy(io.Discard, reader)
+	}
+	return err
 }
 
 // closeOnCancel closes body if ctx ends before stop is called. stop waits for that
