@@ -4,7 +4,7 @@
 
 **Cause.** Only changed mappings were pinned, not new characters.
 
-**Fix.** A host with a character that is newer than Unicode 15.0, or with U+1806, has no key. Every character in five contexts gives the same keys as before under Go 1.26. Under the newer tables they differ only for U+1171E, an Ahom sign, inside a right-to-left label, which those refuse.
+**Fix.** A host with a character that is newer than Unicode 15.0, or with U+1806, has no key. Every character of planes 0 to 3 and 14 that is assigned, tried in five contexts, gives the same keys as before under Go 1.26. Under the newer tables they differ only for U+1171E, an Ahom sign, inside a right-to-left label, which those refuse.
 
 **Test.** `TestHostOfEveryCharacterIsPinned`, which failed without the fix under the newer tables.
 
