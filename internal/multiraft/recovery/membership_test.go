@@ -24,3 +24,15 @@ func TestLossOfOneOfFiveVotersDiscardsEarlierReplies(t *testing.T) {
 	s.receiveReply(3, &pb.RecoveryReply{Term: 2, LastTerm: 2, LastIndex: 8}, "nothing")
 	s.receiveReply(4, &pb.RecoveryReply{Term: 2, LastTerm: 2, LastIndex: 8}, "recovered in term 2; bounds term=2 position=2/9 last=9")
 }
+
+// Failure: a leader sends its learner an entry and loses power before it has synced it. No voter
+// can reach the learner's position, so none ever campaigns.
+func TestLogOfLearnerIsNoBound(t *testing.T) {
+	s := newTranscript(t, newPosition(5, 106), nil)
+	membership := pb.NewMembership([]uint64{1, 2, 3, 4})
+	membership.Members[3].IsLearner = true
+	s.requireOutput(s.Tick(membership, maps.All(s.contacts)), "query [2 3 4]")
+	s.receiveReply(4, &pb.RecoveryReply{Term: 5, LastTerm: 5, LastIndex: 107}, "nothing")
+	s.receiveReply(2, &pb.RecoveryReply{Term: 4, LastTerm: 4, LastIndex: 85}, "nothing")
+	s.receiveReply(3, &pb.RecoveryReply{Term: 4, LastTerm: 4, LastIndex: 86}, "recovered in term 5; bounds term=5 position=4/86 last=107")
+}

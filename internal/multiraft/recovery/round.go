@@ -104,11 +104,14 @@ func (r *round) isComplete(self uint64, isLost func(nodeID uint64) bool) bool {
 	return own != nil && (hasAllVoters || r.hasLastWinner() || isCoveredLearner)
 }
 
-// getBounds returns the greatest values in the replies.
+// getBounds returns the greatest values in the replies. The position is that of a voter or of the
+// last winner. Another replica may have entries that no candidate has, and no quorum had.
 func (r *round) getBounds() (bounds Bounds) {
-	for _, reply := range r.replies {
+	for replicaID, reply := range r.replies {
 		bounds.Term, bounds.LastIndex = max(bounds.Term, reply.Term), max(bounds.LastIndex, reply.LastIndex)
-		if last := (raftlog.Position{Term: reply.LastTerm, Index: reply.LastIndex}); last.IsAtLeast(bounds.Position) {
+		member := r.membership.FindReplica(replicaID)
+		isCounted := (member != nil && !member.IsLearner) || (r.hasLastWinner() && reply.WonTerm == r.wonTerm)
+		if last := (raftlog.Position{Term: reply.LastTerm, Index: reply.LastIndex}); isCounted && last.IsAtLeast(bounds.Position) {
 			bounds.Position = last
 		}
 	}
