@@ -950,7 +950,7 @@ components:
     follow_redirects:
       name: follow_redirects
       in: query
-      description: Include the links to the `sources` that `/v1/redirects` lists for the URL.
+      description: Include the links to the `sources` that `/v1/redirects` lists for the URL, unless it is blocked.
       schema: {type: boolean}
     limit:
       name: limit
