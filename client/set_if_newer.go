@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -129,7 +130,9 @@ type conditionalSet struct {
 	// startTimestamp is allocated before the first request, and so separates the commits of
 	// this call from those of earlier ones.
 	startTimestamp uint64
-	retries        sync.WaitGroup
+	// renewedTimestamp replaces it in requests once garbage collection or a new history has passed it.
+	renewedTimestamp atomic.Uint64
+	retries          sync.WaitGroup
 }
 
 // conditionalRow has a nil Value once it is reported, or has passed to a retry.
@@ -193,6 +196,7 @@ func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow
 	}
 	return &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{
 		Rows: batch, VersionOffset: uint32(s.column.VersionOffset), FormatLength: uint32(s.column.FormatLength),
+		StartTimestamp:  max(s.startTimestamp, s.renewedTimestamp.Load()),
 		UsesDiskReserve: usesDiskReserve(ctx), IsBulk: ctx.Value(bulkPriorityKey{}) != nil,
 	}}}
 }
@@ -217,10 +221,20 @@ func (s *conditionalSet) reportOutcomes(rows []conditionalRow, response *pb.Cond
 
 // handleError deals with those of rows that are not reported.
 func (s *conditionalSet) handleError(ctx context.Context, rows []conditionalRow, err error) {
-	if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
+	if code, _ := routing.GetFailureCode(err); code == pb.Failure_TOO_OLD && ctx.Err() == nil {
+		s.retries.Go(func() { s.renewTimestamp(ctx) })
+		s.startRetry(ctx, rows, pb.RenewalInterval, err)
+	} else if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 		s.startRetry(ctx, rows, pb.RenewalInterval, err)
 	} else if failed := takeUnreported(rows); len(failed) > 0 {
 		s.failRows(failed, convertError(err))
+	}
+}
+
+// renewTimestamp leaves a failure to the next request, which is then refused again.
+func (s *conditionalSet) renewTimestamp(ctx context.Context) {
+	if timestamp, err := s.router.AllocateTimestamp(ctx); err == nil {
+		s.renewedTimestamp.Store(timestamp)
 	}
 }
 

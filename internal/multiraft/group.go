@@ -78,6 +78,8 @@ type Group struct {
 	// snapshotIndexes has, by replica, the last snapshot begun for it.
 	snapshotIndexes   map[uint64]uint64
 	snapshotSendCount int
+	// snapshotFailureCount counts the failed transfers since the last successful one.
+	snapshotFailureCount int
 	// leaderlessTicks is how long the replica has known no leader.
 	leaderlessTicks int
 	// term is Raft's, as of the last process.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
+	"math/bits"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -22,6 +24,8 @@ const (
 	maxConcurrentSnapshots = 4
 	// snapshotStallTimeout ends a transfer that has made no progress.
 	snapshotStallTimeout = time.Minute
+	// minWarnedFailureCount exceeds the refusals of a receiver that is briefly busy.
+	minWarnedFailureCount = 32
 )
 
 // Snapshot is a consistent copy of a state machine.
@@ -84,18 +88,33 @@ func (g *Group) startSnapshot(replicaID uint64) {
 	h.tasks.Go(func() {
 		defer g.tasks.Done()
 		status := raft.SnapshotFinish
-		if err := g.sendSnapshot(nodeID, replicaID); err != nil {
-			g.logger.Debug("snapshot was not installed", "to_replica", replicaID, "error", err)
+		err := g.sendSnapshot(nodeID, replicaID)
+		if err != nil {
 			status = raft.SnapshotFailure
 		}
 		g.post(func() {
 			g.snapshotSendCount--
+			g.recordSnapshotResult(replicaID, err)
 			if status == raft.SnapshotFailure {
 				g.snapshotIndexes[replicaID] = g.appliedIndex
 			}
 			g.node.ReportSnapshot(replicaID, status)
 		})
 	})
+}
+
+// recordSnapshotResult warns of repeated failures, each time that their number has doubled.
+func (g *Group) recordSnapshotResult(replicaID uint64, err error) {
+	if err == nil {
+		g.snapshotFailureCount = 0
+		return
+	}
+	g.snapshotFailureCount++
+	level := slog.LevelDebug
+	if g.snapshotFailureCount >= minWarnedFailureCount && bits.OnesCount(uint(g.snapshotFailureCount)) == 1 {
+		level = slog.LevelWarn
+	}
+	g.logger.Log(g.ctx, level, "snapshot was not installed", "to_replica", replicaID, "failure_count", g.snapshotFailureCount, "error", err)
 }
 
 func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {

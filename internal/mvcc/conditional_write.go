@@ -1,17 +1,20 @@
 package mvcc
 
 import (
-	"math"
-
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// GetLatestValue returns the newest value of a cell, cut to maxBytes, and its commit
-// timestamp, which is zero if the cell does not exist. It sets MaxValueBytes.
-func (r *Reader) GetLatestValue(row, column []byte, maxBytes int) (value []byte, timestamp uint64) {
+// GetVersion returns the newest version of a cell at or below maxTimestamp: its value, cut to
+// maxBytes, its commit timestamp or else zero, and whether it is a value rather than a
+// deletion. It sets MaxValueBytes.
+func (r *Reader) GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool) {
 	r.MaxValueBytes = maxBytes
-	cell := r.Get(FamilyCell, row, column, math.MaxUint64)
-	return cell.Value, cell.Timestamp
+	if !r.seekVersion(FamilyCell, row, column, maxTimestamp) {
+		return nil, 0, false
+	}
+	timestamp = r.getKey().getTimestamp()
+	cell := r.readColumn(FamilyCell)
+	return cell.GetValue(), timestamp, cell != nil
 }
 
 // CommitWrite writes the versions of command, which has no lock record, and returns the

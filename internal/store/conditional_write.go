@@ -65,7 +65,7 @@ func (l *leader) readAndAllocate(c call, step concurrency.Step) error {
 		}
 		allocated <- err
 	}()
-	err := l.readEngine(step.Start, step.End, 0, func(reader *mvcc.Reader) { step.Read(reader) })
+	err := l.readEngine(step.Start, step.End, c.GetConditionalWrite().StartTimestamp, func(reader *mvcc.Reader) { step.Read(reader) })
 	return cmp.Or(err, <-allocated)
 }
 

@@ -1856,9 +1856,12 @@ type ConditionalWriteRequest struct {
 	// As in PrewriteRequest.
 	UsesDiskReserve bool `protobuf:"varint,4,opt,name=uses_disk_reserve,json=usesDiskReserve,proto3" json:"uses_disk_reserve,omitempty"`
 	// The request waits until the rows' observers have spare capacity.
-	IsBulk        bool `protobuf:"varint,5,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsBulk bool `protobuf:"varint,5,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// Allocated before the call's first request. A value is written only if its cell has been
+	// absent or older ever since. The request is refused once this is below the safe point.
+	StartTimestamp uint64 `protobuf:"fixed64,6,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConditionalWriteRequest) Reset() {
@@ -1924,6 +1927,13 @@ func (x *ConditionalWriteRequest) GetIsBulk() bool {
 		return x.IsBulk
 	}
 	return false
+}
+
+func (x *ConditionalWriteRequest) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
 }
 
 type ConditionalWriteResponse struct {
@@ -4155,13 +4165,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"primaryRow\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\fR\x04rows\x12*\n" +
 	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\x12+\n" +
-	"\x11drained_observers\x18\x0f \x03(\tR\x10drainedObservers\"\xbe\x01\n" +
+	"\x11drained_observers\x18\x0f \x03(\tR\x10drainedObservers\"\xe7\x01\n" +
 	"\x17ConditionalWriteRequest\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
 	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +
 	"\rformat_length\x18\x03 \x01(\rR\fformatLength\x12*\n" +
 	"\x11uses_disk_reserve\x18\x04 \x01(\bR\x0fusesDiskReserve\x12\x17\n" +
-	"\ais_bulk\x18\x05 \x01(\bR\x06isBulk\"\x88\x02\n" +
+	"\ais_bulk\x18\x05 \x01(\bR\x06isBulk\x12'\n" +
+	"\x0fstart_timestamp\x18\x06 \x01(\x06R\x0estartTimestamp\"\x88\x02\n" +
 	"\x18ConditionalWriteResponse\x12F\n" +
 	"\boutcomes\x18\x01 \x03(\x0e2*.cutwater.ConditionalWriteResponse.OutcomeR\boutcomes\x12'\n" +
 	"\x0fcell_timestamps\x18\x02 \x03(\x06R\x0ecellTimestamps\x12)\n" +

@@ -682,6 +682,7 @@ func (m *ConditionalWriteRequest) CloneVT() *ConditionalWriteRequest {
 	r.FormatLength = m.FormatLength
 	r.UsesDiskReserve = m.UsesDiskReserve
 	r.IsBulk = m.IsBulk
+	r.StartTimestamp = m.StartTimestamp
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2849,6 +2850,9 @@ func (this *ConditionalWriteRequest) EqualVT(that *ConditionalWriteRequest) bool
 		return false
 	}
 	if this.IsBulk != that.IsBulk {
+		return false
+	}
+	if this.StartTimestamp != that.StartTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5574,6 +5578,12 @@ func (m *ConditionalWriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartTimestamp))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.IsBulk {
 		i--
 		if m.IsBulk {
@@ -8287,6 +8297,9 @@ func (m *ConditionalWriteRequest) SizeVT() (n int) {
 	}
 	if m.IsBulk {
 		n += 2
+	}
+	if m.StartTimestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12998,6 +13011,16 @@ func (m *ConditionalWriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBulk = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamp", wireType)
+			}
+			m.StartTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21367,6 +21390,16 @@ func (m *ConditionalWriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBulk = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamp", wireType)
+			}
+			m.StartTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

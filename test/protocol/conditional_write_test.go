@@ -164,3 +164,59 @@ func TestInvalidConditionalWriteFailsAlone(t *testing.T) {
 		requireFailure(t, pb.Failure_INVALID, err)
 	})
 }
+
+// Failure: a request that the network delivers after its call has returned undoes a later commit.
+func TestLateConditionalWriteChangesNothing(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		previousValue, laterValue string
+		outcome                   client.SetOutcome
+		delay                     time.Duration
+	}{
+		"written, deleted":            {outcome: client.SetWritten},
+		"written, set to older":       {outcome: client.SetWritten, laterValue: encodeVersioned(1)},
+		"superseded, deleted":         {outcome: client.SetSuperseded, previousValue: encodeVersioned(3)},
+		"written, deleted, collected": {outcome: client.SetWritten, delay: 20 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{Retention: 5 * time.Second})
+				if test.previousValue != "" {
+					f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(f.client, test.previousValue, "t:a"))
+				}
+				var sent atomic.Pointer[pb.Request]
+				writer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+					sent.Store(request.CloneVT())
+					return nil
+				}))
+				f.requireSetOutcome(test.outcome, f.startSetIfNewer(writer, encodeVersioned(2), "t:a"))
+				_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+					if transaction.Delete(parseKey("t:a")); test.laterValue != "" {
+						transaction.Set(parseKey("t:a"), []byte(test.laterValue))
+					}
+					return nil
+				})
+				require.NoError(t, err)
+				time.Sleep(test.delay)
+
+				_, err = f.router.CallRow(f.ctx, []byte("t:a"), sent.Load())
+				require.Equal(t, test.delay > 0, err != nil, "%v", err)
+				require.Equal(t, test.laterValue, f.getValueAt("t:a", f.allocateTimestamp()))
+			})
+		})
+	}
+}
+
+func TestConditionalWriteOutlastsTheRetention(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{Retention: time.Second})
+		outageEnd := time.Now().Add(20 * time.Second)
+		writer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if time.Now().Before(outageEnd) {
+				return refuseRequest(request)
+			}
+			return nil
+		}))
+		f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(writer, encodeVersioned(1), "t:a"))
+	})
+}

@@ -135,24 +135,42 @@ func (w *ConditionalWrite) compareRows(versions Versions) {
 }
 
 // compareCell returns the commit timestamp of the stored value too, if that value stays.
-// It reads past the value's header only for an equal version number.
+//
+// A request can arrive twice, and after its call has returned. So the value is written only
+// if the cell has been absent or older ever since the call began. Any other state in that
+// time gives an outcome that was true during the call.
 func (w *ConditionalWrite) compareCell(versions Versions, row []byte, mutation mvcc.Mutation) (pb.ConditionalWriteResponse_Outcome, uint64) {
+	for maxTimestamp := uint64(math.MaxUint64); ; {
+		outcome, timestamp := w.compareVersion(versions, row, mutation, maxTimestamp)
+		if outcome != pb.ConditionalWriteResponse_WRITTEN {
+			return outcome, timestamp
+		}
+		if timestamp <= w.request.StartTimestamp {
+			return outcome, 0
+		}
+		maxTimestamp = timestamp - 1
+	}
+}
+
+// compareVersion compares with the newest version at or below maxTimestamp, and returns its
+// timestamp. It reads past the value's header only for an equal version number.
+func (w *ConditionalWrite) compareVersion(versions Versions, row []byte, mutation mvcc.Mutation, maxTimestamp uint64) (pb.ConditionalWriteResponse_Outcome, uint64) {
 	getVersionNumber := func(value []byte) uint64 {
 		// Inverting the sign bit makes the unsigned order that of int64.
 		return binary.BigEndian.Uint64(value[w.request.VersionOffset:]) ^ (math.MaxInt64 + 1)
 	}
-	header, timestamp := versions.GetLatestValue(row, mutation.Column, w.getHeaderLength())
+	header, timestamp, exists := versions.GetVersion(row, mutation.Column, w.getHeaderLength(), maxTimestamp)
 	switch {
-	case timestamp == 0:
-		return pb.ConditionalWriteResponse_WRITTEN, 0
+	case !exists:
+		return pb.ConditionalWriteResponse_WRITTEN, timestamp
 	case len(header) < w.getHeaderLength() || !bytes.HasPrefix(header, mutation.Value[:w.request.FormatLength]):
 		return pb.ConditionalWriteResponse_UNORDERED, timestamp
 	case getVersionNumber(header) < getVersionNumber(mutation.Value):
-		return pb.ConditionalWriteResponse_WRITTEN, 0
+		return pb.ConditionalWriteResponse_WRITTEN, timestamp
 	case getVersionNumber(header) > getVersionNumber(mutation.Value):
 		return pb.ConditionalWriteResponse_SUPERSEDED, timestamp
 	}
-	if stored, _ := versions.GetLatestValue(row, mutation.Column, len(mutation.Value)+1); bytes.Equal(stored, mutation.Value) {
+	if stored, _, _ := versions.GetVersion(row, mutation.Column, len(mutation.Value)+1, timestamp); bytes.Equal(stored, mutation.Value) {
 		return pb.ConditionalWriteResponse_IDENTICAL, timestamp
 	}
 	return pb.ConditionalWriteResponse_UNORDERED, timestamp

@@ -49,9 +49,12 @@ func (f *fixture) GetLatestCommit(family mvcc.Family, row, _ []byte) uint64 {
 	return f.latestCommits[fmt.Sprintf("%c%s", family, row)]
 }
 
-func (f *fixture) GetLatestValue(row, column []byte, maxBytes int) (value []byte, timestamp uint64) {
+func (f *fixture) GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool) {
+	if timestamp = f.GetLatestCommit(mvcc.FamilyCell, row, column); timestamp == 0 || timestamp > maxTimestamp {
+		return nil, 0, false
+	}
 	value = f.latestValues[string(row)]
-	return value[:min(len(value), maxBytes)], f.GetLatestCommit(mvcc.FamilyCell, row, column)
+	return value[:min(len(value), maxBytes)], timestamp, true
 }
 
 func (f *fixture) releaseLocks(command *pb.ReleaseCommand) (releases []mvcc.Release) {

@@ -68,7 +68,7 @@ type Step struct {
 type Versions interface {
 	GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTimestamp uint64, found bool)
 	GetLatestCommit(family mvcc.Family, row, column []byte) uint64
-	GetLatestValue(row, column []byte, maxBytes int) (value []byte, timestamp uint64)
+	GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool)
 }
 
 // Change is a new lock, a release or a write that is to be replicated. Changes that are in
