@@ -2837,8 +2837,10 @@ type AwaitRetryRequest struct {
 	FirstStartTimestamp uint64 `protobuf:"varint,2,opt,name=first_start_timestamp,json=firstStartTimestamp,proto3" json:"first_start_timestamp,omitempty"`
 	// How long the last attempt took.
 	AttemptMicroseconds uint64 `protobuf:"varint,3,opt,name=attempt_microseconds,json=attemptMicroseconds,proto3" json:"attempt_microseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The transaction writes the cell, and keeps losing on it. New read locks then yield to it.
+	ReservesCell  bool `protobuf:"varint,4,opt,name=reserves_cell,json=reservesCell,proto3" json:"reserves_cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AwaitRetryRequest) Reset() {
@@ -2890,6 +2892,13 @@ func (x *AwaitRetryRequest) GetAttemptMicroseconds() uint64 {
 		return x.AttemptMicroseconds
 	}
 	return 0
+}
+
+func (x *AwaitRetryRequest) GetReservesCell() bool {
+	if x != nil {
+		return x.ReservesCell
+	}
+	return false
 }
 
 type ProgressRequest struct {
@@ -4259,11 +4268,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x15HandOverClaimsRequest\x12\x1f\n" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +
-	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"\x92\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"\xb7\x01\n" +
 	"\x11AwaitRetryRequest\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\fR\x06column\x122\n" +
 	"\x15first_start_timestamp\x18\x02 \x01(\x04R\x13firstStartTimestamp\x121\n" +
-	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\"-\n" +
+	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\x12#\n" +
+	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\"-\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xc5\x03\n" +
 	"\x10ProgressResponse\x12)\n" +

@@ -1055,6 +1055,7 @@ func (m *AwaitRetryRequest) CloneVT() *AwaitRetryRequest {
 	r := new(AwaitRetryRequest)
 	r.FirstStartTimestamp = m.FirstStartTimestamp
 	r.AttemptMicroseconds = m.AttemptMicroseconds
+	r.ReservesCell = m.ReservesCell
 	if rhs := m.Column; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3379,6 +3380,9 @@ func (this *AwaitRetryRequest) EqualVT(that *AwaitRetryRequest) bool {
 		return false
 	}
 	if this.AttemptMicroseconds != that.AttemptMicroseconds {
+		return false
+	}
+	if this.ReservesCell != that.ReservesCell {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6479,6 +6483,16 @@ func (m *AwaitRetryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservesCell {
+		i--
+		if m.ReservesCell {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AttemptMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptMicroseconds))
 		i--
@@ -8633,6 +8647,9 @@ func (m *AwaitRetryRequest) SizeVT() (n int) {
 	}
 	if m.AttemptMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttemptMicroseconds))
+	}
+	if m.ReservesCell {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15056,6 +15073,26 @@ func (m *AwaitRetryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservesCell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReservesCell = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23437,6 +23474,26 @@ func (m *AwaitRetryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservesCell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReservesCell = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
