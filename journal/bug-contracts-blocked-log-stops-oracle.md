@@ -6,7 +6,7 @@
 
 **Cause:** nodes log on the apply goroutine and under locks, and the write blocked. The event loop went on sending heartbeats.
 
-**Fix:** all four roles log through a queue of 1 MiB, which drops and counts what does not fit. Any other cause that blocks an apply now ends the leadership.
+**Fix:** all four roles log through a queue of 1 MiB, which drops and counts what does not fit. Any other cause that blocks an apply now [ends the leadership](bug-contracts-coordinator-disk-hang.md).
 
 **Test:** `TestCoordinatorServesWhileItsLogIsBlocked`, `TestLogQueueDropsAndCountsRecordsWhileOutputBlocks`.
 

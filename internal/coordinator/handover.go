@@ -5,11 +5,28 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // offerTimeout is how long a successor has to say that it is ready.
 const offerTimeout = 500 * time.Millisecond
+
+// handOverWhileStalled runs until the coordinator stops.
+func (c *coordinator) handOverWhileStalled() {
+	rpc.Repeat(c.ctx, multiraft.StallCheckInterval, func() {
+		if r := c.replica.Load(); r != nil && r.group.IsStalledLeader() {
+			c.HandOverStalledGroup(c.ctx, r.group, c.handOverLeadership)
+		}
+	})
+}
+
+// acceptsLeadership reports whether a leader may hand over to this coordinator.
+func (c *coordinator) acceptsLeadership() bool {
+	r := c.replica.Load()
+	return c.CheckReadiness() == nil && !c.IsStopping() && r != nil && r.group.IsMakingProgress()
+}
 
 // handOverLeadership passes the leadership, and so the oracle, to a peer that is ready.
 func (c *coordinator) handOverLeadership(ctx context.Context) {

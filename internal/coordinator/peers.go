@@ -102,7 +102,7 @@ func (c *coordinator) IsLost(nodeID uint64) bool {
 // Identify implements pb.CoordinatorServer.
 func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
 	identity := c.identity.Load().CloneVT()
-	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.CheckReadiness() == nil && !c.IsStopping()
+	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.acceptsLeadership()
 	identity.StoreClusterId = c.getKnownStoreClusterID()
 	identity.PeerAddresses = c.config.Peers
 	identity.RecoveryWaits = slices.Concat(c.ListRecoveryWaits(), c.listStoreWaits())
