@@ -17,6 +17,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/queue"
@@ -63,6 +64,8 @@ type link struct {
 	isRepairing atomic.Bool
 	// isUnreachable is set from a failed search until the next answer or the end of repair.
 	isUnreachable atomic.Bool
+	// usesPaddedProbes is set during a repair that a stalled connection has begun.
+	usesPaddedProbes atomic.Bool
 }
 
 func (l *link) recordRequest() {
@@ -93,11 +96,28 @@ func (l *link) checkSilence() bool {
 	return true
 }
 
+// repairStall searches for a path that passes packets of the full size. With a wrong MTU,
+// connections stall while the link answers small requests and probes. If it answers nothing,
+// a repair is running already.
+func (l *link) repairStall() {
+	if l == nil || !l.table.isMember(l.address) || !l.isRepairing.CompareAndSwap(false, true) {
+		return
+	}
+	l.usesPaddedProbes.Store(true)
+	go func() {
+		l.replacePath()
+		// A node that has stopped answering altogether needs no padded probes.
+		l.usesPaddedProbes.Store(l.path.Load().peerAddress != directPath)
+		l.repair()
+	}()
+}
+
 // repair returns once the link is direct and has no overdue request. So a node that is
 // down is probed only for as long as this process sends it requests.
 func (l *link) repair() {
 	defer l.isRepairing.Store(false)
 	defer l.isUnreachable.Store(false)
+	defer l.usesPaddedProbes.Store(false)
 	for answeredProbeCount := 0; l.table.ctx.Err() == nil; {
 		previous := l.path.Load()
 		switch {
@@ -198,6 +218,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if count > 0 {
 		c.link.recordAnswer()
+	} else if errors.Is(err, syscall.ETIMEDOUT) {
+		// The kernel has given up on data that this process sent.
+		c.link.repairStall()
 	}
 	return count, err
 }

@@ -31,7 +31,11 @@ func (t *Table) probePath(ctx context.Context, peerAddress, address string) erro
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	if err := rpc.ProbeServer(connection); err != nil {
+	probeServer := rpc.ProbeServer
+	if l := t.findLink(address); l != nil && l.usesPaddedProbes.Load() {
+		probeServer = rpc.ProbeServerWithPadding
+	}
+	if err := probeServer(connection); err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
 	return nil

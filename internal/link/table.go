@@ -79,6 +79,10 @@ func (t *Table) isMember(address string) bool {
 // that answers on another connection calls it, or its link would be probed all the time.
 func (t *Table) RecordAnswer(address string) { t.findLink(address).recordAnswer() }
 
+// ReportStall notes that a connection to address has delivered nothing although an answer
+// was due, whatever other connections to it have delivered.
+func (t *Table) ReportStall(address string) { t.findLink(address).repairStall() }
+
 // ListFaults returns the links that are rerouted or unreachable, by address.
 func (t *Table) ListFaults() (faults []*pb.LinkFault) {
 	for _, l := range t.links.Range {

@@ -19,7 +19,7 @@ import (
 
 const (
 	// silenceTimeout is how long a store with unanswered requests may send
-	// nothing. A live store sends at least twice a second.
+	// nothing. A live store sends at least twice a second, also while a request is arriving.
 	silenceTimeout = 1500 * time.Millisecond
 	// minUploadBytesPerSecond extends silenceTimeout while requests or responses are large.
 	minUploadBytesPerSecond = 4 << 20
@@ -133,6 +133,8 @@ func (c *storeClient) runStream(stream *storeStream) error {
 	if err != nil {
 		return err
 	}
+	// On a slow link, one batch may take longer than any fixed timeout.
+	rpc.ObserveReceivedBytes(transport.Context(), func() { stream.hasReceived.Store(true) })
 	go c.sendRequests(stream, transport)
 	var answered []*exchange
 	for {
@@ -257,6 +259,7 @@ func (c *storeClient) watchSilence(stream *storeStream) {
 		uploadTime = max(uploadTime, time.Duration(stream.uploadedBytes.Load()+stream.downloadBytes.Load())*time.Second/minUploadBytesPerSecond)
 		if silence += silenceCheckInterval; silence >= silenceTimeout+uploadTime {
 			stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), errStoreSilent))
+			c.router.links.ReportStall(rpc.GetAddress(c.connection))
 		}
 	}
 }

@@ -29,9 +29,44 @@ func ProbeServer(connection io.ReadWriter) error {
 	if err := (greeting{Magic: probeMagic}).send(connection); err != nil {
 		return err
 	}
+	return receiveNodeGreeting(connection)
+}
+
+func receiveNodeGreeting(connection io.Reader) error {
 	peer, err := receiveGreeting(connection)
 	if err == nil && peer.Magic != greetingMagic {
 		return fmt.Errorf("expected the greeting %q of a node, actual %q", greetingMagic, peer.Magic)
+	}
+	return err
+}
+
+// paddedProbeMagic asks for it too, after a probePadding has passed in each direction.
+var paddedProbeMagic = [9]byte([]byte("cutlarge\n"))
+
+// probePadding fills a packet of the largest common MTU, which is 9,000 bytes.
+type probePadding [10 << 10]byte
+
+// ProbeServerWithPadding is ProbeServer with a packet of the full size in each direction.
+func ProbeServerWithPadding(connection io.ReadWriter) error {
+	if err := (greeting{Magic: paddedProbeMagic}).send(connection); err != nil {
+		return err
+	}
+	var padding probePadding
+	if _, err := connection.Write(padding[:]); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(connection, padding[:]); err != nil {
+		return err
+	}
+	return receiveNodeGreeting(connection)
+}
+
+// echoPadding is the server's part of a padded probe, between the greetings.
+func echoPadding(connection io.ReadWriter) error {
+	var padding probePadding
+	_, err := io.ReadFull(connection, padding[:])
+	if err == nil {
+		_, err = connection.Write(padding[:])
 	}
 	return err
 }

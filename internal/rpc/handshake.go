@@ -72,6 +72,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		// only from a read that its certificate was refused.
 		err = h.checkServer(connection)
 	}
+	connection, info = observeConnection(connection, info)
 	return connection, info, err
 }
 
@@ -90,7 +91,10 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (connection net.Conn, info cr
 	if err != nil {
 		return nil, nil, err
 	}
-	if peer.Magic == probeMagic {
+	if peer.Magic == paddedProbeMagic && echoPadding(raw) != nil {
+		return nil, nil, io.EOF
+	}
+	if peer.Magic == probeMagic || peer.Magic == paddedProbeMagic {
 		// gRPC logs every error but io.EOF.
 		return nil, nil, cmp.Or(h.greeting.send(raw), io.EOF)
 	}
@@ -102,6 +106,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (connection net.Conn, info cr
 	if err == nil && h.greeting.UsesTLS {
 		err = h.greeting.send(connection)
 	}
+	connection, info = observeConnection(connection, info)
 	return connection, info, err
 }
 

@@ -67,6 +67,8 @@ type clientStream struct {
 	// keepAliveTimer runs only while isTimerArmed is set, so an idle stream costs nothing.
 	keepAliveTimer *time.Timer
 	isTimerArmed   atomic.Bool
+	// isReceiving is set if bytes have arrived since the last whole batch or keep-alive.
+	isReceiving atomic.Bool
 }
 
 // Execute implements pb.StoreServer.
@@ -75,6 +77,11 @@ func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.R
 	stream := &clientStream{store: s, ctx: ctx, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
 	stream.pool = queue.NewGoroutinePool(ctx, maxIdleGoroutines)
 	stream.keepAliveTimer = time.NewTimer(keepAliveInterval)
+	// On a slow link, the client must not take the upload of one batch for silence.
+	rpc.ObserveReceivedBytes(ctx, func() {
+		stream.isReceiving.Store(true)
+		stream.armKeepAlive()
+	})
 	defer func() { s.unsentBytes.Add(-stream.unsentBytes.Load()) }()
 	defer stream.tasks.Wait()
 	defer cancel()
@@ -87,6 +94,7 @@ func (s *store) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.R
 		if err != nil {
 			return err
 		}
+		stream.isReceiving.Store(false)
 		// The address may have passed from a store of the client's cluster to this one.
 		if batch.ClusterId != 0 && batch.ClusterId != s.GetClusterID() {
 			return fmt.Errorf("requests for cluster %x reached store %q of cluster %x", batch.ClusterId, s.Name, s.GetClusterID())
@@ -261,7 +269,7 @@ func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.Reque
 		case <-s.ctx.Done():
 			return
 		case <-s.keepAliveTimer.C:
-			if s.isTimerArmed.Store(false); s.unansweredCount.Load() > 0 {
+			if s.isTimerArmed.Store(false); s.isReceiving.Swap(false) || s.unansweredCount.Load() > 0 {
 				s.armKeepAlive()
 				err = transport.Send(&pb.ResponseBatch{})
 			}

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -78,5 +79,23 @@ func TestLiveTransactionOnSlowLinkIsNotRolledBack(t *testing.T) {
 			_, err = transaction.Commit(f.ctx)
 			require.NoError(t, err)
 		}
+	})
+}
+
+// Failure: the client takes the transfer of one message for silence, and starts it again.
+func TestLargeValuePassesSlowLinkInBothDirections(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		slowClient, key, value := f.newSlowClient(), parseKey("t:a"), bytes.Repeat([]byte("x"), 8<<20)
+		_, err := slowClient.Update(f.ctx, func(transaction client.ReadWriter) error {
+			transaction.Set(key, value)
+			return nil
+		})
+		require.NoError(t, err)
+		snapshot, err := slowClient.NewSnapshot(f.ctx)
+		require.NoError(t, err)
+		cell, err := snapshot.Get(f.ctx, key)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(value, cell.Value))
 	})
 }

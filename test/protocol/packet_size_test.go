@@ -1,0 +1,88 @@
+package protocol_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/link"
+)
+
+const pathMTUBytes = 1500
+
+// smallPacketConnection loses a write or a read above pathMTUBytes, and with it, as in TCP,
+// all later data of that direction.
+type smallPacketConnection struct {
+	net.Conn
+	limitsUpload                       bool
+	isUploadStalled, isDownloadStalled atomic.Bool
+}
+
+func (c *smallPacketConnection) Write(data []byte) (int, error) {
+	if c.isUploadStalled.Load() || (c.limitsUpload && len(data) > pathMTUBytes) {
+		c.isUploadStalled.Store(true)
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *smallPacketConnection) Read(buffer []byte) (int, error) {
+	for {
+		byteCount, err := c.Conn.Read(buffer)
+		if err != nil || (!c.isDownloadStalled.Load() && (c.limitsUpload || byteCount <= pathMTUBytes)) {
+			return byteCount, err
+		}
+		c.isDownloadStalled.Store(true)
+	}
+}
+
+// Failure: the probes of the link pass, so each retry takes the same path and stalls again.
+func TestLinkThatLosesLargePacketsIsRerouted(t *testing.T) {
+	for name, limitsUpload := range map[string]bool{"upload": true, "download": false} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 2, ReplicaCount: 1})
+				// The other store learns of its peer, and can then forward to it.
+				time.Sleep(2 * time.Second)
+				leaderNodeID := f.findShard("t:a").Membership.Members[0].NodeId
+				leaderAddress := f.router.GetDirectory().Stores[leaderNodeID].Address
+				host, key, value := f.network.NewHost("limited-client"), parseKey("t:a"), make([]byte, 100<<10)
+				limitedClient := f.cluster.NewClient(link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+					connection, err := host.Dial(ctx, address)
+					if err != nil || address != leaderAddress {
+						return connection, err
+					}
+					return &smallPacketConnection{Conn: connection, limitsUpload: limitsUpload}, nil
+				}))
+				for index := range 15 {
+					// The first round finds the fault. Small probes would end the tunnel after 5 s.
+					timeout := time.Second
+					if index == 0 {
+						timeout = 5 * time.Second
+					}
+					ctx, cancel := context.WithTimeout(f.ctx, timeout)
+					_, err := limitedClient.Update(ctx, func(transaction client.ReadWriter) error {
+						_, err := transaction.Get(ctx, key)
+						transaction.Set(key, value)
+						return err
+					})
+					if err == nil {
+						_, err = limitedClient.Update(ctx, func(transaction client.ReadWriter) error {
+							_, err := transaction.Get(ctx, key)
+							return err
+						})
+					}
+					cancel()
+					require.NoError(t, err, "round %d", index)
+					time.Sleep(time.Second)
+				}
+			})
+		})
+	}
+}
