@@ -26,6 +26,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,8 @@ func (c *Client) AllocateTimestamp(ctx context.Context) (Timestamp, error) {
 // an *UndeterminedError.
 func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Timestamp, error) {
 	backoff := rpc.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
+	// contendedKey is the cell on which the previous attempt lost.
+	var contendedKey Key
 	for firstStart := Timestamp(0); ; {
 		startTime := time.Now()
 		transaction, err := c.Begin(ctx)
@@ -115,14 +118,21 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 		if err := update(transaction); err != nil {
 			return 0, err
 		}
+		writesContendedKey := firstStart != 0 && transaction.writes.hasCellWrite(contendedKey)
 		timestamp, err := transaction.Commit(ctx)
 		conflict, isConflict := errors.AsType[*ConflictError](err)
 		if !isConflict {
 			return timestamp, err
 		}
 		firstStart = cmp.Or(firstStart, transaction.StartTimestamp())
-		if len(conflict.Keys) > 0 && c.awaitRetry(ctx, conflict.Keys[0], firstStart, time.Since(startTime)) == nil {
-			continue
+		if len(conflict.Keys) > 0 {
+			reservesCell := writesContendedKey && slices.Contains(conflict.Keys, contendedKey)
+			if !reservesCell {
+				contendedKey = conflict.Keys[0]
+			}
+			if c.awaitRetry(ctx, contendedKey, firstStart, time.Since(startTime), reservesCell) == nil {
+				continue
+			}
 		}
 		if cause := backoff.Wait(ctx); cause != nil {
 			return 0, errors.Join(cause, err)
@@ -130,9 +140,12 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 	}
 }
 
-// awaitRetry waits in the queue of the transactions that lost a conflict on key.
-func (c *Client) awaitRetry(ctx context.Context, key Key, firstStart Timestamp, attemptDuration time.Duration) error {
-	request := &pb.AwaitRetryRequest{Column: []byte(key.Column), FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(attemptDuration.Microseconds())}
+// awaitRetry waits in the queue of the transactions that lost a conflict on key. With
+// reservesCell, new read locks on key yield to the next attempt.
+func (c *Client) awaitRetry(ctx context.Context, key Key, firstStart Timestamp, attemptDuration time.Duration, reservesCell bool) error {
+	request := &pb.AwaitRetryRequest{
+		Column: []byte(key.Column), FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(attemptDuration.Microseconds()), ReservesCell: reservesCell,
+	}
 	_, err := c.router.CallRow(ctx, encodeRowKey(key.Table, key.Row), &pb.Request{Body: &pb.Request_AwaitRetry{AwaitRetry: request}})
 	return err
 }

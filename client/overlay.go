@@ -23,6 +23,15 @@ func (b *writeBuffer) listWritesFrom(row, column []byte) []write {
 	return b.writes[index:]
 }
 
+// hasCellWrite reports whether the buffer sets, copies or deletes the cell of key.
+func (b *writeBuffer) hasCellWrite(key Key) bool {
+	row := encodeRowKey(key.Table, key.Row)
+	return slices.ContainsFunc(b.writes, func(w write) bool {
+		mutation := b.getMutation(w)
+		return mutation.WritesCell() && string(mutation.Column) == key.Column && bytes.Equal(b.getRow(w), row)
+	})
+}
+
 // applyWrite changes a stored cell into what the transaction should see.
 func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
 	mutation := b.getMutation(w)

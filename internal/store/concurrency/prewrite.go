@@ -103,6 +103,9 @@ func (p *prewrite) admit(m *Manager, inputs Inputs) Step {
 		slices.ContainsFunc(lock.readCells, func(cell cellHash) bool { return isCommitted(cell, false) }) {
 		return newFailureStep(newConflict(laterCommitReason, lock, isCommitted))
 	}
+	if slices.ContainsFunc(lock.readCells, m.isReserved) {
+		return newFailureStep(newConflict("a writer that retries has reserved the cell", lock, func(cell cellHash, isWrite bool) bool { return !isWrite && m.isReserved(cell) }))
+	}
 	if holder := m.locks.findHolder(lock.lockedCells); holder != nil {
 		return p.yieldToHolder(m, holder)
 	}

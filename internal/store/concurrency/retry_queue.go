@@ -15,6 +15,13 @@ const (
 	maxAdmissionTimeout = 100 * time.Millisecond
 )
 
+// A reservation lasts for two attempts of its writer and for reservationMargin, which covers
+// the wait for admission. maxReservation bounds what a writer that dies costs the readers.
+const (
+	reservationMargin = 2 * maxAdmissionTimeout
+	maxReservation    = time.Minute
+)
+
 // AdmissionCheckInterval is the time between two calls of ExpireAdmissions.
 const AdmissionCheckInterval = minAdmissionTimeout / 2
 
@@ -28,6 +35,9 @@ type retryQueue struct {
 	// again, so it doubles when the cell is unlocked at the deadline, and after a read lock.
 	admittedCount int
 	deadline      time.Time
+	// reservedUntil is when new read locks on the cell stop conflicting with a writer that
+	// retries. Each that committed during its attempt would abort it.
+	reservedUntil time.Time
 }
 
 func (q *retryQueue) getDoubledCount() int { return max(2*q.admittedCount, 1) }
@@ -49,6 +59,12 @@ func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now ti
 	if !exists {
 		q = &retryQueue{deadline: now.Add(maxAdmissionTimeout)}
 		m.retryQueues[cell] = q
+	}
+	if request.ReservesCell {
+		duration := min(2*time.Duration(request.AttemptMicroseconds)*time.Microsecond+reservationMargin, maxReservation)
+		if end := now.Add(duration); end.After(q.reservedUntil) {
+			q.reservedUntil = end
+		}
 	}
 	retry := &Retry{request: request, queue: q, admitted: make(chan struct{})}
 	index, _ := slices.BinarySearchFunc(q.retries, retry, func(first, second *Retry) int {
@@ -74,6 +90,9 @@ func (m *Manager) CancelRetry(retry *Retry) (isAdmitted bool) {
 // time. It reports whether any queue remains.
 func (m *Manager) ExpireAdmissions(now time.Time) (hasQueues bool) {
 	for cell, q := range m.retryQueues {
+		if !now.Before(q.reservedUntil) {
+			q.reservedUntil = time.Time{}
+		}
 		switch {
 		case now.Before(q.deadline):
 		case m.hasUndecidedLock(cell):
@@ -83,6 +102,12 @@ func (m *Manager) ExpireAdmissions(now time.Time) (hasQueues bool) {
 		}
 	}
 	return len(m.retryQueues) > 0
+}
+
+// isReserved reports whether a read lock on cell must yield to a writer that retries.
+func (m *Manager) isReserved(cell cellHash) bool {
+	q := m.retryQueues[cell]
+	return q != nil && !q.reservedUntil.IsZero()
 }
 
 func (m *Manager) hasUndecidedLock(cell cellHash) bool {
@@ -97,7 +122,8 @@ func (m *Manager) admitRetries(lock *Lock, now time.Time) {
 		return
 	}
 	for _, cell := range lock.writtenCells {
-		if m.retryQueues[cell] != nil {
+		if q := m.retryQueues[cell]; q != nil {
+			q.reservedUntil = time.Time{}
 			m.admitFromQueue(cell, 1, now)
 		}
 	}
@@ -108,11 +134,13 @@ func (m *Manager) admitRetries(lock *Lock, now time.Time) {
 	}
 }
 
-// admitFromQueue admits up to count retries, or removes a queue that has none.
+// admitFromQueue admits up to count retries, or removes a queue that has none and is not reserved.
 func (m *Manager) admitFromQueue(cell cellHash, count int, now time.Time) {
 	q := m.retryQueues[cell]
 	if len(q.retries) == 0 {
-		delete(m.retryQueues, cell)
+		if q.reservedUntil.IsZero() {
+			delete(m.retryQueues, cell)
+		}
 		return
 	}
 	attemptDuration := time.Duration(q.retries[0].request.AttemptMicroseconds) * time.Microsecond
