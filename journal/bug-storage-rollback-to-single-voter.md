@@ -18,9 +18,11 @@ The registry is keyed by rows, and keeps the rest of a descriptor that is replac
 
 The fix caused a deadlock, which the simulation found in one of 300 seeds. The bounds included the log of a learner whose reply arrived in time, and with the read of the registry it always did. After a power loss that log can be the longest, and then no voter ever campaigned. The bounds now take their position only from voters and the last winner.
 
+Two tests then failed now and then: a new cluster served while one replica still waited for its next tick to ask its peers again. A recovering replica now returns a peer's first query at once. Both then passed 400 runs, unchanged.
+
 Reading the rules showed one more hole. With five voters, replies could predate the loss of a leader that had since committed with a forgotten acknowledgement. A round now starts again when a voter is lost.
 
-**Tests.** `TestRolledBackSoleVoterDoesNotElectItself`, `TestLeaderCommitsNothingUnderUnregisteredMembership`, `TestShardRegistryKeepsRowsThatNewerDescriptorLacks`, `TestLossOfOneOfFiveVotersDiscardsEarlierReplies`, `TestLogOfLearnerIsNoBound`; `model_membership.pml`.
+**Tests.** `TestRolledBackSoleVoterDoesNotElectItself`, `TestLeaderCommitsNothingUnderUnregisteredMembership`, `TestShardRegistryKeepsRowsThatNewerDescriptorLacks`, `TestLossOfOneOfFiveVotersDiscardsEarlierReplies`, `TestLogOfLearnerIsNoBound`, `TestReplicaQueriesPeerThatHasJustStarted`; `model_membership.pml`.
 
 **Cost.** A recovery, each change of a membership and a replica's first leadership in a process each need one write by the coordinators, which a store's shards share. A shard's writes wait during a change of its membership until that write is done. The coordinators keep a second descriptor for each shard.
 

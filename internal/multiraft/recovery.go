@@ -112,6 +112,7 @@ func (g *Group) isFirstCandidate() bool {
 }
 
 func (g *Group) receiveRecoveryQuery(from uint64, query *pb.RecoveryQuery) {
+	g.handleRecoveryOutput(g.recovery.ReceiveQuery(from, g.probe.FindNodeID(from)))
 	if pending, isPending := g.pendingQueries[from]; !isPending || pending.nonce != query.Nonce {
 		g.pendingQueries[from] = pendingQuery{nonce: query.Nonce, commitIndex: g.node.BasicStatus().GetCommit()}
 	}

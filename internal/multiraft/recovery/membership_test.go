@@ -36,3 +36,14 @@ func TestLogOfLearnerIsNoBound(t *testing.T) {
 	s.receiveReply(2, &pb.RecoveryReply{Term: 4, LastTerm: 4, LastIndex: 85}, "nothing")
 	s.receiveReply(3, &pb.RecoveryReply{Term: 4, LastTerm: 4, LastIndex: 86}, "recovered in term 5; bounds term=5 position=4/86 last=107")
 }
+
+// Failure: the replica that started first waits for its next tick, and meanwhile the other two
+// elect a leader. If that fails at once, the group has no quorum.
+func TestReplicaQueriesPeerThatHasJustStarted(t *testing.T) {
+	s := newTranscript(t, newPosition(1, 1), nil)
+	s.advanceTick("query [2 3]")
+	s.requireOutput(s.ReceiveQuery(2, 2), "query [2]")
+	s.requireOutput(s.ReceiveQuery(2, 2), "nothing")
+	s.receiveReply(2, &pb.RecoveryReply{Term: 1, LastTerm: 1, LastIndex: 1}, "nothing")
+	s.receiveReply(3, &pb.RecoveryReply{Term: 1, LastTerm: 1, LastIndex: 1}, "recovered in term 1; bounds term=1 position=1/1 last=1")
+}

@@ -20,6 +20,7 @@ import (
 	"iter"
 	"maps"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -211,6 +212,18 @@ func (t *Tracker) ReceiveMembership(nonce uint64, current *pb.Membership) Output
 		r.awaitsMembership = false
 		r.adoptMembership(current)
 	})
+}
+
+// ReceiveQuery notes that a peer runs. A recovering replica asks it at once, so that
+// replicas that start together have all recovered before one of them leads.
+func (t *Tracker) ReceiveQuery(replicaID, nodeID uint64) Output {
+	r := t.round
+	if t.IsRecovered() || r == nil || slices.Contains(r.querierIDs, replicaID) {
+		return Output{}
+	}
+	// Only the first query is returned, or two replicas would exchange them without end.
+	r.querierIDs = append(r.querierIDs, replicaID)
+	return Output{Nonce: r.nonce, Queries: map[uint64]uint64{replicaID: nodeID}}
 }
 
 // ReceiveReply takes the reply of a replica. Replies may be lost, repeated or reordered.

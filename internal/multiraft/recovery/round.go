@@ -18,6 +18,8 @@ type round struct {
 	awaitsMembership, hasReadMembership bool
 	// lostNodeIDs has the voters that were lost before the first query.
 	lostNodeIDs []uint64
+	// querierIDs has the replicas whose own queries have arrived.
+	querierIDs []uint64
 	// wonTerm is the greatest of the replies'. registeredTerm is zero until it is known.
 	wonTerm, registeredTerm uint64
 	hasReadRegistry         bool
