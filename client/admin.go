@@ -164,6 +164,20 @@ func (c *Client) compareReplicasInSpan(ctx context.Context, start, end []byte) (
 	return mismatches, nil
 }
 
+// awaitChecksum outlasts broken connections, since the store goes on hashing. It fails after
+// checksumAttemptCount consecutive requests without a response.
+func (c *Client) awaitChecksum(ctx context.Context, nodeID uint64, command *pb.ChecksumCommand) (*pb.Response, error) {
+	for failureCount := 0; ; {
+		response, err := c.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_AwaitChecksum{AwaitChecksum: command}})
+		failure, hasResponded := errors.AsType[*pb.Failure](err)
+		if failure.GetCode() == pb.Failure_PENDING && hasResponded {
+			failureCount = 0
+		} else if failureCount++; err == nil || hasResponded || failureCount == checksumAttemptCount || rpc.Sleep(ctx, time.Second) != nil {
+			return response, err
+		}
+	}
+}
+
 func (c *Client) collectChecksums(ctx context.Context, row []byte) (*pb.ShardDescriptor, map[string]string, error) {
 	checksumID, err := c.router.AllocateTimestamp(ctx)
 	if err != nil {
@@ -182,7 +196,7 @@ func (c *Client) collectChecksums(ctx context.Context, row []byte) (*pb.ShardDes
 			continue
 		}
 		group.Go(func() {
-			response, callError := c.router.CallStore(ctx, member.NodeId, &pb.Request{Body: &pb.Request_AwaitChecksum{AwaitChecksum: command}})
+			response, callError := c.awaitChecksum(ctx, member.NodeId, command)
 			name := c.router.GetDirectory().Stores[member.NodeId].GetName()
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -25,7 +25,7 @@ func (c *Client) NewTaggedSnapshot(ctx context.Context, tag uint16) (*Snapshot, 
 	if err := rpc.Sleep(ctx, time.Millisecond); err != nil {
 		return nil, err
 	}
-	request := &pb.AdvanceOracleRequest{Timestamp: pb.SkipTaggedTimestamps(timestamp, 1)}
+	request := &pb.AdvanceOracleRequest{Timestamp: timestamp}
 	if _, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AdvanceOracle, request); err != nil {
 		return nil, err
 	}

@@ -22,8 +22,11 @@ const (
 	// MaxLinkBytesPerPage bounds the sum, over a page's links, of the lengths
 	// of the source URL, the target URL and the anchor.
 	MaxLinkBytesPerPage = 16 << 20
-	// MaxRecordBytes bounds one JSON line and one decoded page body.
+	// MaxRecordBytes bounds one decoded page body.
 	MaxRecordBytes = 32 << 20
+	// MaxLineBytes bounds one JSON line. It holds the largest page, if JSON takes 6 bytes for
+	// each byte of an anchor and 2 for each byte of a URL, so that every export can be ingested.
+	MaxLineBytes = 56 << 20
 	// MaxFutureSkew bounds how far Change.FetchedAt may be after the present.
 	MaxFutureSkew = 24 * time.Hour
 )

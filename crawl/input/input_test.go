@@ -187,7 +187,7 @@ func TestCorruptCompressionIsRejected(t *testing.T) {
 }
 
 func TestBadLinesLoseNoValidLine(t *testing.T) {
-	bomb := strings.Repeat("x", crawl.MaxRecordBytes+100) + "\n"
+	bomb := strings.Repeat("x", crawl.MaxLineBytes+100) + "\n"
 	data := compressZstd(t, []byte(formatLine(0)+"{\n\n"+bomb+formatLine(1)))
 	require.Equal(t, []string{"line 1: live", "line 2: invalid_json", "line 4: record_too_large", "line 5: live"},
 		listOutcomes(readAll(t, data)))

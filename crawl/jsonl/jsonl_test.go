@@ -170,12 +170,12 @@ func TestLineReaderIgnoresSavingConventions(t *testing.T) {
 }
 
 func TestLineReaderBoundsLineLength(t *testing.T) {
-	longest := strings.Repeat("a", crawl.MaxRecordBytes)
+	longest := strings.Repeat("a", crawl.MaxLineBytes)
 	var readers []io.Reader
 	for _, text := range []string{longest, "\r\n", longest, "a\nb\n", longest, longest} {
 		readers = append(readers, strings.NewReader(text))
 	}
-	require.Equal(t, []string{"1:aaaa/33554432", "2:record_too_large", "3:b/1", "4:record_too_large"},
+	require.Equal(t, []string{"1:aaaa/58720256", "2:record_too_large", "3:b/1", "4:record_too_large"},
 		listLines(t, io.MultiReader(readers...)))
 }
 

@@ -42,7 +42,7 @@ func (r *LineReader) GetLineNumber() int64 { return r.lineNumber - r.continuatio
 // last line needs no terminator; after it, the error is io.EOF. An indented object,
 // as jq writes it without -c, is returned as one line.
 //
-// For a line longer than crawl.MaxRecordBytes, of which it buffers no more than
+// For a line longer than crawl.MaxLineBytes, of which it buffers no more than
 // that, the error is a *crawl.RejectionError and the next call reads the next
 // line. ErrWARCRecord ends the input. Any other error is the stream's, and the partial line is discarded.
 func (r *LineReader) ReadLine() ([]byte, error) {
@@ -73,12 +73,12 @@ func (r *LineReader) readIndentedObject() ([]byte, error) {
 		} else if line == nil {
 			break
 		}
-		if byteCount += int64(1 + len(line)); byteCount <= crawl.MaxRecordBytes {
+		if byteCount += int64(1 + len(line)); byteCount <= crawl.MaxLineBytes {
 			// A tab is invalid inside a string, as the line break was.
 			object = append(append(object, '\t'), line...)
 		}
 	}
-	if byteCount > crawl.MaxRecordBytes {
+	if byteCount > crawl.MaxLineBytes {
 		return nil, newLineLengthRejection(byteCount)
 	}
 	return object, nil
@@ -97,7 +97,7 @@ func (r *LineReader) readPhysicalLine() ([]byte, error) {
 		// Concatenated files have a byte order mark on later lines too. jq --seq starts
 		// each record with U+001E.
 		line = bytes.Trim(bytes.TrimPrefix(line, []byte(byteOrderMark)), " \t\r\n\x1E")
-		if len(line) > crawl.MaxRecordBytes {
+		if len(line) > crawl.MaxLineBytes {
 			return nil, newLineLengthRejection(int64(len(line)))
 		}
 		if len(line) > 0 {
@@ -111,7 +111,7 @@ func (r *LineReader) readPhysicalLine() ([]byte, error) {
 
 // readLongLine reads the rest of a line whose first chunk filled the buffer.
 func (r *LineReader) readLongLine(chunk []byte) ([]byte, error) {
-	const maxRawLineBytes = int64(len(byteOrderMark) + crawl.MaxRecordBytes + len("\r\n"))
+	const maxRawLineBytes = int64(len(byteOrderMark) + crawl.MaxLineBytes + len("\r\n"))
 	var chunks [][]byte
 	var byteCount int64
 	for err := bufio.ErrBufferFull; ; chunk, err = r.reader.ReadSlice('\n') {
@@ -133,5 +133,5 @@ func (r *LineReader) readLongLine(chunk []byte) ([]byte, error) {
 
 func newLineLengthRejection(byteCount int64) error {
 	return crawl.NewRejection(crawl.ReasonRecordTooLarge,
-		"line has %d bytes, the limit is %d (32 MiB)", byteCount, crawl.MaxRecordBytes)
+		"line has %d bytes, the limit is %d (56 MiB)", byteCount, crawl.MaxLineBytes)
 }

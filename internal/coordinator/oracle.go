@@ -48,7 +48,7 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		limit := o.leader.replica.getTimestampLimit()
 		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, max(limit, limitReserve)-limitReserve)
 		o.mutex.Lock()
-		first := max(o.last+1, now)
+		first := pb.SkipTaggedTimestamps(max(o.last+1, now), count)
 		last, ceiling := first+count-1, o.ceiling
 		if last <= min(ceiling, limit) {
 			o.last = last

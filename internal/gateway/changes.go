@@ -25,6 +25,10 @@ const (
 	maxClusterDelay = time.Minute
 	// pinOverlap is the time for a pin that is requested in the background to replace another.
 	pinOverlap = time.Second
+	// bridgeTimeout bounds the request for the pin that outlasts a feed.
+	bridgeTimeout = 5 * time.Second
+	// maxTimestampOffset exceeds the difference between a new timestamp and a right clock.
+	maxTimestampOffset = 2 * time.Second
 )
 
 // changeStream is one response of the change feed. It shares nothing with other
@@ -39,6 +43,8 @@ type changeStream struct {
 	indexID client.Timestamp
 	// checkpoint is where the next batch starts.
 	checkpoint client.Timestamp
+	// clockOffset is how far the last fresh snapshot was ahead of the gateway's clock.
+	clockOffset time.Duration
 	// releasePin ends the pin of checkpoint.
 	releasePin func()
 	// writeBudget is how much longer the consumer may keep the batch waiting before the pin ends.
@@ -63,7 +69,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	defer cancel(nil)
 	defer context.AfterFunc(s.running, func() { cancel(errShuttingDown) })()
 
-	until, err := s.selectSnapshot(ctx, api.ReadOptions{Exact: options.Until}, s.openTaggedSnapshot)
+	until, err := s.selectSnapshot(ctx, api.ReadOptions{Exact: options.Until}, stream.openBatchEnd)
 	if err == nil {
 		err = stream.pinCheckpoint(ctx, cmp.Or(options.Since, until.Timestamp()))
 	}
@@ -77,6 +83,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	incoming.writer.Header().Set("Content-Type", "application/jsonl")
 	if err := stream.sendBatches(ctx, until); err != nil {
 		failure := classifyError(ctx, stream.explainError(err))
+		stream.bridgeInterruption(ctx)
 		if ctx.Err() == nil {
 			s.logger.Warn("change feed failed", "checkpoint", stream.checkpoint, "error", err)
 		}
@@ -103,16 +110,28 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 		if err := rpc.Sleep(ctx, time.Until(nextBatchTime)); err != nil {
 			return err
 		}
-		if until, err = c.openTaggedSnapshot(ctx); err != nil {
+		if until, err = c.openBatchEnd(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+func (c *changeStream) openBatchEnd(ctx context.Context) (*client.Snapshot, error) {
+	snapshot, err := c.openTaggedSnapshot(ctx)
+	if err == nil {
+		c.clockOffset = time.Until(snapshot.Timestamp().Time())
+	}
+	return snapshot, err
 }
 
 func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) error {
 	// A feed that needs longer for a batch than the cluster did is not catching up, and
 	// must not keep garbage collection waiting.
 	c.writeBudget = until.Timestamp().Time().Sub(c.checkpoint.Time())
+	// After a backward step of the oracle's clock, timestamps stand still and do not measure that time.
+	if c.clockOffset.Abs() > maxTimestampOffset {
+		c.writeBudget = max(c.writeBudget, maxClusterDelay)
+	}
 	defer time.AfterFunc(c.writeBudget+maxClusterDelay, c.releasePin).Stop()
 	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s","index_id":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Timestamp(), c.indexID); err != nil {
 		return err
@@ -128,6 +147,18 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","index_id":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Timestamp(), c.indexID, eventCount)
 	}
 	return err
+}
+
+// bridgeInterruption keeps the checkpoint for a consumer that resumes on any gateway, even if
+// this one exits. A consumer that has used up its budget gets no more time.
+func (c *changeStream) bridgeInterruption(ctx context.Context) {
+	if c.writeBudget <= 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bridgeTimeout)
+	defer cancel()
+	// Without the pin, the checkpoint is still readable for the retention period.
+	_ = c.cluster.PinBriefly(ctx, c.checkpoint)
 }
 
 // Write sends content, and charges the time that this takes to writeBudget.

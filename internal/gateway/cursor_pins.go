@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
@@ -60,6 +61,14 @@ func (p *cursorPins) extendPin(snapshot client.Timestamp, timeout time.Duration)
 	}
 	if expiry := time.Now().Add(timeout); !expiry.Before(p.expiryBySnapshot[snapshot]) {
 		p.expiryBySnapshot[snapshot] = expiry
+	}
+}
+
+// pinCursor pins the snapshot of options if they are from a cursor of this index. It precedes
+// the read, so that a client can repeat a request that fails.
+func (s *service) pinCursor(options api.ReadOptions) {
+	if options.IndexID == s.index.GetCreationTimestamp() {
+		s.cursorPins.extendPin(options.Exact, cursorPinTimeout)
 	}
 }
 

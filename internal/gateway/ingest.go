@@ -26,7 +26,7 @@ type ingestLimits struct {
 	// parseParallelism bounds the goroutines that parse one body.
 	parseParallelism int
 	// maxLargeRecordRequests bounds the requests that are compressed or have a line
-	// over largeRecordBytes. Each may buffer a few records of crawl.MaxRecordBytes.
+	// over largeRecordBytes. Each may buffer a few records of crawl.MaxLineBytes.
 	maxLargeRecordRequests int64
 	largeRecordBytes       int
 	// largeRecordTimeout bounds the wait of a further such request.

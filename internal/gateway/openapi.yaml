@@ -41,7 +41,7 @@ paths:
           in: query
           description: |
             A `bulk` request is admitted only as fast as earlier ones are indexed, so that `live`
-            ones stay fresh. It needs a Content-Length of at most 40 MiB.
+            ones stay fresh. It needs a Content-Length of at most 60 MiB.
           schema: {type: string, enum: [live, bulk], default: live}
         - $ref: "#/components/parameters/timeout"
       requestBody:

@@ -41,6 +41,7 @@ func (s *service) admitListQuery(incoming *request, view string) (listQuery, err
 	if err != nil {
 		return query, err
 	}
+	s.pinCursor(query.options)
 	return query, s.reserveMemory(incoming, int64(query.limit)*listItemBytes)
 }
 
@@ -64,9 +65,6 @@ func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, er
 		return nil, err
 	}
 	paginateInlinks(list, query, snapshot)
-	if list.NextCursor != "" && query.after != "" {
-		s.cursorPins.extendPin(snapshot.Timestamp, cursorPinTimeout)
-	}
 	return api.InlinksResponse{Target: query.url, InlinkList: *list, Snapshot: snapshot}, nil
 }
 
@@ -117,9 +115,6 @@ func (s *service) handleDuplicates(ctx context.Context, incoming *request) (any,
 		return nil, err
 	}
 	paginateMembers(cluster, query, snapshot)
-	if cluster.NextCursor != "" && query.after != "" {
-		s.cursorPins.extendPin(snapshot.Timestamp, cursorPinTimeout)
-	}
 	return api.DuplicatesResponse{URL: query.url, Cluster: *cluster, Snapshot: snapshot}, nil
 }
 

@@ -102,9 +102,6 @@ func (s *service) listRedirectedInlinks(ctx context.Context, incoming *request) 
 	if len(links) > query.limit {
 		last := links[query.limit-1]
 		list.NextCursor = encodeCursor(redirectedInlinksView, query.url, snapshot, last.Target+positionSeparator+last.Source)
-		if query.after != "" {
-			s.cursorPins.extendPin(snapshot.Timestamp, cursorPinTimeout)
-		}
 	}
 	return api.InlinksResponse{Target: query.url, InlinkList: *list, Redirects: summarizeRedirects(tree), Snapshot: snapshot}, nil
 }

@@ -53,12 +53,10 @@ func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanR
 			return n.Key, api.ScanEntry{Timestamp: n.Timestamp, Observer: escapeBytes(n.Observer), State: n.State, Cause: n.Cause}
 		})
 	}
+	s.pinCursor(query.options)
 	snapshot, err := s.openSnapshot(ctx, query.options)
 	if err != nil {
 		return nil, err
-	}
-	if query.skipCount > 0 {
-		s.cursorPins.extendPin(snapshot.Timestamp(), cursorPinTimeout)
 	}
 	if query.kind == api.ScanCounters {
 		return fillScanPage(query, s.describeSnapshot(snapshot.Timestamp()), snapshot.ScanCounters(ctx, query.rows), func(counter client.Counter) (client.Key, api.ScanEntry) {

@@ -51,6 +51,9 @@ func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error)
 	if len(s.listLostVoters()) == 0 {
 		return nil, fmt.Errorf("no store is declared lost, so row %q is on a store that the coordinators have not heard from; start it, or declare it lost by its ID", pb.FormatRowKey(s.pieces[0].start))
 	}
+	if err := s.checkNoRestoreIsIncomplete(ctx); err != nil {
+		return nil, err
+	}
 	return s, s.checkStoresAreGone(ctx)
 }
 

@@ -10,7 +10,8 @@ import (
 const (
 	// checksumStartTimeout is how long a request waits for its command to be applied.
 	checksumStartTimeout = 15 * time.Second
-	checksumLifetime     = 10 * time.Minute
+	// checksumLifetime is how long a job is kept if it is not running.
+	checksumLifetime = 10 * time.Minute
 )
 
 // checksumJob is the hash of one replica's rows at the index of a command.
@@ -23,10 +24,19 @@ type checksumJob struct {
 
 func (s *store) getChecksumJob(checksumID uint64) *checksumJob {
 	value, exists := s.checksums.LoadOrStore(checksumID, &checksumJob{started: make(chan struct{}), finished: make(chan struct{})})
+	job := value.(*checksumJob)
 	if !exists {
-		time.AfterFunc(checksumLifetime, func() { s.checksums.Delete(checksumID) })
+		time.AfterFunc(checksumLifetime, func() {
+			select {
+			case <-job.started:
+				<-job.finished
+				time.AfterFunc(checksumLifetime, func() { s.checksums.Delete(checksumID) })
+			default:
+				s.checksums.Delete(checksumID)
+			}
+		})
 	}
-	return value.(*checksumJob)
+	return job
 }
 
 // startChecksum must be called with applyMutex held, and everything published.
@@ -56,14 +66,19 @@ func (r *replica) startChecksum(checksumID uint64) {
 	})
 }
 
+// awaitChecksum fails with errPending while the job runs.
 func (s *store) awaitChecksum(c call, request *pb.ChecksumCommand) (checksum []byte, index uint64, err error) {
 	job := s.getChecksumJob(request.ChecksumId)
 	select {
 	case <-job.started:
-		<-job.finished
-		return job.checksum, job.index, job.err
+		select {
+		case <-job.finished:
+			return job.checksum, job.index, job.err
+		case <-time.After(waitTimeout):
+			return nil, 0, errPending
+		}
 	case <-time.After(checksumStartTimeout):
 	case <-c.ctx.Done():
 	}
-	return nil, 0, pb.NewFailure(pb.Failure_PENDING, "replica has not applied the checksum command")
+	return nil, 0, pb.NewFailure(pb.Failure_INVALID, "replica has not applied the checksum command")
 }

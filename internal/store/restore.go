@@ -159,3 +159,18 @@ func (a *applier) applyImport(command *pb.ImportCommand) error {
 	}
 	return nil
 }
+
+// endSalvagedRestore opens a recovered copy that missed the end or the abort of a restore. No
+// step could open it later, because the recovery starts a new history. Package salvage refuses
+// a restore that is known to be incomplete.
+func endSalvagedRestore(state *pb.ShardState) {
+	if !isRestoring(state) {
+		return
+	}
+	if state.Restore.Phase == pb.RestoreState_IMPORTING {
+		registrations := finishImport(state, nil)
+		state.ObservedColumns, state.ObserverRemovals = registrations.Columns, registrations.Removals
+	}
+	// The copy may lack chunks, so it does not count as a complete restore of that backup.
+	state.Restore, state.RestoreAbortTimestamp = nil, max(state.RestoreAbortTimestamp, state.Restore.Timestamp+1)
+}

@@ -102,6 +102,7 @@ func (s *store) replaceBySalvagedShards(source *replica, request *pb.SalvageRequ
 	// The outcome of an older lock may have been collected, so nothing could release it.
 	stored.Locks = slices.DeleteFunc(stored.Locks, func(lock *pb.LockRecord) bool { return lock.StartTimestamp < request.SafePoint })
 	writer := mvcc.NewWriter(nil, stored)
+	endSalvagedRestore(stored.State)
 	adoptRegistrations(stored.State, writer, request)
 	for _, shard := range request.Shards {
 		lower, upper := getDataSpan(shard)

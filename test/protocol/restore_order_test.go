@@ -71,18 +71,22 @@ func TestLateStepsOfARefusedRestoreHaveNoEffect(t *testing.T) {
 }
 
 func TestConcurrentBeginsLeaveARestoreThatCanFinish(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		f.splitAt("t:m")
-		sendStep := func(row string, phase pb.RestoreState_Phase) {
-			f.callRow(row, &pb.Request{Body: &pb.Request_Restore{Restore: &pb.RestoreState{Phase: phase, BackupId: restoreOptions.BackupID, Timestamp: f.allocateTimestamp()}}})
-		}
-		for _, phase := range []pb.RestoreState_Phase{pb.RestoreState_CLOSED, pb.RestoreState_IMPORTING} {
-			sendStep("t:z", phase)
-			sendStep("t:a", phase)
-		}
-		importTimestamp := f.callRow("t:a", &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}}).Occupancy.Restore.Timestamp
-		require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
-		require.EqualValues(t, importTimestamp, f.client.GetHistoryStart())
-	})
+	for _, rows := range [][]string{{"t:a", "t:z"}, {"t:z", "t:a"}} {
+		t.Run(rows[0], func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.splitAt("t:m")
+				sendStep := func(row string, phase pb.RestoreState_Phase) {
+					f.callRow(row, &pb.Request{Body: &pb.Request_Restore{Restore: &pb.RestoreState{Phase: phase, BackupId: restoreOptions.BackupID, Timestamp: f.allocateTimestamp()}}})
+				}
+				for _, phase := range []pb.RestoreState_Phase{pb.RestoreState_CLOSED, pb.RestoreState_IMPORTING} {
+					sendStep(rows[0], phase)
+					sendStep(rows[1], phase)
+				}
+				importTimestamp := f.callRow(rows[1], &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}}).Occupancy.Restore.Timestamp
+				require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+				require.EqualValues(t, importTimestamp, f.client.GetHistoryStart())
+			})
+		})
+	}
 }

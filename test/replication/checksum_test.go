@@ -82,3 +82,29 @@ func TestComparisonWithStoppedStoreIsUnavailable(t *testing.T) {
 		require.ErrorContains(t, err, f.StoreNodes[2].Name)
 	})
 }
+
+// Each connection breaks on the first request for each checksum, as it may during a long hash.
+func TestComparisonSurvivesBrokenConnections(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.workload.verifyReplicas()
+		var interrupted sync.Map
+		c := f.NewClient(grpc.WithStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+			method string, open grpc.Streamer, options ...grpc.CallOption,
+		) (grpc.ClientStream, error) {
+			ctx, breakStream := context.WithCancel(ctx)
+			t.Cleanup(breakStream)
+			stream, err := open(ctx, description, connection, method, options...)
+			return observedStream{stream, func(request *pb.Request) {
+				if command := request.GetAwaitChecksum(); command != nil {
+					if _, isRepeated := interrupted.LoadOrStore([2]any{connection.Target(), command.ChecksumId}, true); !isRepeated {
+						breakStream()
+					}
+				}
+			}}, err
+		}))
+		mismatches, err := c.CompareReplicas(f.ctx)
+		require.NoError(t, err)
+		require.Empty(t, mismatches)
+	})
+}

@@ -79,7 +79,7 @@ const (
 )
 
 // MaxBulkBodyBytes bounds the body of a request with PriorityBulk.
-const MaxBulkBodyBytes = 40 << 20
+const MaxBulkBodyBytes = 60 << 20
 
 // ReadyResponse reports that the gateway has opened the index.
 type ReadyResponse struct {

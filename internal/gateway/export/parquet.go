@@ -1,6 +1,8 @@
 package export
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"sync"
 
@@ -85,6 +87,9 @@ func (e *rowGroupEncoder[Row, Record]) flushRows() error {
 	e.file.mutex.Lock()
 	defer e.file.mutex.Unlock()
 	_, err := e.rowGroup.Commit()
+	if errors.Is(err, parquet.ErrTooManyRowGroups) {
+		return fmt.Errorf("the Parquet file is too large: %w; export it in several files with --partition I/N", err)
+	}
 	return err
 }
 
