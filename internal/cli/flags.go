@@ -139,6 +139,17 @@ func parseDuration(text string) (time.Duration, error) {
 }
 
 // parseSize accepts a positive number of bytes with an optional unit.
+// minSplitBytes bounds the number of partitions, each of which takes memory outside any budget.
+const minSplitBytes = 1 << 20
+
+func parseSplitBytes(text string) (int64, error) {
+	byteCount, err := parseSize(text)
+	if err == nil && byteCount < minSplitBytes {
+		return 0, errors.New("expected a size of at least 1MiB, such as 2GiB")
+	}
+	return byteCount, err
+}
+
 func parseSize(text string) (int64, error) {
 	byteCount, err := humanize.ParseBytes(text)
 	if err != nil || byteCount == 0 || byteCount > math.MaxInt64 {

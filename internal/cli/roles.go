@@ -163,7 +163,8 @@ func addCoordinatorTuningFlags(command *cobra.Command, retention, deadStoreTimeo
 }
 
 func addStoreTuningFlags(command *cobra.Command, splitBytes, logRetentionBytes *int64, maxBacklog *int) {
-	addSizeFlag(command, splitBytes, "split-bytes", "uncompressed size of a partition of a shard, within a factor of two (default 2GiB, less on a small disk)")
+	command.Flags().Var(parsedValue[int64]{splitBytes, "size", parseSplitBytes}, "split-bytes",
+		"uncompressed size of a partition of a shard, within a factor of two; at least 1MiB (default 2GiB, less on a small disk)")
 	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas (default a quarter of --memory, less on a small disk)")
 	addIntegerFlag(command, maxBacklog, 1, "max-backlog", "unindexed pages in a shard at which ingest is slowed (default 20000)")
 }
