@@ -120,7 +120,13 @@ func (c *commit) decide(ctx context.Context) (Timestamp, error) {
 	for errors.Is(err, ErrUnavailable) && rpc.Sleep(ctx, pb.RenewalInterval) == nil {
 		response, err = c.sendAction(ctx, pb.DecideRequest_COMMIT)
 	}
-	switch response.GetOutcome() {
+	outcome := response.GetOutcome()
+	// The record of a commit stays until the safe point has reached its commit timestamp. The
+	// primary lock is gone, and the fence refuses another.
+	if outcome == pb.DecideResponse_UNKNOWN && response.SafePoint < c.commitTimestamp && c.startTimestamp >= c.client.router.GetHistoryStart() {
+		outcome = pb.DecideResponse_ROLLED_BACK
+	}
+	switch outcome {
 	case pb.DecideResponse_COMMITTED:
 		if len(c.rows) > 1 {
 			c.startCleanup(ctx, func(ctx context.Context) { c.resolveSecondaries(ctx, c.commitTimestamp) })

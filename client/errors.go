@@ -86,7 +86,8 @@ func (e *UndeterminedError) Error() string { return fmt.Sprintf("%s: %s", ErrUnd
 func (e *UndeterminedError) Is(target error) bool { return target == ErrUndetermined }
 
 // Settle repeats the commit at the primary row, and returns as Commit does: the
-// commit timestamp, ErrConflict, or another *UndeterminedError.
+// commit timestamp, ErrConflict, or another *UndeterminedError. The cluster keeps the outcome
+// for its retention period from when the commit was first sent, however old the transaction was.
 func (e *UndeterminedError) Settle(ctx context.Context) (Timestamp, error) {
 	return e.commit.decide(ctx)
 }

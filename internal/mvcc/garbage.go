@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 )
@@ -23,6 +24,19 @@ func NewGarbageFilter(safePoint uint64) lsm.Filter {
 		}
 		return c.finishColumn()
 	}
+}
+
+// IsOutcomeBelow reports whether key is the outcome record of a transaction that started
+// below timestamp.
+func IsOutcomeBelow(key []byte, timestamp uint64) bool {
+	return dataKey(key).getTimestamp() < timestamp && dataKey(key).getFamily() == familyOutcome
+}
+
+// IsPrunable implements lsm.Collector.IsPrunable. A tombstone must stay while the versions that
+// it hides do, and a counter's entries can only be replaced together.
+func IsPrunable(key []byte) bool {
+	versionKind := dataKey(key).getKind()
+	return versionKind == kindValue || versionKind == kindReference
 }
 
 // collector examines the versions of one column at a time, newest first.
@@ -62,8 +76,9 @@ func (c *collector) visitEntry(rawKey, value []byte) error {
 	switch versionKind := key.getKind(); {
 	case key.getTimestamp() > c.safePoint:
 	case versionKind == kindValue && key.getFamily() == familyOutcome:
-		// A transaction that started at the safe point can still prewrite.
-		if key.getTimestamp() < c.safePoint {
+		// A transaction that started at the safe point can still prewrite, and one that
+		// committed above it can still be settled.
+		if key.getTimestamp() < c.safePoint && binary.BigEndian.Uint64(value) <= c.safePoint {
 			return nil
 		}
 	default:

@@ -60,7 +60,10 @@ func (v *shardView) visitEntries(visit lsm.Visitor) error {
 	}
 	var visitError error
 	err := mvcc.NewGarbageFilter(v.State.SafePoint)(v.View, func(key, value []byte) error {
-		visitError = visit(key, value)
+		// An earlier release dropped such a record even if it committed above the safe point.
+		if !mvcc.IsOutcomeBelow(key, v.State.SafePoint) {
+			visitError = visit(key, value)
+		}
 		return visitError
 	})
 	if visitError != nil {

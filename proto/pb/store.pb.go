@@ -2064,8 +2064,10 @@ type DecideResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Outcome         DecideResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=cutwater.DecideResponse_Outcome" json:"outcome,omitempty"`
 	CommitTimestamp uint64                 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with UNKNOWN. A request to commit above it would have found the record of that commit.
+	SafePoint     uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecideResponse) Reset() {
@@ -2108,6 +2110,13 @@ func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
 func (x *DecideResponse) GetCommitTimestamp() uint64 {
 	if x != nil {
 		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *DecideResponse) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
 	}
 	return 0
 }
@@ -4205,10 +4214,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"KEEP_ALIVE\x10\x02\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x03\x12\r\n" +
-	"\tROLL_BACK\x10\x04\"\xbe\x01\n" +
+	"\tROLL_BACK\x10\x04\"\xde\x01\n" +
 	"\x0eDecideResponse\x12:\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2 .cutwater.DecideResponse.OutcomeR\aoutcome\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"E\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1e\n" +
+	"\n" +
+	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\"E\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\x0f\n" +

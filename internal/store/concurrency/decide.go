@@ -18,7 +18,7 @@ type decide struct {
 // row. Only a final outcome is ever acted on, and each comes from the log, so a deposed
 // leader can at worst answer that the transaction is undecided.
 func NewDecide(primaryRow []byte, request *pb.DecideRequest) Operation {
-	return &decide{primaryAccess: primaryAccess{primaryRow: primaryRow, startTimestamp: request.StartTimestamp}, request: request}
+	return &decide{primaryAccess: primaryAccess{primaryRow: primaryRow, startTimestamp: request.StartTimestamp, commitTimestamp: request.CommitTimestamp}, request: request}
 }
 
 func (d *decide) Advance(m *Manager, inputs Inputs) Step {
@@ -44,10 +44,10 @@ func (d *decide) evaluate(m *Manager, inputs Inputs) Step {
 	switch action := d.request.Action; {
 	case d.mustReadOutcome(m, inputs):
 		return d.newOutcomeRead()
-	case d.outcome != nil:
+	case d.outcome != nil && (d.startTimestamp >= inputs.SafePoint || d.outcome.CommitTimestamp > inputs.SafePoint):
 		return Step{Action: ActionReply, Outcome: d.outcome}
 	case d.startTimestamp < inputs.SafePoint:
-		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{Outcome: pb.DecideResponse_UNKNOWN}}
+		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{Outcome: pb.DecideResponse_UNKNOWN, SafePoint: inputs.SafePoint}}
 	case action == pb.DecideRequest_KEEP_ALIVE:
 		// On a slow link, the primary lock may arrive long after the first secondary one.
 		m.earlyExpiries[d.startTimestamp] = inputs.Now.Add(pb.LockTTL)

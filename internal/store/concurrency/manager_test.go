@@ -89,6 +89,8 @@ func TestOutcomeBelowSafePointIsUnknownBeforeItIsCollected(t *testing.T) {
 	f.decide(10, "a", pb.DecideRequest_ROLL_BACK).expectSteps("roll back").applyChange()
 	f.commit(10, "a", 20).expectSteps("read", "reply ROLLED_BACK")
 	f.SafePoint = 11
+	f.commit(10, "a", 20).expectSteps("read", "reply UNKNOWN")
+	f.SafePoint = 20
 	f.commit(10, "a", 20).expectSteps("reply UNKNOWN")
 }
 

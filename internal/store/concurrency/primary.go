@@ -12,6 +12,8 @@ type primaryAccess struct {
 	primaryRow     []byte
 	startTimestamp uint64
 	holdsLatch     bool
+	// commitTimestamp is zero unless the request is a commit.
+	commitTimestamp uint64
 	// Once hasReadOutcome is set, outcome is the engine's record, or nil.
 	hasReadOutcome bool
 	outcome        *pb.DecideResponse
@@ -46,11 +48,11 @@ func (m *Manager) releaseLatch(startTimestamp uint64) {
 }
 
 // mustReadOutcome reports whether the engine may have an outcome record that has not
-// been read. A record below the safe point counts as collected, so that the answer does
-// not depend on which replica leads.
+// been read. A record that a collection may drop counts as collected, so that the answer
+// does not depend on which replica leads.
 func (p *primaryAccess) mustReadOutcome(m *Manager, inputs Inputs) bool {
 	isAbsent := m.history.isComplete(p.startTimestamp) && m.history.findSince(hashOutcome(p.startTimestamp), p.startTimestamp) == 0
-	return !p.hasReadOutcome && !isAbsent && p.startTimestamp >= inputs.SafePoint
+	return !p.hasReadOutcome && !isAbsent && (p.startTimestamp >= inputs.SafePoint || p.commitTimestamp > inputs.SafePoint)
 }
 
 func (p *primaryAccess) newOutcomeRead() Step {
