@@ -12,6 +12,20 @@ const (
 	ballastBytes = 32 << 20
 )
 
+// GetEmergencyBytes returns how much may be written to commit entries that leaders accepted
+// before the disk filled. That includes the ballast, which a write releases when it needs to,
+// apart from the half that a start requires.
+func (b *Budget) GetEmergencyBytes() int64 {
+	if b == nil {
+		return unknownBytes
+	}
+	byteCount := b.GetAvailableBytes() - ballastBytes/2
+	if b.hasBallastFile.Load() {
+		byteCount += ballastBytes
+	}
+	return byteCount
+}
+
 // adjustBallast releases the ballast on a full disk, and allocates it once there is room
 // again. It reports whether it may have changed the free space. The caller holds the mutex.
 func (b *Budget) adjustBallast(availableBytes int64) (isChanged bool) {
@@ -19,11 +33,13 @@ func (b *Budget) adjustBallast(availableBytes int64) (isChanged bool) {
 	switch {
 	case availableBytes < 2*minFloorBytes:
 		b.hasBallast = false
+		b.hasBallastFile.Store(false)
 		return b.fs.Remove(path) == nil
 	case !b.hasBallast && availableBytes >= minReserveBytes:
 		file, err := b.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if b.hasBallast = err == nil; b.hasBallast {
 			_, _ = file.Preallocate(0, ballastBytes), file.Close()
+			b.hasBallastFile.Store(true)
 		}
 		return b.hasBallast
 	default:

@@ -86,6 +86,8 @@ type Budget struct {
 	unmeasuredBytes atomic.Int64
 	// totalsByPath is replaced by each walk of the directory.
 	totalsByPath atomic.Pointer[map[string]FileTotals]
+	// hasBallastFile is also set for the ballast of an earlier process.
+	hasBallastFile atomic.Bool
 
 	mutex      sync.Mutex
 	hasBallast bool
@@ -95,6 +97,8 @@ type Budget struct {
 // releases the ballast, so that the node can start.
 func NewBudget(fs vfs.FS, directory string, logger *slog.Logger) *Budget {
 	b := &Budget{fs: fs, directory: directory, logger: logger, closed: make(chan struct{})}
+	_, err := fs.Stat(fs.PathJoin(directory, ballastFileName))
+	b.hasBallastFile.Store(err == nil)
 	b.measureCapacity()
 	return b
 }

@@ -126,6 +126,8 @@ type Host struct {
 	changedGroups []*Group
 	pendingWrites []logWrite
 	prober        *probe.Prober
+	// refusals has, by group, the last commit index at which an append found no space.
+	refusals map[uint64]spaceRefusal
 	// isTruncationDue is set while a log may be longer than the retention.
 	isTruncationDue, isTruncating bool
 }
@@ -142,6 +144,7 @@ func NewHost(config Config) *Host {
 		closing:            make(chan struct{}),
 		syncDurations:      newSyncDurationHistogram(),
 		groups:             map[uint64]*Group{},
+		refusals:           map[uint64]spaceRefusal{},
 		snapshotSlots:      make(chan struct{}, maxConcurrentSnapshots),
 		prober:             probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks}),
 	}
