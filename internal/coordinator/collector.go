@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	roundsPerRetention = 8
 	minRoundInterval   = 100 * time.Millisecond
 	roundTimeout       = time.Minute
+	// maxTickInterval is how much of the elapsed time a change of the leader can lose.
+	maxTickInterval = 5 * time.Second
 )
 
 // collector advances the safe point, below which the stores drop old versions.
@@ -26,67 +29,85 @@ const (
 // holds a lock below it. Only the next round makes that candidate the safe point,
 // so no outcome record is dropped while a lock anywhere may still need it.
 //
-// Its state is soft: the shards store their own fence and safe point.
+// Its state is replicated, so that each leader continues where the last one stopped. Only the
+// pins are soft. It measures time with monotonic clocks, so that a step of the wall clock
+// neither shortens nor extends the retention.
 type collector struct {
 	*leader
 	safePoint atomic.Uint64
-	// samples pairs timestamps with the monotonic clock, so that a step of the
-	// wall clock neither shortens nor extends the retention.
-	samples []timestampSample
-	// cleared is the last fence that every shard confirmed.
-	cleared uint64
-	pins    *pinTable
+	pins      *pinTable
+	// state belongs to run.
+	state *pb.CollectorState
 }
 
-type timestampSample struct {
-	time      time.Time
-	timestamp uint64
+func (r *replica) getCollectorState() *pb.CollectorState {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.Collector
 }
 
 func (c *collector) run() {
-	rpc.Repeat(c.ctx, max(c.config.Retention/roundsPerRetention, minRoundInterval), func() {
+	c.state = cmp.Or(c.replica.getCollectorState().CloneVT(), &pb.CollectorState{})
+	c.safePoint.Store(c.state.SafePoint)
+	roundInterval := max(c.config.Retention/roundsPerRetention, minRoundInterval)
+	// The holders of pins need time to renew them with a new leader.
+	renewalDelay := min(max(c.config.Retention, pb.PinTTL/2), pb.PinTTL)
+	ticksPerRound := (roundInterval + maxTickInterval - 1) / maxTickInterval
+	earlierTermsNs, isRoundDue := c.state.ElapsedNs, true
+	rpc.Repeat(c.ctx, (roundInterval+ticksPerRound-1)/ticksPerRound, func() {
 		timestamp, err := c.oracle.allocate(1)
 		if err != nil {
 			return
 		}
-		c.samples = append(c.samples, timestampSample{time.Now(), timestamp})
-		// The holders of pins need time to renew them with a new leader.
-		if time.Since(c.startTime) < pb.PinTTL/2 {
-			return
+		termDuration := time.Since(c.startTime)
+		c.state.ElapsedNs = earlierTermsNs + termDuration.Nanoseconds()
+		if samples := c.state.Samples; len(samples) == 0 || c.getAge(samples[len(samples)-1]) >= roundInterval {
+			c.state.Samples, isRoundDue = append(samples, &pb.CollectorState_Sample{ElapsedNs: c.state.ElapsedNs, Timestamp: timestamp}), true
 		}
-		if fence := c.raiseFence(); fence > c.safePoint.Load() {
-			c.runRound(fence)
+		for len(c.state.Samples) > 1 && c.getAge(c.state.Samples[1]) >= c.config.Retention {
+			c.state.Samples = c.state.Samples[1:]
+		}
+		startsRound := isRoundDue && termDuration >= renewalDelay && c.getAge(c.state.Samples[0]) >= c.config.Retention
+		if startsRound {
+			isRoundDue = false
+			c.raiseFence()
+		}
+		// The fence is stored first, so that later leaders refuse the pins below it.
+		if c.saveProgress() == nil && startsRound && c.state.Fence > c.state.SafePoint {
+			c.runRound()
 		}
 	})
 }
 
-func (c *collector) raiseFence() uint64 {
-	now := time.Now()
-	for len(c.samples) > 1 && now.Sub(c.samples[1].time) >= c.config.Retention {
-		c.samples = c.samples[1:]
-	}
-	if now.Sub(c.samples[0].time) < c.config.Retention {
-		return 0
-	}
-	fence, revoked := c.pins.raiseFence(c.samples[0].timestamp, now)
+func (c *collector) getAge(sample *pb.CollectorState_Sample) time.Duration {
+	return time.Duration(c.state.ElapsedNs - sample.ElapsedNs)
+}
+
+func (c *collector) saveProgress() error {
+	return c.propose(&pb.CoordinatorCommand{Collector: c.state}, nil)
+}
+
+func (c *collector) raiseFence() {
+	fence, revoked := c.pins.raiseFence(c.state.Samples[0].Timestamp, time.Now())
 	for _, request := range revoked {
 		c.Logger.Warn("a pinned snapshot is given up, because a disk is filling", "holder", request.Holder, "snapshot", request.Timestamp)
 	}
-	return fence
+	c.state.Fence = max(c.state.Fence, fence)
 }
 
-func (c *collector) runRound(fence uint64) {
+func (c *collector) runRound() {
 	ctx, cancel := context.WithTimeout(c.ctx, roundTimeout)
 	defer cancel()
-	request := &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: fence, SafePoint: c.cleared}}}
+	request := &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: c.state.Fence, SafePoint: c.state.ClearedFence}}}
 	if err := c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, nil); err != nil {
 		if c.ctx.Err() == nil {
 			c.Logger.Warn("garbage collection is held back", "error", err)
 		}
 		return
 	}
-	c.safePoint.Store(c.cleared)
-	c.cleared = fence
+	c.state.SafePoint, c.state.ClearedFence = c.state.ClearedFence, c.state.Fence
+	c.safePoint.Store(c.state.SafePoint)
+	_ = c.saveProgress() // If the term has ended, the next leader repeats the round.
 }
 
 // PinSnapshot implements pb.CoordinatorServer.
@@ -95,8 +116,10 @@ func (c *coordinator) PinSnapshot(_ context.Context, request *pb.PinRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	l.collector.pins.raiseFloor(max(l.replica.getCollectorState().GetFence(), l.getHistory().StartTimestamp))
 	if err := l.collector.pins.update(request, time.Now()); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	return &pb.Empty{}, nil
+	// The successor of a deposed leader may have raised the fence.
+	return &pb.Empty{}, l.confirm()
 }

@@ -28,6 +28,9 @@ type pinTable struct {
 	mutex sync.Mutex
 	pins  map[uint64]pin
 	fence uint64
+	// floor is the greatest timestamp below which reads are known to fail for another reason
+	// than this table's fence.
+	floor uint64
 	// retained is the timestamp that the fence would have without pins.
 	retained uint64
 	// Pins below yieldedBelow no longer hold the fence.
@@ -42,8 +45,14 @@ type pin struct {
 }
 
 type diskMark struct {
-	timestamp      uint64
-	availableBytes int64
+	timestamp                     uint64
+	availableBytes, overheadBytes int64
+}
+
+// measureLoss returns the space that the disk has lost since the mark, apart from what
+// compactions hold temporarily.
+func (m diskMark) measureLoss(disk *pb.DiskStatus) int64 {
+	return m.availableBytes - disk.AvailableBytes - max(disk.OverheadBytes-m.overheadBytes, 0)
 }
 
 func newPinTable() *pinTable {
@@ -57,12 +66,22 @@ func (t *pinTable) update(request *pb.PinRequest, now time.Time) error {
 	switch {
 	case request.Timestamp == 0:
 		delete(t.pins, request.PinId)
-	case request.Timestamp < t.fence:
-		return fmt.Errorf("timestamp %d is below the garbage collection fence %d", request.Timestamp, t.fence)
+	case request.Timestamp < max(t.fence, t.floor):
+		return fmt.Errorf("timestamp %d is below the garbage collection fence %d", request.Timestamp, max(t.fence, t.floor))
 	default:
 		t.pins[request.PinId] = pin{request.CloneVT(), now.Add(pb.PinTTL)}
 	}
 	return nil
+}
+
+// raiseFloor ends and refuses the pins below floor, which could keep no snapshot readable.
+func (t *pinTable) raiseFloor(floor uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if floor > t.floor {
+		t.floor = floor
+		maps.DeleteFunc(t.pins, func(_ uint64, p pin) bool { return p.Timestamp < floor })
+	}
 }
 
 // recordDisk follows the disk of a store. timestamp is about that of the measurement.
@@ -74,12 +93,12 @@ func (t *pinTable) recordDisk(nodeID uint64, disk *pb.DiskStatus, timestamp uint
 		delete(t.marks, nodeID)
 		return
 	case !isMarked || disk.AvailableBytes > mark.availableBytes:
-	case mark.availableBytes-disk.AvailableBytes >= disk.ReserveBytes/pinCostDivisor:
+	case mark.measureLoss(disk) >= disk.ReserveBytes/pinCostDivisor:
 		t.yieldedBelow = max(t.yieldedBelow, mark.timestamp)
 	default:
 		return
 	}
-	t.marks[nodeID] = diskMark{timestamp, disk.AvailableBytes}
+	t.marks[nodeID] = diskMark{timestamp, disk.AvailableBytes, disk.OverheadBytes}
 }
 
 // raiseFence raises the fence to retained, or to the oldest pin that has not yielded. It

@@ -98,6 +98,9 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)
+	if command.Collector != nil {
+		state.Collector = command.Collector
+	}
 	r.applyShardTerms(command.ShardTerms)
 	raiseIncarnation(&state.StoreIncarnations, command.StoreIncarnation)
 	if command.Rebuild != nil {

@@ -60,6 +60,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	if err := l.recordReports(nodeID, request); err != nil {
 		return nil, err
 	}
+	l.collector.pins.raiseFloor(request.SafePoint)
 	l.collector.pins.recordDisk(nodeID, request.Disk, request.LastTimestamp)
 	if err := l.createFirstShard(); err != nil {
 		return nil, err

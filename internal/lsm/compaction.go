@@ -13,14 +13,20 @@ import (
 // partition. A larger run has its own, which is deleted as soon as the run is replaced.
 const maxSharedFileBytes = 8 << 20
 
+// maxSplitPartCount bounds the samples that an inspection keeps in memory. A later one splits
+// the parts again.
+const maxSplitPartCount = 1024
+
 // Compaction changes some partitions of a tree. Call Write, Install and Close. Between
 // its planning and its installation, only flushes may change the tree's partitions.
 type Compaction struct {
 	tree        *Tree
 	version     *version
 	maxRunCount int
-	// collector has no filter in a merge.
+	// collector has no filter in a merge or a pruning.
 	collector Collector
+	// pruner is nil except in a pruning.
+	pruner *pruner
 	// tasks are in key order.
 	tasks []task
 
@@ -44,6 +50,11 @@ func keepAll(view *View, emit Visitor) error { return view.Visit(IteratorOptions
 // Write does all reading and writing, during which the tree may be flushed. It returns
 // how many keys fewer than the inputs the new runs have.
 func (c *Compaction) Write(ctx context.Context) (droppedCount int64, err error) {
+	if c.pruner != nil {
+		if c.tasks, err = c.pruner.selectTasks(ctx); err != nil {
+			return 0, err
+		}
+	}
 	for index := range c.tasks {
 		t := &c.tasks[index]
 		if len(t.inputs) == 0 {
@@ -66,7 +77,9 @@ func (c *Compaction) inspectPartition(ctx context.Context, t *task) (err error) 
 		t.estimate, err = p.Runs.estimateGarbage(ctx, options, c.collector)
 		return err
 	}
-	partCount := int(p.Runs.summarize().Total.ByteCount / options.PartitionBytes)
+	// A sample covers a block, so no part is smaller than that.
+	partCount := min(int(p.Runs.summarize().Total.ByteCount/max(options.PartitionBytes, int64(options.BlockBytes))), maxSplitPartCount)
+	partCount = max(partCount, 2)
 	spans, err := p.Runs.sampleRows(&options.Schema, partCount*samplesPerPart)
 	for index := samplesPerPart; index < len(spans); index += samplesPerPart {
 		t.boundaries = append(t.boundaries, bytes.Clone(spans[index].lower))
@@ -83,11 +96,16 @@ func (c *Compaction) rewriteInputs(ctx context.Context, t *task) error {
 	if c.collector.Filter != nil {
 		return c.collectView(ctx, t, view, span)
 	}
-	if err := keepAll(view, c.writer.Add); err != nil {
+	filter, runCount := Filter(keepAll), len(c.writer.descriptors)
+	if c.pruner != nil {
+		filter = c.pruner.filterView
+	}
+	if err := filter(view, c.writer.Add); err != nil {
 		return err
 	}
-	c.writer.endRun(span.lower, span.upper)
-	c.writer.descriptors[len(c.writer.descriptors)-1].Summary.Uncollected = t.inputs.summarize().Uncollected
+	if c.writer.endRun(span.lower, span.upper); len(c.writer.descriptors) > runCount {
+		c.writer.descriptors[runCount].Summary.Uncollected = t.inputs.summarize().Uncollected
+	}
 	return nil
 }
 
@@ -143,6 +161,9 @@ func (c *Compaction) finishFile() error {
 	return err
 }
 
+// HasTasks reports whether the compaction changes or inspects any partition. Call it after Write.
+func (c *Compaction) HasTasks() bool { return len(c.tasks) > 0 }
+
 // MeasureFiles returns the size of the new files, the inputs' share of their files, and
 // the size of the files that Install would free, because no other run uses them.
 func (c *Compaction) MeasureFiles() (writtenBytes, inputBytes, freedBytes int64) {
@@ -186,7 +207,7 @@ func (c *Compaction) Install(commit Commit) error {
 // runs that were flushed meanwhile.
 func (c *Compaction) applyTask(t task, p Partition) (parts Partitions, err error) {
 	p.Runs = slices.DeleteFunc(slices.Clone(p.Runs), func(run *Run) bool { return slices.Contains(t.inputs, run) })
-	if t.estimate != nil {
+	if t.estimate != nil || c.pruner != nil {
 		p.estimate = t.estimate
 	}
 	rest := Partitions{p}

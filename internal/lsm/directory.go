@@ -52,6 +52,9 @@ type Directory struct {
 	// heapBytes is the memory of all memtables.
 	heapBytes   atomic.Int64
 	changeCount atomic.Uint64
+	// fileBytes is the size of the files that are open or being written, and treeBytes the
+	// part of it that trees use.
+	fileBytes, treeBytes atomic.Int64
 	// compactionSyncMutex is held by a compaction during a sync and the pause after it.
 	compactionSyncMutex sync.Mutex
 
@@ -111,6 +114,10 @@ func (d *Directory) Close() error {
 // GetMemtableBytes returns the memory that all trees hold for unflushed entries.
 func (d *Directory) GetMemtableBytes() int64 { return d.heapBytes.Load() }
 
+// GetOverheadBytes returns the disk space that no tree uses: the output of running writers,
+// the dead ranges of files, and the files that await deletion.
+func (d *Directory) GetOverheadBytes() int64 { return max(d.fileBytes.Load()-d.treeBytes.Load(), 0) }
+
 // GetChangeCount returns a number that grows with each change of a tree's partitions, or
 // of whether it expects reads.
 func (d *Directory) GetChangeCount() uint64 { return d.changeCount.Load() }
@@ -146,6 +153,7 @@ func (d *Directory) openFile(number uint64) (f *file, err error) {
 			return nil, errors.Join(err, f.handle.Close())
 		}
 		d.files[number] = f
+		d.fileBytes.Add(f.diskBytes)
 	}
 	f.referenceCount.Add(1)
 	return f, nil
@@ -165,6 +173,7 @@ func (d *Directory) releaseFile(f *file) {
 			d.cache.removeFile(f)
 			_ = f.handle.Close()
 			d.removeFile(f.number)
+			d.fileBytes.Add(-f.diskBytes)
 		})
 	}
 }

@@ -34,6 +34,8 @@ type FileWriter struct {
 	output        vfs.File
 	unsyncedBytes int
 	err           error
+	// countedBytes is the writer's part of Directory.fileBytes.
+	countedBytes int64
 
 	purpose    diskspace.Purpose
 	blockBytes int
@@ -135,11 +137,17 @@ func (w *FileWriter) write(data []byte) {
 		w.output, w.err = w.directory.options.FS.Create(w.directory.getPath(w.number), vfs.WriteCategoryUnspecified)
 	}
 	if w.err == nil {
+		w.setCountedBytes(w.countedBytes + int64(len(data)))
 		_, w.err = w.output.Write(data)
 	}
 	if w.unsyncedBytes += len(data); w.err == nil && w.unsyncedBytes >= maxUnsyncedBytes {
 		w.unsyncedBytes, w.err = 0, w.syncOutput()
 	}
+}
+
+func (w *FileWriter) setCountedBytes(byteCount int64) {
+	w.directory.fileBytes.Add(byteCount - w.countedBytes)
+	w.countedBytes = byteCount
 }
 
 func (w *FileWriter) requestSpace(byteCount int64) error {
@@ -185,6 +193,7 @@ func (w *FileWriter) Finish(lower, upper []byte) (Runs, error) {
 		w.Abort()
 		return nil, fmt.Errorf("write %s: %w", w.directory.getPath(w.number), w.err)
 	}
+	defer w.setCountedBytes(0)
 	return w.directory.OpenRuns([]RunDescriptor{{FileNumber: w.number, Lower: lower, Upper: upper, Summary: w.summary}})
 }
 
@@ -195,4 +204,5 @@ func (w *FileWriter) Abort() {
 		w.output = nil
 	}
 	w.directory.removeFile(w.number)
+	w.setCountedBytes(0)
 }

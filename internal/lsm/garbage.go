@@ -27,6 +27,8 @@ type Collector struct {
 	// Filter examines the keys up to Timestamp. Nothing is garbage while that is zero.
 	Timestamp uint64
 	Filter    Filter
+	// IsPrunable reports whether a key that Filter drops may be removed while other such keys stay.
+	IsPrunable func(key []byte) bool
 	// An estimate that was made at or below StaleTimestamp is repeated after any change
 	// of its partition. A later one waits for a large change, although a small deletion may
 	// hide a large value.

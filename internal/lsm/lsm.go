@@ -4,7 +4,7 @@
 // same value wherever it occurs and is never deleted on its own, so a tree is the
 // union of its runs. There are no sequence numbers, tombstones or levels, and any
 // runs can be merged. Keys disappear only in the compaction of [Tree.PlanCollection],
-// which rewrites whole partitions through a filter.
+// which rewrites whole partitions through a filter, and in that of [Tree.PlanPruning].
 //
 // A tree of any size has one memtable, and on disk it has key ranges of bounded size, its
 // [Partitions]. A run is a key range of a file, so one flush file serves all partitions.

@@ -29,7 +29,9 @@ type Tree struct {
 // NewTree returns a tree that starts with partitions, which it retains.
 func (d *Directory) NewTree(partitions Partitions) *Tree {
 	defer d.changeCount.Add(1)
-	return &Tree{directory: d, memtables: []*memtable{{}}, builder: memtableBuilder{fanIn: unreadFanIn}, version: newVersion(partitions)}
+	first := newVersion(partitions)
+	d.treeBytes.Add(first.status.DiskBytes)
+	return &Tree{directory: d, memtables: []*memtable{{}}, builder: memtableBuilder{fanIn: unreadFanIn}, version: first}
 }
 
 // Close releases the tree's memory and runs. Its later views are empty.
@@ -42,6 +44,7 @@ func (t *Tree) Close() {
 
 // setVersion must be called with the mutex held.
 func (t *Tree) setVersion(next *version) {
+	t.directory.treeBytes.Add(next.status.DiskBytes - t.version.status.DiskBytes)
 	t.version.retire()
 	t.version = next
 	t.directory.changeCount.Add(1)

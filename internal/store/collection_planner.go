@@ -25,15 +25,19 @@ const (
 	// not make its collection cheaper.
 	coldGarbageShare = 1.0 / 32
 	// coldDelay, an hour in timestamps, is how far the safe point has passed the last write of
-	// such a partition. It also bounds how long a small change goes unnoticed.
+	// such a partition.
 	coldDelay = uint64(time.Hour/time.Millisecond) << pb.TimestampCounterBits
+	// A small change may hide large values. So it causes a flush and a new estimate once in each
+	// retention period, but at intervals of at least minSmallChangeDelay, and at most coldDelay.
+	minSmallChangeDelay = uint64(10*time.Second/time.Millisecond) << pb.TimestampCounterBits
 )
 
 // newCollector returns the garbage of the runs that hold what was applied at stored.
 func newCollector(stored *pb.ShardState) lsm.Collector {
-	collector := lsm.Collector{Timestamp: stored.SafePoint, Filter: mvcc.NewGarbageFilter(stored.SafePoint), StaleTimestamp: stored.SafePoint}
+	collector := lsm.Collector{Timestamp: stored.SafePoint, Filter: mvcc.NewGarbageFilter(stored.SafePoint), IsPrunable: mvcc.IsPrunable, StaleTimestamp: stored.SafePoint}
 	if stored.MaxTimestamp > stored.SafePoint {
-		collector.StaleTimestamp -= min(coldDelay, stored.SafePoint)
+		// In a shard that is being written, the safe point is a retention period behind.
+		collector.StaleTimestamp -= min(max(stored.MaxTimestamp-stored.SafePoint, minSmallChangeDelay), coldDelay, stored.SafePoint)
 	}
 	return collector
 }
@@ -65,8 +69,9 @@ func (s *shardSurvey) needsCheckpoint(applied *pb.ShardState, tree lsm.Status, g
 		return false
 	}
 	isLarge := float64(unexamined.KeyCount) >= garbageShare*float64(tree.Total.KeyCount) || float64(unexamined.ByteCount) >= garbageShare*float64(tree.Total.ByteCount)
+	isDue := isLarge || applied.SafePoint >= applied.MaxTimestamp || applied.SafePoint >= s.safePoint+minSmallChangeDelay
 	// Waiting for the runs to be passed allows one such flush in each retention period.
-	return applied.SafePoint >= s.safePoint+coldDelay || (applied.SafePoint >= s.maxTimestamp && (isLarge || applied.SafePoint >= applied.MaxTimestamp))
+	return applied.SafePoint >= s.safePoint+coldDelay || (applied.SafePoint >= s.maxTimestamp && isDue)
 }
 
 // dueCollection is a partition of the survey at shardIndex.

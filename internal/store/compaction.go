@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/queue"
@@ -54,8 +56,8 @@ func (c *compactionScheduler) runRound(replicas []replicaStatus) {
 		r := c.surveyed[collection.shardIndex].replica
 		isPaused := r.transferCount.Load() > 0 && c.garbageShare == maxGarbageShare
 		if isAvailable[r] && !isPaused && len(c.slots) < cap(c.slots)-1 && (!r.wasCollecting || !r.survey.needsMerge) {
-			keys := c.listDueKeys(collection.shardIndex)
-			start(r, true, func() error { return r.collectPartitions(keys...) })
+			due := c.listDuePartitions(collection.shardIndex)
+			start(r, true, func() error { return r.removeGarbage(due) })
 		}
 	}
 	slices.SortFunc(replicas, func(first, second replicaStatus) int { return cmp.Compare(second.RunCount, first.RunCount) })
@@ -107,18 +109,14 @@ func (t *compactionTotals) addPartition(p lsm.PartitionStatus) {
 	}
 }
 
-// listDueKeys returns the shard's partitions with the most garbage, as many as one compaction takes.
-func (c *compactionScheduler) listDueKeys(shardIndex int) (keys [][]byte) {
-	var byteCount int64
+// listDuePartitions returns the shard's due partitions, those with the most garbage first.
+func (c *compactionScheduler) listDuePartitions(shardIndex int) (due []*lsm.PartitionStatus) {
 	for _, collection := range c.due {
 		if collection.shardIndex == shardIndex {
-			if byteCount += collection.Total.ByteCount; byteCount > lsm.MaxBatchBytes && len(keys) > 0 {
-				break
-			}
-			keys = append(keys, collection.Key)
+			due = append(due, collection.PartitionStatus)
 		}
 	}
-	return keys
+	return due
 }
 
 // pauseCollections keeps the replica from replacing the files that a transfer has sent, unless
@@ -145,6 +143,41 @@ func (r *replica) mergeRuns() error {
 	return err
 }
 
+// removeGarbage collects the first partitions of due, as many as one compaction takes. If their
+// output could take the space of accepted work, it prunes files of any of due instead, while
+// some can be pruned.
+func (r *replica) removeGarbage(due []*lsm.PartitionStatus) error {
+	var keys [][]byte
+	var totalBytes, batchDiskBytes int64
+	batchCount := 0
+	for index, p := range due {
+		keys = append(keys, p.Key)
+		if totalBytes += p.Total.ByteCount; totalBytes <= lsm.MaxBatchBytes || index == 0 {
+			batchCount, batchDiskBytes = index+1, batchDiskBytes+p.DiskBytes
+		}
+	}
+	if r.store.Disk.GetSpareBytes(diskspace.Snapshot) < batchDiskBytes {
+		if err := r.pruneFiles(keys); !errors.Is(err, diskspace.ErrNoSpace) {
+			return err
+		}
+	}
+	return r.collectPartitions(keys[:batchCount]...)
+}
+
+// pruneFiles rewrites some files of the partitions that have keys. It returns
+// diskspace.ErrNoSpace if none of those with garbage fits.
+func (r *replica) pruneFiles(keys [][]byte) error {
+	plan := func(collector lsm.Collector) *lsm.Compaction { return r.tree.PlanPruning(collector, keys...) }
+	// A pruning has checked the space for the files that it does not free.
+	_, err := r.runCompaction(plan, func(compaction *lsm.Compaction) error {
+		if !compaction.HasTasks() {
+			return diskspace.ErrNoSpace
+		}
+		return nil
+	})
+	return err
+}
+
 // collectPartitions rewrites some of the partitions that have keys, without their garbage.
 func (r *replica) collectPartitions(keys ...[]byte) error {
 	droppedCount, err := r.compact(func(collector lsm.Collector) *lsm.Compaction { return r.tree.PlanCollection(collector, keys...) })
@@ -155,9 +188,13 @@ func (r *replica) collectPartitions(keys ...[]byte) error {
 	return err
 }
 
-// compact gives plan the safe point of the runs on disk. The applied one may be
-// ahead of them, and a restart would return to theirs.
 func (r *replica) compact(plan func(lsm.Collector) *lsm.Compaction) (droppedCount int64, err error) {
+	return r.runCompaction(plan, r.checkCompactionGrowth)
+}
+
+// runCompaction gives plan the safe point of the runs on disk. The applied one may be ahead of
+// them, and a restart would return to theirs. An error of checkOutput discards the compaction.
+func (r *replica) runCompaction(plan func(lsm.Collector) *lsm.Compaction, checkOutput func(*lsm.Compaction) error) (droppedCount int64, err error) {
 	r.catalogMutex.Lock()
 	ctx, compaction := r.rangeContext, plan(newCollector(r.storedState.Load()))
 	r.catalogMutex.Unlock()
@@ -165,7 +202,7 @@ func (r *replica) compact(plan func(lsm.Collector) *lsm.Compaction) (droppedCoun
 	if droppedCount, err = compaction.Write(ctx); err != nil {
 		return 0, err
 	}
-	if err := r.checkCompactionGrowth(compaction); err != nil {
+	if err := checkOutput(compaction); err != nil {
 		return 0, err
 	}
 	r.catalogMutex.Lock()

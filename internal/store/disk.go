@@ -40,13 +40,17 @@ func (s *store) getDiskLevel(pendingBytes int64) pb.DiskStatus_Level {
 }
 
 func (s *store) getDiskStatus() *pb.DiskStatus {
-	var memtableBytes int64
+	var memtableBytes, overheadBytes int64
+	availableBytes := s.Disk.GetAvailableBytes()
 	// The first heartbeat precedes the opening of the engine.
 	if s.directory != nil {
-		memtableBytes = s.directory.GetMemtableBytes()
+		memtableBytes, overheadBytes = s.directory.GetMemtableBytes(), s.directory.GetOverheadBytes()
+		// A file that is written or deleted meanwhile must not count as lost space.
+		availableBytes = s.Disk.GetAvailableBytes()
+		overheadBytes = max(overheadBytes, s.directory.GetOverheadBytes())
 	}
 	return &pb.DiskStatus{
-		Level: s.getDiskLevel(memtableBytes), StoreName: s.Name, AvailableBytes: s.Disk.GetAvailableBytes(), ReserveBytes: s.Disk.GetReserveBytes(),
+		Level: s.getDiskLevel(memtableBytes), StoreName: s.Name, AvailableBytes: availableBytes, OverheadBytes: overheadBytes, ReserveBytes: s.Disk.GetReserveBytes(),
 		SpareBytes: s.Disk.GetSpareBytes(diskspace.Growth) - memtableBytes,
 		DataBytes:  s.Disk.GetFileTotals(engineDirectoryName).ByteCount, LogBytes: s.GetLogBytes(),
 		RunFileCount: s.Disk.GetFileTotals(engineDirectoryName, runDirectoryName).FileCount,

@@ -122,6 +122,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		report, previous := l.newReport(), h.reported[l.shard.Id]
 		state := l.replica.state.Load()
 		request.LastTimestamp = max(request.LastTimestamp, state.MaxTimestamp, state.Fence)
+		request.SafePoint = max(request.SafePoint, state.SafePoint)
 		reported[l.shard.Id] = previous
 		if previous == nil || isWorthReporting(previous, report) {
 			reported[l.shard.Id], request.Reports = report, append(request.Reports, report)

@@ -822,9 +822,11 @@ type DiskStatus struct {
 	// What the store can take before it is LOW, or the negative of what it must shed.
 	SpareBytes int64 `protobuf:"varint,5,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
 	// The files of the engine and of the Raft log.
-	DataBytes     int64 `protobuf:"varint,6,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
-	LogBytes      int64 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	RunFileCount  int64 `protobuf:"varint,8,opt,name=run_file_count,json=runFileCount,proto3" json:"run_file_count,omitempty"`
+	DataBytes    int64 `protobuf:"varint,6,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	LogBytes     int64 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	RunFileCount int64 `protobuf:"varint,8,opt,name=run_file_count,json=runFileCount,proto3" json:"run_file_count,omitempty"`
+	// The space of run files that no replica uses, such as the output of a running compaction.
+	OverheadBytes int64 `protobuf:"varint,160,opt,name=overhead_bytes,json=overheadBytes,proto3" json:"overhead_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +917,13 @@ func (x *DiskStatus) GetRunFileCount() int64 {
 	return 0
 }
 
+func (x *DiskStatus) GetOverheadBytes() int64 {
+	if x != nil {
+		return x.OverheadBytes
+	}
+	return 0
+}
+
 type HeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero for a store that has not joined a cluster.
@@ -947,8 +956,10 @@ type HeartbeatRequest struct {
 	Barriers *Barriers `protobuf:"bytes,120,opt,name=barriers,proto3" json:"barriers,omitempty"`
 	// This process was admitted by a group of an earlier generation.
 	HasFollowedFormerGroup bool `protobuf:"varint,121,opt,name=has_followed_former_group,json=hasFollowedFormerGroup,proto3" json:"has_followed_former_group,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The greatest safe point of a shard that the store leads.
+	SafePoint     uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1098,6 +1109,13 @@ func (x *HeartbeatRequest) GetHasFollowedFormerGroup() bool {
 		return x.HasFollowedFormerGroup
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -2625,6 +2643,7 @@ type CoordinatorState struct {
 	// For each row, the newest descriptor that was reported or registered. One that later
 	// descriptors have replaced in part has the remaining range.
 	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
+	Collector        *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2764,6 +2783,95 @@ func (x *CoordinatorState) GetRegisteredShards() []*ShardDescriptor {
 	return nil
 }
 
+func (x *CoordinatorState) GetCollector() *CollectorState {
+	if x != nil {
+		return x.Collector
+	}
+	return nil
+}
+
+// CollectorState is the progress of garbage collection, which each leader continues. It is
+// stored on disk.
+type CollectorState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time during which the group has had a leader, by the leaders' monotonic clocks.
+	ElapsedNs int64 `protobuf:"varint,1,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
+	// Oldest first.
+	Samples []*CollectorState_Sample `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"`
+	// The greatest fence that may have been sent to a shard.
+	Fence uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The last fence that every shard confirmed.
+	ClearedFence  uint64 `protobuf:"varint,4,opt,name=cleared_fence,json=clearedFence,proto3" json:"cleared_fence,omitempty"`
+	SafePoint     uint64 `protobuf:"varint,5,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectorState) Reset() {
+	*x = CollectorState{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectorState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectorState) ProtoMessage() {}
+
+func (x *CollectorState) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectorState.ProtoReflect.Descriptor instead.
+func (*CollectorState) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *CollectorState) GetElapsedNs() int64 {
+	if x != nil {
+		return x.ElapsedNs
+	}
+	return 0
+}
+
+func (x *CollectorState) GetSamples() []*CollectorState_Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *CollectorState) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *CollectorState) GetClearedFence() uint64 {
+	if x != nil {
+		return x.ClearedFence
+	}
+	return 0
+}
+
+func (x *CollectorState) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
+	}
+	return 0
+}
+
 // Rebuild describes a group that replaces one that lost its quorum. It is stored on disk.
 type Rebuild struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2779,7 +2887,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2899,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2912,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -2842,13 +2950,14 @@ type CoordinatorCommand struct {
 	TimestampLimit        uint64                 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	HistoryStartTimestamp uint64                 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	RegisteredShards      []*ShardDescriptor     `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
+	Collector             *CollectorState        `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2969,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2982,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -2953,6 +3062,66 @@ func (x *CoordinatorCommand) GetRegisteredShards() []*ShardDescriptor {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetCollector() *CollectorState {
+	if x != nil {
+		return x.Collector
+	}
+	return nil
+}
+
+// Sample is a timestamp that had been allocated at elapsed_ns.
+type CollectorState_Sample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ElapsedNs     int64                  `protobuf:"varint,1,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectorState_Sample) Reset() {
+	*x = CollectorState_Sample{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectorState_Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectorState_Sample) ProtoMessage() {}
+
+func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectorState_Sample.ProtoReflect.Descriptor instead.
+func (*CollectorState_Sample) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36, 0}
+}
+
+func (x *CollectorState_Sample) GetElapsedNs() int64 {
+	if x != nil {
+		return x.ElapsedNs
+	}
+	return 0
+}
+
+func (x *CollectorState_Sample) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
@@ -3019,7 +3188,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fis_restoring\x18\a \x01(\bR\visRestoring\x12&\n" +
 	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\xe1\x02\n" +
+	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\x89\x03\n" +
 	"\n" +
 	"DiskStatus\x120\n" +
 	"\x05level\x18\x01 \x01(\x0e2\x1a.cutwater.DiskStatus.LevelR\x05level\x12\x1d\n" +
@@ -3032,12 +3201,13 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"data_bytes\x18\x06 \x01(\x03R\tdataBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\a \x01(\x03R\blogBytes\x12$\n" +
-	"\x0erun_file_count\x18\b \x01(\x03R\frunFileCount\"1\n" +
+	"\x0erun_file_count\x18\b \x01(\x03R\frunFileCount\x12&\n" +
+	"\x0eoverhead_bytes\x18\xa0\x01 \x01(\x03R\roverheadBytes\"1\n" +
 	"\x05Level\x12\x06\n" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +
 	"\x04FULL\x10\x02\x12\r\n" +
-	"\tEXHAUSTED\x10\x03\"\xa4\a\n" +
+	"\tEXHAUSTED\x10\x03\"\xc4\a\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -3058,7 +3228,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12(\n" +
 	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x12.\n" +
 	"\bbarriers\x18x \x01(\v2\x12.cutwater.BarriersR\bbarriers\x129\n" +
-	"\x19has_followed_former_group\x18y \x01(\bR\x16hasFollowedFormerGroup\x1a9\n" +
+	"\x19has_followed_former_group\x18y \x01(\bR\x16hasFollowedFormerGroup\x12\x1e\n" +
+	"\n" +
+	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
@@ -3197,7 +3369,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xb8\a\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xf1\a\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -3217,13 +3389,26 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
-	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x1a=\n" +
+	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
+	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
 	"\x16StoreIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
+	"\x0eCollectorState\x12\x1d\n" +
+	"\n" +
+	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x129\n" +
+	"\asamples\x18\x02 \x03(\v2\x1f.cutwater.CollectorState.SampleR\asamples\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12#\n" +
+	"\rcleared_fence\x18\x04 \x01(\x04R\fclearedFence\x12\x1d\n" +
+	"\n" +
+	"safe_point\x18\x05 \x01(\x04R\tsafePoint\x1aE\n" +
+	"\x06Sample\x12\x1d\n" +
+	"\n" +
+	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"i\n" +
 	"\aRebuild\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -3231,7 +3416,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\xbd\x05\n" +
+	"isComplete\"\xf6\x05\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3245,7 +3430,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12G\n" +
-	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x1a=\n" +
+	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
+	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa1\n" +
@@ -3284,7 +3470,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),           // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                   // 1: cutwater.Empty
@@ -3323,127 +3509,132 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*StoreStatus)(nil),             // 34: cutwater.StoreStatus
 	(*ShardStatus)(nil),             // 35: cutwater.ShardStatus
 	(*CoordinatorState)(nil),        // 36: cutwater.CoordinatorState
-	(*Rebuild)(nil),                 // 37: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 38: cutwater.CoordinatorCommand
-	nil,                             // 39: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 40: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                             // 41: cutwater.ShardTerms.TermsEntry
-	nil,                             // 42: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                             // 43: cutwater.StoreStatus.EventsEntry
-	nil,                             // 44: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 45: cutwater.CoordinatorState.StoreIncarnationsEntry
-	nil,                             // 46: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 47: cutwater.ShardLocation
-	(*History)(nil),                 // 48: cutwater.History
-	(*ShardDescriptor)(nil),         // 49: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 50: cutwater.Membership
-	(*LinkFault)(nil),               // 51: cutwater.LinkFault
-	(*TimestampRequest)(nil),        // 52: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 53: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 54: cutwater.TimestampResponse
+	(*CollectorState)(nil),          // 37: cutwater.CollectorState
+	(*Rebuild)(nil),                 // 38: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 39: cutwater.CoordinatorCommand
+	nil,                             // 40: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 41: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                             // 42: cutwater.ShardTerms.TermsEntry
+	nil,                             // 43: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                             // 44: cutwater.StoreStatus.EventsEntry
+	nil,                             // 45: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 46: cutwater.CoordinatorState.StoreIncarnationsEntry
+	(*CollectorState_Sample)(nil),   // 47: cutwater.CollectorState.Sample
+	nil,                             // 48: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*ShardLocation)(nil),           // 49: cutwater.ShardLocation
+	(*History)(nil),                 // 50: cutwater.History
+	(*ShardDescriptor)(nil),         // 51: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 52: cutwater.Membership
+	(*LinkFault)(nil),               // 53: cutwater.LinkFault
+	(*TimestampRequest)(nil),        // 54: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 55: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 56: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	30, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
 	4,  // 3: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	47, // 4: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	49, // 4: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	6,  // 5: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	48, // 6: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	49, // 7: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	50, // 6: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	51, // 7: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,  // 8: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
 	4,  // 9: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	10, // 10: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	39, // 11: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	40, // 12: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	40, // 11: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	41, // 12: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
 	3,  // 13: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
 	30, // 14: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
 	11, // 15: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
 	5,  // 16: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
 	6,  // 17: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	49, // 18: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	49, // 19: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	51, // 18: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	51, // 19: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
 	11, // 20: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
 	15, // 21: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
 	3,  // 22: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
 	6,  // 23: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	48, // 24: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	41, // 25: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	49, // 26: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	50, // 27: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	42, // 28: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	50, // 24: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	42, // 25: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	51, // 26: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	52, // 27: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	43, // 28: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
 	33, // 29: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
 	34, // 30: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
 	35, // 31: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
 	32, // 32: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
 	17, // 33: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	51, // 34: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	48, // 35: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	53, // 34: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	50, // 35: cutwater.ClusterStatus.history:type_name -> cutwater.History
 	3,  // 36: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
 	3,  // 37: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
 	4,  // 38: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	43, // 39: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	44, // 39: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
 	11, // 40: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
 	3,  // 41: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
 	10, // 42: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	50, // 43: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	52, // 43: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
 	6,  // 44: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	49, // 45: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	49, // 46: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	44, // 47: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	37, // 48: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	45, // 49: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	49, // 50: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	4,  // 51: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	49, // 52: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	49, // 53: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	46, // 54: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	37, // 55: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	27, // 56: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	49, // 57: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	1,  // 58: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	52, // 59: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	7,  // 60: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 61: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	12, // 62: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	14, // 63: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	17, // 64: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	18, // 65: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	19, // 66: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	20, // 67: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	22, // 68: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	21, // 69: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	24, // 70: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	25, // 71: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 72: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	53, // 73: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	27, // 74: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	27, // 75: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 76: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 77: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	54, // 78: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	8,  // 79: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	9,  // 80: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	13, // 81: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	16, // 82: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 83: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 84: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 85: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 86: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	23, // 87: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 88: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	24, // 89: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	25, // 90: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	26, // 91: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 92: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	28, // 93: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	28, // 94: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	31, // 95: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	77, // [77:96] is the sub-list for method output_type
-	58, // [58:77] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	51, // 45: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	51, // 46: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	45, // 47: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	38, // 48: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	46, // 49: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	51, // 50: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	37, // 51: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	47, // 52: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,  // 53: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	51, // 54: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	51, // 55: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	48, // 56: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	38, // 57: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	27, // 58: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	51, // 59: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	37, // 60: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	1,  // 61: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	54, // 62: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	7,  // 63: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 64: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	12, // 65: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	14, // 66: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	17, // 67: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	18, // 68: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	19, // 69: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	20, // 70: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	22, // 71: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	21, // 72: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	24, // 73: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	25, // 74: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 75: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	55, // 76: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	27, // 77: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	27, // 78: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 79: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 80: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	56, // 81: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	8,  // 82: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	9,  // 83: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	13, // 84: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	16, // 85: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 86: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 87: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 88: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 89: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	23, // 90: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 91: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	24, // 92: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	25, // 93: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	26, // 94: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 95: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	28, // 96: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	28, // 97: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	31, // 98: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	80, // [80:99] is the sub-list for method output_type
+	61, // [61:80] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -3462,7 +3653,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,26 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestPinDoesNotYieldToOutputOfRunningCompaction(t *testing.T) {
+	t.Parallel()
+	const pinned, retained = 5, 100
+	table, now := newPinTable(), time.Time{}
+	require.NoError(t, table.update(&pb.PinRequest{PinId: 1, Timestamp: pinned}, now))
+	for index, step := range []struct {
+		availableBytes, overheadBytes int64
+		expectedFence                 uint64
+	}{{700, 200, pinned}, {300, 600, pinned}, {700, 200, pinned}, {650, 250, pinned}, {600, 200, retained}} {
+		disk := &pb.DiskStatus{Level: pb.DiskStatus_FULL, AvailableBytes: step.availableBytes, OverheadBytes: step.overheadBytes, ReserveBytes: 100 * pinCostDivisor}
+		table.recordDisk(1, disk, uint64(10*(index+1)))
+		fence, _ := table.raiseFence(retained, now)
+		require.Equal(t, step.expectedFence, fence, "step %d", index)
+	}
+}

@@ -1,0 +1,41 @@
+package mvcc
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+)
+
+// A pruning rewrites only some files, so a hidden version can outlast the one that hid it.
+func TestPruningChangesNoAnswerAndNoChecksum(t *testing.T) {
+	t.Parallel()
+	var droppedCount int64
+	rapid.Check(t, func(t *rapid.T) {
+		pruned, unpruned, safePoint := newModelledEngine(t), newModelledEngine(t), uint64(0)
+		for step := range rapid.IntRange(1, 60).Draw(t, "step count") {
+			action := rapid.SampledFrom([]string{"set", "set", "delete", "copy", "add", "subtract", "flush", "prune"}).Draw(t, "action")
+			if action == "flush" || action == "prune" {
+				pruned.flush()
+			}
+			if action == "prune" {
+				safePoint = pruned.lastTimestamp - rapid.Uint64Range(0, pruned.lastTimestamp-safePoint).Draw(t, "safe point lag")
+				compaction := pruned.tree.PlanPruning(lsm.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint), IsPrunable: IsPrunable}, nil)
+				count, err := compaction.Write(context.Background())
+				require.NoError(t, err)
+				require.NoError(t, compaction.Install(commitNothing))
+				compaction.Close()
+				droppedCount += count
+			}
+			pruned.applyAction(action, step)
+			unpruned.applyAction(action, step)
+			pruned.requireModelAt(safePoint)
+			pruned.requireModelAt(pruned.lastTimestamp)
+			require.Equal(t, unpruned.listKeptEntries(safePoint), pruned.listKeptEntries(safePoint))
+		}
+	})
+	require.Positive(t, droppedCount)
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// measureRunFiles returns the size of the files in the run directory.
+func (f *fixture) measureRunFiles() (byteCount int64) {
+	names, _ := f.disk.List(runDirectory)
+	for _, name := range names {
+		if info, err := f.disk.Stat(f.disk.PathJoin(runDirectory, name)); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
+// Each flush file spans all partitions, so no collection frees one by itself.
+func TestGarbageOfSharedFilesIsFreedOnFullDisk(t *testing.T) {
+	const fileCount, rowsPerFile, valueBytes = 4, 40, 16 << 10
+	f := startFixture(t)
+	f.splitBytes = 256 << 10
+	f.cyclePower()
+	value := newIncompressibleValue(valueBytes)
+	formatRow := func(rowIndex, fileIndex int) string { return fmt.Sprintf("row%02d-%d", rowIndex, fileIndex) }
+	for fileIndex := range fileCount {
+		for rowIndex := range rowsPerFile {
+			f.setCells(value, formatRow(rowIndex, fileIndex))
+		}
+		require.NoError(t, f.getReplica("a").writeCheckpoint())
+	}
+	f.finishStorageJobs()
+	require.Greater(t, f.getReplica("a").tree.GetStatus().PartitionCount, 4)
+
+	var expectedVersions []string
+	for rowIndex := range rowsPerFile {
+		for fileIndex := range fileCount {
+			if row := formatRow(rowIndex, fileIndex); (rowIndex+fileIndex)%5 < 2 {
+				f.applyCommand("a", f.newCommit(row, mvcc.OperationDelete, ""))
+			} else {
+				expectedVersions = append(expectedVersions, row+"="+value)
+			}
+		}
+	}
+	f.advanceSafePoint("a")
+	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	f.setAvailableBytes(30 << 20)
+	f.tasks.Go(f.runStorageJobs)
+	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < int64(len(expectedVersions))*valueBytes*11/10 })
+
+	f.cyclePower()
+	require.Subset(t, f.listVersions("a"), expectedVersions)
+}
+
+func TestOutputOfRunningCompactionIsOverhead(t *testing.T) {
+	const valueBytes = 256 << 10
+	f := startFixture(t)
+	f.setCells(newIncompressibleValue(valueBytes), "a", "n")
+	f.splitShard("m", 2)
+	f.advanceSafePoint("a")
+	r := f.getReplica("a")
+	require.NoError(t, r.writeCheckpoint())
+	f.setAvailableBytes(60 << 20)
+	require.Less(t, f.directory.GetOverheadBytes(), int64(100))
+
+	var overheadBytes int64
+	f.injector.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && f.disk.PathDir(operation.Path) == runDirectory {
+			overheadBytes = f.directory.GetOverheadBytes()
+		}
+		return nil
+	}))
+	require.ErrorIs(t, r.collectPartitions(nil), diskspace.ErrNoSpace)
+	require.InEpsilon(t, valueBytes, overheadBytes, 0.05)
+	f.waitUntil("the discarded output is no longer counted", func() bool { return f.directory.GetOverheadBytes() < 100 })
+}
+
+// The shard is never idle, and the deletion is a small share of its keys and bytes.
+func TestDeletedLargeValueIsCollectedBesideSmallWrites(t *testing.T) {
+	const secondTimestamps, retentionSeconds = 1000 << pb.TimestampCounterBits, 20
+	f := startFixture(t)
+	f.lastTimestamp = 2 * coldDelay
+	for index := range 1000 {
+		f.setCells("x", fmt.Sprint("small", index))
+	}
+	f.setCells(newIncompressibleValue(5<<18), "large")
+	f.advanceSafePoint("a")
+	r := f.getReplica("a")
+	require.NoError(t, r.collectGarbage())
+	f.applyCommand("a", f.newCommit("large", mvcc.OperationDelete, ""))
+	for index := range 4 * retentionSeconds {
+		f.lastTimestamp += secondTimestamps
+		f.setCells("x", fmt.Sprint("later", index))
+		safePoint := f.lastTimestamp - retentionSeconds*secondTimestamps
+		f.applyCommand("a", &pb.Command{Effect: &pb.Command_SafePoint{SafePoint: &pb.SafePointCommand{Fence: safePoint, SafePoint: safePoint}}})
+		f.finishStorageJobs()
+	}
+	require.Less(t, r.tree.GetStatus().Total.ByteCount, int64(1<<20))
+}
