@@ -8,4 +8,4 @@
 
 **Fix.** Such a name is also written as `name_base64`. That backup has format version 3, so that the previous release refuses it; others keep their version. A manifest whose name is too long is refused before the cluster closes. Refusing such names at registration was rejected, since it would stop programs that work.
 
-**Tests.** `TestRestoreKeepsObserverNameThatIsNotUTF8`.
+**Tests.** `TestRestoreKeepsObserverNameThatIsNotUTF8`, `TestManifestWithAlteredObserverNameIsRefusedUntilItHasItsBytes`.

@@ -15,6 +15,6 @@
 
 Of the other builders, [rollups](bug-rollups-exceed-raft-message.md) and the handover of claims had no bound. The handover now omits what exceeds half a message. Backfills, spills, gaps, snapshots and commands that carry one request were bounded.
 
-**Tests.** `TestNotificationsAreClearedInEntriesOfBoundedSize`, `TestThrottlingObserverKeepsOldestAndNewestNotificationOfRowThatKeepsChanging`, `TestOversizedCommandIsRefusedAndLeadershipContinues`, `TestOversizedEntryOfLogIsReplicated`.
+**Tests.** `TestNotificationsAreClearedInEntriesOfBoundedSize`, `TestThrottlingObserverKeepsOldestAndNewestNotificationOfRowThatKeepsChanging`, `TestOversizedCommandIsRefusedAndLeadershipContinues`, `TestOversizedEntryOfLogIsReplicated`, `TestExportedClaimsFitOneMessage`.
 
 **Cost.** A report with over 1 MiB of keys takes several entries. The watermark of a coalesced row moves in one step.

@@ -10,12 +10,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -129,17 +129,15 @@ func (s *survey) commitLogs(ctx context.Context) (isApplied bool, err error) {
 // newTemplate returns what the new shards inherit from the cluster, and their epoch.
 func (s *survey) newTemplate() (template *pb.SalvageRequest, epoch uint64) {
 	template = &pb.SalvageRequest{}
-	columns := map[string]*pb.ObservedColumn{}
+	var registrations notification.Registrations
 	for _, r := range s.replicas {
 		template.SafePoint, epoch = max(template.SafePoint, r.State.SafePoint), max(epoch, r.State.Shard.Epoch)
-		for _, column := range r.State.ObservedColumns {
-			columns[column.Observer] = column
-		}
+		registrations = registrations.Join(notification.GetRegistrations(r.State))
 	}
 	for _, p := range s.pieces {
 		epoch = max(epoch, p.shard.GetEpoch())
 	}
-	template.ObservedColumns = slices.Collect(maps.Values(columns))
+	template.ObservedColumns, template.ObserverRemovals = registrations.Columns, registrations.Removals
 	return template, epoch + epochMargin
 }
 
