@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -9,9 +10,13 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// registerStore records a new or changed store. isEmpty reports that its directory has not
-// joined a cluster.
-func (l *leader) registerStore(store *pb.StoreRecord, isEmpty bool) error {
+// errHeartbeatPrecedesLoss reports a heartbeat of a lost store that may have been delayed in
+// the network. A store returns with its first heartbeat, or one that has the current directory.
+var errHeartbeatPrecedesLoss = errors.New("the heartbeat may be older than the loss of its store")
+
+// registerStore records a new or changed store.
+func (l *leader) registerStore(request *pb.HeartbeatRequest) error {
+	store, isEmpty := request.Store, request.ClusterId == 0
 	l.directoryMutex.Lock()
 	defer l.directoryMutex.Unlock()
 	stores := l.replica.getDirectory().GetStores()
@@ -20,6 +25,9 @@ func (l *leader) registerStore(store *pb.StoreRecord, isEmpty bool) error {
 	if known != nil {
 		if known.IsFenced {
 			return status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
+		}
+		if known.IsLost && request.DirectoryVersion != 0 && l.getNewerDirectory(request.DirectoryVersion) != nil {
+			return errHeartbeatPrecedesLoss
 		}
 		store.IsDraining, store.HasNoPendingMove = known.IsDraining, known.HasNoPendingMove
 		if known.EqualVT(store) {

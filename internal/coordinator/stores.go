@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -54,7 +55,10 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 		return nil, err
 	}
 	nodeID := request.Store.GetNodeId()
-	if err := l.registerStore(request.Store, request.ClusterId == 0); err != nil {
+	if err := l.registerStore(request); errors.Is(err, errHeartbeatPrecedesLoss) {
+		// Without a term, the response has a store that runs repeat its reports.
+		return &pb.HeartbeatResponse{ClusterId: clusterID, Directory: l.replica.getDirectory()}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if err := l.recordReports(nodeID, request); err != nil {

@@ -255,3 +255,24 @@ func TestStoreWithoutNameDoesNotMarkFormerHolderOfItsAddressAsLost(t *testing.T)
 		require.Len(t, f.getStatus().Stores, 2)
 	})
 }
+
+func TestDelayedHeartbeatDoesNotUndoDeclarationOfLoss(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		lost := f.StoreNodes[2]
+		lostID := f.getStoreID(lost)
+		directory := f.router.GetDirectory()
+		delayed := &pb.HeartbeatRequest{ClusterId: f.getStatus().History.ClusterId, Store: directory.Stores[lostID], DirectoryVersion: directory.Version}
+		isLost := func() bool {
+			return slices.ContainsFunc(f.getStatus().Stores, func(status *pb.StoreStatus) bool { return status.State == "lost" })
+		}
+		reconnect := f.addFilter(func(m message) bool { return m.from == lost.Name })
+		f.declareLost(lost)
+		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.Heartbeat, delayed)
+		require.NoError(t, err)
+		require.True(t, isLost())
+
+		reconnect()
+		f.waitUntil("the running store is no longer lost", func() bool { return !isLost() })
+	})
+}
