@@ -15,6 +15,8 @@ const (
 	// ceilingWindow is how far the ceiling is committed ahead of the clock. A new
 	// leader's timestamps can be that far ahead.
 	ceilingWindow = uint64(time.Second/time.Millisecond) << pb.TimestampCounterBits
+	// slowCommitDuration is half that window, which is what remains when a raise begins.
+	slowCommitDuration = 500 * time.Millisecond
 	// ceilingMargin keeps the ceiling ahead of the timestamps while the clock is behind them.
 	ceilingMargin = 10 << pb.TimestampCounterBits
 )
@@ -28,6 +30,9 @@ type oracle struct {
 
 	mutex         sync.Mutex
 	last, ceiling uint64
+	// isCommitSlow is set if the last raise took slowCommitDuration. The timestamps then fall
+	// behind the clock, which would pass each ceiling before it is committed.
+	isCommitSlow bool
 }
 
 func newOracle(l *leader, committedCeiling uint64) *oracle {
@@ -48,7 +53,11 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		limit := o.leader.replica.getTimestampLimit()
 		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, max(limit, limitReserve)-limitReserve)
 		o.mutex.Lock()
-		first := pb.SkipTaggedTimestamps(max(o.last+1, now), count)
+		target := now
+		if o.isCommitSlow {
+			target = min(now, max(o.ceiling, ceilingWindow/2)-ceilingWindow/2)
+		}
+		first := pb.SkipTaggedTimestamps(max(o.last+1, target), count)
 		last, ceiling := first+count-1, o.ceiling
 		if last <= min(ceiling, limit) {
 			o.last = last
@@ -75,12 +84,13 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 }
 
 func (o *oracle) raiseCeiling(ceiling uint64) error {
+	startTime := time.Now()
 	if err := o.leader.propose(&pb.CoordinatorCommand{TimestampCeiling: ceiling}, nil); err != nil {
 		return err
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.ceiling = max(o.ceiling, ceiling)
+	o.ceiling, o.isCommitSlow = max(o.ceiling, ceiling), time.Since(startTime) >= slowCommitDuration
 	return nil
 }
 

@@ -31,3 +31,28 @@ func TestCoordinatorWithHungDiskHandsOverTheOracle(t *testing.T) {
 		require.NotEqual(t, leader.Name, f.findLeader(coordinatorGroupID, f.CoordinatorNodes).Name)
 	})
 }
+
+// Failure: the clock has passed each ceiling by the time that it is committed.
+func TestOracleServesWhileAllCoordinatorDisksAreSlow(t *testing.T) {
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 4 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+				for _, fault := range f.attachDiskFaults(f.CoordinatorNodes) {
+					fault.delayOperations(isLogSync, delay)
+					defer fault.removeInjector()
+				}
+				leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+				time.Sleep(2 * time.Second)
+				f.requireTimestampWithin(4 * delay)
+				// Once the oracle knows that commits are slow, no allocation waits for a disk.
+				time.Sleep(5 * delay)
+				for range 100 {
+					f.requireTimestampWithin(100 * time.Millisecond)
+					time.Sleep(delay / 10)
+				}
+				require.Equal(t, leader.Name, f.findLeader(coordinatorGroupID, f.CoordinatorNodes).Name)
+			})
+		})
+	}
+}
