@@ -13,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const (
@@ -97,5 +98,23 @@ func TestLargeValuePassesSlowLinkInBothDirections(t *testing.T) {
 		cell, err := snapshot.Get(f.ctx, key)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(value, cell.Value))
+	})
+}
+
+// The responses of a store share one stream, and their delay does not make it count as slow.
+func TestSmallReadDoesNotWaitBehindLargeResponseOnSlowLink(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.setCells(string(make([]byte, 8<<20)), "t:large")
+		snapshot, err := f.newSlowClient().NewSnapshot(f.ctx)
+		require.NoError(t, err)
+		go func() { _, _ = snapshot.Get(f.ctx, parseKey("t:large")) }()
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		_, err = snapshot.Get(f.ctx, parseKey("t:small"))
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "large-response-delays-others-on-slow-link", func(t require.TestingT) {
+			require.Less(t, time.Since(startTime), time.Second)
+		})
 	})
 }
