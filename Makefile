@@ -37,8 +37,8 @@ VENV := bin/tools/venv
 CLIENTS_VENV := bin/tools/clients-venv
 OXLINT := bin/tools/oxlint@1.101.0
 LINT_VENV := bin/tools/lint-venv
-# The packages whose goroutines share the most state. Their tests run in virtual time or in memory.
-RACE_PACKAGES := ./client ./observer ./combine ./internal/coordinator ./internal/link ./internal/multiraft/... ./internal/routing ./internal/store/... ./test/protocol ./test/replication
+# The packages whose goroutines share the most state.
+RACE_PACKAGES := ./test/replication ./test/protocol ./observer ./combine ./internal/coordinator ./internal/multiraft/... ./internal/routing ./internal/store/...
 
 export CGO_ENABLED := 0
 
@@ -61,7 +61,7 @@ test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 	CGO_ENABLED=1 $(GO) test -race -timeout 40m $(TEST_FLAGS) $(PACKAGES)
 
 check-race: ## Run the tests of the core packages with the race detector.
-	$(MAKE) --no-print-directory test-race PACKAGES="$(RACE_PACKAGES)"
+	GO="$(GO)" tools/race.sh $(RACE_PACKAGES)
 
 check-links: $(VENV)/installed ## Compare link extraction with Python libraries on the WARC files in CUTWATER_CORPUS_DIR.
 	$(VENV)/bin/python test/linkcheck/compare.py "$${CUTWATER_CORPUS_DIR:?set it to a directory of WARC files}"

@@ -1,0 +1,32 @@
+#!/usr/bin/env bash
+# Usage: tools/race.sh PACKAGE...
+# Runs the tests of the packages with the race detector, each test in a process of its own.
+#
+# Each process has one processor. With more, the detector itself can crash in tests that use
+# testing/synctest (https://github.com/golang/go/issues/78156). It finds races from the order
+# of synchronization, so it does not need parallel execution.
+set -euo pipefail
+GO=${GO:-go}
+binary_directory=$(mktemp -d)
+trap 'rm -rf "$binary_directory"' EXIT
+CGO_ENABLED=1 "$GO" test -race -c -o "$binary_directory/" "$@"
+
+# run_test DIRECTORY BINARY NAME prints the output only if the test fails.
+run_test() {
+	local output
+	output=$(cd "$1" && GOMAXPROCS=1 "$2" -test.timeout 15m -test.run "^$3\$" 2>&1) || {
+		printf 'FAIL %s in %s\n%s\n' "$3" "$1" "$output"
+		return 1
+	}
+}
+export -f run_test
+
+"$GO" list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" | while read -r directory; do
+	binary=$binary_directory/$(basename "$directory").test
+	(cd "$directory" && "$binary" -test.list '^Test') | while read -r name; do
+		printf '%s\0' "$directory" "$binary" "$name"
+	done
+done >"$binary_directory/tests"
+# shellcheck disable=SC2016 # The inner shell expands the arguments.
+xargs -0 -n 3 -P "${JOB_COUNT:-$(nproc)}" bash -c 'run_test "$@"' run_test <"$binary_directory/tests"
+echo "$(($(tr -cd '\0' <"$binary_directory/tests" | wc -c) / 3)) tests passed with the race detector"
