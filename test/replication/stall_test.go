@@ -2,7 +2,9 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,8 +68,13 @@ func TestStoreWithSlowReadsIsNamedAndLosesItsLeaders(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := startFixture(t, clustertest.Options{})
-				f.setCell("a", "value")
-				// A split moves the row from memory to a run file.
+				// Each row has a block of its own, so the cache serves no first read of a row.
+				const rowCount = 16
+				value := strings.Repeat("x", 32<<10)
+				for index := range rowCount {
+					f.setCell(fmt.Sprint("a", index), value)
+				}
+				// A split moves the rows from memory to a run file.
 				f.splitShard("m")
 				faults := f.attachDiskFaults(f.StoreNodes)
 				leader := f.findLeader(firstShardID, f.StoreNodes)
@@ -75,15 +82,15 @@ func TestStoreWithSlowReadsIsNamedAndLosesItsLeaders(t *testing.T) {
 					return operation.Kind == errorfs.OpFileReadAt && isRunFile(operation.Path)
 				}, delay)
 				f.startTask(func(ctx context.Context) {
-					for rpc.Sleep(ctx, 100*time.Millisecond) == nil {
-						timestamp, _ := f.router.AllocateTimestamp(ctx)
-						_, _ = f.router.CallRow(ctx, encodeRow("a"), newRead("a", timestamp))
+					for index := 0; rpc.Sleep(ctx, 100*time.Millisecond) == nil; index++ {
+						row := fmt.Sprint("a", index%rowCount)
+						_, _ = f.router.CallRow(ctx, encodeRow(row), newRead(row, 0))
 					}
 				})
 				time.Sleep(10 * time.Second)
 				require.True(t, f.isStoreSlow(leader))
 				require.NotEqual(t, leader.Name, f.findLeader(firstShardID, f.StoreNodes).Name)
-				require.Equal(t, "value", f.getCell("a"))
+				require.Equal(t, value, f.getCell("a0"))
 			})
 		})
 	}
