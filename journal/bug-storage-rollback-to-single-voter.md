@@ -24,6 +24,6 @@ Reading the rules showed one more hole. With five voters, replies could predate 
 
 **Tests.** `TestRolledBackSoleVoterDoesNotElectItself`, `TestLeaderCommitsNothingUnderUnregisteredMembership`, `TestShardRegistryKeepsRowsThatNewerDescriptorLacks`, `TestLossOfOneOfFiveVotersDiscardsEarlierReplies`, `TestLogOfLearnerIsNoBound`, `TestReplicaQueriesPeerThatHasJustStarted`; `model_membership.pml`.
 
-**Cost.** A recovery, each change of a membership and a replica's first leadership in a process each need one write by the coordinators, which a store's shards share. A shard's writes wait during a change of its membership until that write is done. The coordinators keep a second descriptor for each shard.
+**Cost.** A recovery, each change of a membership and a replica's first leadership in a process each need one write by the coordinators, which a store's shards share. A shard's writes wait during a change of its membership until that write is done. The coordinators keep a second index of the descriptors in memory.
 
-**Limit.** Rebuilt coordinators have an empty registry. A restored store that reaches them before any current member of its shard does is not recognized.
+**Limit.** Rebuilt coordinators have an empty registry. A restored store that reaches them before any current member of its shard does is not recognized (`TestRebuiltCoordinatorsRefuseRolledBackSoleVoter`, a known bug). The new group and that store hold exactly what they would hold in a cluster that never had another store, and that cluster must start.

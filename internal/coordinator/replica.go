@@ -49,7 +49,7 @@ func (c *coordinator) startReplica(state *pb.CoordinatorState) (err error) {
 	for _, shard := range state.Shards {
 		r.shards.Put(shard, struct{}{})
 	}
-	// The state of an earlier release has only the shard map.
+	// RegisteredShards omits the descriptors that the shard map has.
 	r.applyRegisteredShards(slices.Concat(state.RegisteredShards, state.Shards))
 	state.Shards, state.RegisteredShards = nil, nil
 	r.group, err = c.host.NewGroup(multiraft.GroupConfig{GroupID: groupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), StateMachine: r})
@@ -151,7 +151,9 @@ func (r *replica) copyState() *pb.CoordinatorState {
 		state.Shards = append(state.Shards, shard)
 	}
 	for shard := range r.registry.ListFrom(nil) {
-		state.RegisteredShards = append(state.RegisteredShards, shard)
+		if mapped, _ := r.shards.Find(shard.Start); !mapped.EqualVT(shard) {
+			state.RegisteredShards = append(state.RegisteredShards, shard)
+		}
 	}
 	return state
 }

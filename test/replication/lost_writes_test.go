@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -170,9 +171,13 @@ func TestStoreWithLostWritesExcusesNoLostStore(t *testing.T) {
 // requireCommitOrOutage is the check of a known bug: a read must fail, or return the last commit.
 func (f *fixture) requireCommitOrOutage(bugName string) {
 	time.Sleep(electionDuration)
-	snapshot, err := f.client.NewSnapshot(f.ctx)
-	require.NoError(f.t, err)
-	cell, err := snapshot.Get(f.ctx, client.Key{Table: tableName, Row: leftRow, Column: plainColumn})
+	ctx, cancel := context.WithTimeout(f.ctx, electionDuration)
+	defer cancel()
+	var cell client.Cell
+	snapshot, err := f.client.NewSnapshot(ctx)
+	if err == nil {
+		cell, err = snapshot.Get(ctx, client.Key{Table: tableName, Row: leftRow, Column: plainColumn})
+	}
 	knownbug.ExpectFailure(f.t, bugName, func(t require.TestingT) {
 		if err == nil {
 			require.Equal(t, "committed", string(cell.Value))
@@ -223,5 +228,35 @@ func TestSoleCoordinatorWithLostWritesExits(t *testing.T) {
 		require.ErrorContains(t, f.waitForExit(coordinator), "--rebuild-from")
 		f.RebuildCoordinators()
 		f.setCell(leftRow, "value")
+	})
+}
+
+// The reboot erases the restart record, and the damage then looks like a torn tail.
+func TestSoleReplicaDetectsLostTailAfterReboot(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		f.setCell(leftRow, "committed")
+		f.zeroLogTail(store, "committed")
+		restartWithDisk(store, store.Disk)
+		f.requireCommitOrOutage("sole-replica-loses-log-tail-with-reboot")
+	})
+}
+
+// Rebuilt coordinators have no registry, and the restored store is the first to reach them.
+func TestRebuiltCoordinatorsRefuseRolledBackSoleVoter(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		rolledBack := f.StoreNodes[0]
+		disk := f.copyCurrentDisk(rolledBack)
+		f.addVoter(f.AddStore())
+		f.addVoter(f.AddStore())
+		f.setCell(leftRow, "committed")
+		for _, store := range f.StoreNodes {
+			store.Stop()
+		}
+		f.RebuildCoordinators()
+		restartWithDisk(rolledBack, disk)
+		f.requireCommitOrOutage("rebuild-accepts-restored-store")
 	})
 }
