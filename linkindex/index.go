@@ -181,7 +181,8 @@ func splitTables(ctx context.Context, cluster *client.Client) error {
 }
 
 // GetCreationTimestamp returns the client's GetHistoryStart or, if that is zero, when the
-// index was created. It identifies the index: while it is the same, no commit is lost.
+// index was created. It identifies the index: while it is the same, no commit is lost,
+// within the limits of docs/guarantees.md.
 func (x *Index) GetCreationTimestamp() client.Timestamp {
 	return cmp.Or(x.cluster.GetHistoryStart(), x.metadata.Load().creationTimestamp)
 }

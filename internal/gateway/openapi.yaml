@@ -30,7 +30,7 @@ paths:
       summary: Commit page changes
       description: |
         The body may have any length and is committed while it streams. Its format and
-        compression are detected from its bytes, whatever its Content-Type. A gzip member
+        compression are detected from its bytes, whatever its Content-Type, but a multipart form gets 400. A gzip member
         or zstd frame is committed only after its checksum has passed.
 
         Status 200 means that every valid record is committed, not that every record was
@@ -723,7 +723,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: The index is open. Before that, every operation answers 503.
+          description: The index is open. Before that, every operation but declare-lost answers 503.
           content: {application/json: {schema: {$ref: "#/components/schemas/ReadyResponse"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
@@ -934,7 +934,7 @@ components:
     timeout:
       name: timeout
       in: query
-      description: A positive duration, after which the request fails with 504. The default is 30s, or none for ingest, wait, streams, verify and drain.
+      description: A positive duration, after which the request fails with 504, or a wait for blocked pages with 409. The default is 30s for queries, lookups, status, overview, shards, scan, the lists of blocks and observers, and declare-lost; 1m for the requests of a backup, and the chunks, receipts and progress of a restore; and none for the others.
       schema: {type: string, pattern: '^([0-9.]+(ns|us|µs|ms|s|m|h))+$'}
       example: 30s
     url:
@@ -1063,7 +1063,7 @@ components:
 
     PageChange:
       type: object
-      description: One line of JSON Lines. It has exactly one of `links`, `html`, `redirect_to`, `deleted` and `not_modified`. Unknown fields are ignored.
+      description: One line of JSON Lines. It has exactly one of `links`, `html`, `redirect_to`, `deleted` and `not_modified`. Unknown fields are ignored. This is the form that an export writes and that clients should send; ingest also accepts the forms that data tools write, such as Unix times, a string as `rel`, and an empty `links` beside `deleted` (docs/input.md).
       required: [url, fetched_at]
       properties:
         url: {type: string}
@@ -1124,7 +1124,7 @@ components:
       type: object
       required: [index_id, confirmed]
       properties:
-        index_id: {$ref: "#/components/schemas/Timestamp", description: "When the index was created, restored or recovered from a lost quorum. While it is the same, no commit is lost."}
+        index_id: {$ref: "#/components/schemas/Timestamp", description: "When the index was created, restored or recovered from a lost quorum. While it is the same, no commit is lost, within the limits of docs/guarantees.md."}
         confirmed: {type: boolean, description: False if the coordinators did not answer. `index_id` may then be stale.}
 
     WaitResponse:
@@ -1617,7 +1617,7 @@ components:
               operation: {type: string, enum: [set, delete, copy, add, notify, read], description: Of a lock.}
               primary: {type: string, description: "The row that decides a lock, as `table:row`."}
               observer: {type: string, description: Of a notification.}
-              state: {type: string, enum: [ready, claimed, blocked, quarantined], description: Of a notification.}
+              state: {type: string, enum: [ready, claimed, spilled, blocked, quarantined], description: Of a notification.}
               cause: {type: string, description: Why a row is blocked or quarantined.}
         next_cursor: {type: string, description: Absent on the last page.}
     ObserversResponse:

@@ -111,6 +111,11 @@ func (s *system) createIndex() {
 	}
 	require.NoError(s.t, s.client.Split(s.t.Context(), "app", "w"))
 	require.NoError(s.t, observer.Register(s.t.Context(), s.client, new(linkindex.Index).Observer(), runCounter))
+	// The shards keep a record of the removal.
+	removed := runCounter
+	removed.Name = "removed"
+	require.NoError(s.t, observer.Register(s.t.Context(), s.client, removed))
+	require.NoError(s.t, observer.Unregister(s.t.Context(), s.client, removed))
 	s.writeCells(func(transaction client.ReadWriter) {
 		transaction.Set(client.Key{Table: linkindex.MetadataTable, Row: "schema_version", Column: "v"}, []byte(linkindex.SchemaVersion))
 		transaction.Set(client.Key{Table: linkindex.MetadataTable, Row: "suffix_list", Column: "v"}, []byte("com\norg\n"))
