@@ -41,6 +41,8 @@ type Transaction struct {
 	reader
 	client     *Client
 	isFinished bool
+	// hasSetValue records a call of Set. A Copy does not count, although it may write a value.
+	hasSetValue bool
 }
 
 // Begin starts a transaction on a snapshot with everything committed before the call.
@@ -60,7 +62,10 @@ func (c *Client) newTransaction(timestamp uint64) *Transaction {
 func (t *Transaction) StartTimestamp() Timestamp { return Timestamp(t.clock.timestamp.Load()) }
 
 // Set writes a cell.
-func (t *Transaction) Set(key Key, value []byte) { t.writes.appendWrite(mvcc.OperationSet, key, value) }
+func (t *Transaction) Set(key Key, value []byte) {
+	t.hasSetValue = true
+	t.writes.appendWrite(mvcc.OperationSet, key, value)
+}
 
 // Copy writes the value of source, or its absence, to a column of the same row.
 func (t *Transaction) Copy(source Cell, column string) {
@@ -71,7 +76,7 @@ func (t *Transaction) Copy(source Cell, column string) {
 	case column < source.Column && t.writes.hasRead(source):
 		t.writes.appendCopy(key, mvcc.NewReference(source.Column, uint64(source.Timestamp)), source.Value)
 	default:
-		t.Set(key, source.Value)
+		t.writes.appendWrite(mvcc.OperationSet, key, source.Value)
 	}
 }
 
@@ -109,6 +114,8 @@ func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 		return t.StartTimestamp(), nil
 	}
 	c := &commit{client: t.client, encodedRows: encoded, primaryRow: bytes.Clone(encoded.rows[encoded.primaryIndex]), startTimestamp: uint64(t.StartTimestamp())}
+	// An observer uses the reserve for any run, but frees space only with one that sets no value.
+	c.freesSpace = !t.hasSetValue || (usesDiskReserve(ctx) && len(getDrainedObservers(ctx)) == 0)
 	c.ownsBuffer.Store(true)
 	timestamp, err := c.run(ctx)
 	// Settle needs the rows of an undetermined commit, at any later time.

@@ -63,6 +63,9 @@ func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claim
 		}
 		results, err = r.runTransaction(ctx, r.client.Begin, rows)
 	}
+	if errors.Is(err, client.ErrDiskFull) {
+		rows = r.processDeletions(ctx, rows)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return

@@ -30,9 +30,9 @@ const (
 	NewWork
 	// Snapshot is an incoming copy of a shard, or what a compaction writes beyond what it frees.
 	Snapshot
-	// AcceptedWork is an observer's write, or a deletion.
+	// AcceptedWork is an observer's write.
 	AcceptedWork
-	// Replication is a follower's append of entries with data.
+	// Replication is a follower's append of entries with data, or a deletion.
 	Replication
 	// Compaction is a merge of runs, or a collection.
 	Compaction
@@ -144,7 +144,12 @@ func (b *Budget) GetSpareBytes(purpose Purpose) int64 {
 	if b == nil {
 		return unknownBytes
 	}
-	return b.GetAvailableBytes() - max(int64(floorShares[purpose]*float64(b.GetReserveBytes())), minFloorBytes)
+	return b.GetAvailableBytes() - purpose.GetFloorBytes(b.GetReserveBytes())
+}
+
+// GetFloorBytes returns the space that the purpose leaves free on a disk with reserveBytes.
+func (p Purpose) GetFloorBytes(reserveBytes int64) int64 {
+	return max(int64(floorShares[p]*float64(reserveBytes)), minFloorBytes)
 }
 
 // CheckSpace returns an error that wraps ErrNoSpace unless byteCount may be written for

@@ -9,12 +9,14 @@ import (
 
 // admitWrite is the admission of every client write: it returns an OVERLOADED failure if
 // rows must not be written now. usesReserve is the client's statement that the write finishes
-// accepted work or frees space. The backlog limits of drainedObservers do not apply. The
-// caller does not hold the mutex.
-func (l *leader) admitWrite(rows mvcc.Batch, usesReserve bool, drainedObservers ...string) error {
+// accepted work or frees space, and freesSpace that it does the latter. The backlog limits of
+// drainedObservers do not apply. The caller does not hold the mutex.
+func (l *leader) admitWrite(rows mvcc.Batch, usesReserve, freesSpace bool, drainedObservers ...string) error {
 	err := l.store.checkDisks(pb.DiskStatus_FULL)
 	if err != nil && (usesReserve || !hasMutation(rows, addsData)) {
-		err = l.store.checkDisks(pb.DiskStatus_EXHAUSTED)
+		if err = l.store.checkDisks(pb.DiskStatus_EXHAUSTED); freesSpace && l.store.hasSpaceForDeletions() {
+			err = nil
+		}
 	}
 	if err == nil {
 		err = l.checkBacklogs(rows, drainedObservers)

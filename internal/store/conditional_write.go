@@ -36,7 +36,8 @@ func (l *leader) newConditionalWrite(c call, request *pb.ConditionalWriteRequest
 	}
 	operation, err := concurrency.NewConditionalWrite(request, span)
 	if err == nil {
-		err = l.admitWrite(request.Rows, request.UsesDiskReserve)
+		// No observer writes conditionally, so the reserve is for deletions.
+		err = l.admitWrite(request.Rows, request.UsesDiskReserve, request.UsesDiskReserve)
 	}
 	if err == nil && request.IsBulk {
 		err = l.admitBulkWrite(c, request.Rows, span.RowCount)

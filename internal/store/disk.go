@@ -72,6 +72,15 @@ func (s *store) checkDisks(refusedLevel pb.DiskStatus_Level) error {
 	return failure
 }
 
+// hasSpaceForDeletions reports whether this store and the cluster's limiting disk still replicate
+// writes. A backlog stops at the level before, so it cannot take the space of the deletions that
+// would let it continue.
+func (s *store) hasSpaceForDeletions() bool {
+	limiting := s.limitingDisk.Load()
+	return s.Disk.GetSpareBytes(diskspace.Replication) >= 0 &&
+		(limiting == nil || limiting.AvailableBytes >= diskspace.Replication.GetFloorBytes(limiting.ReserveBytes))
+}
+
 // checkCompactionGrowth refuses a written compaction that would keep the space of accepted
 // work. One frees less than it writes if other partitions have the same files. If it drops
 // most of its input it is installed all the same, since it is a step toward freeing those files.

@@ -24,7 +24,7 @@ func (l *leader) newPrewrite(c call, request *pb.PrewriteRequest) (concurrency.O
 	if primary, others := lock.Partition(lock.PrimaryRow, mvcc.GetSuccessor(lock.PrimaryRow)); primary != nil && others != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "prewrite: primary row %q must have a request of its own", lock.PrimaryRow)
 	}
-	if err := l.admitWrite(lock.Rows, request.UsesDiskReserve, request.DrainedObservers...); err != nil {
+	if err := l.admitWrite(lock.Rows, request.UsesDiskReserve, request.FreesSpace, request.DrainedObservers...); err != nil {
 		return nil, err
 	}
 	l.sampleWrites(lock)

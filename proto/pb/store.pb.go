@@ -1774,8 +1774,10 @@ type PrewriteRequest struct {
 	UsesDiskReserve bool `protobuf:"varint,14,opt,name=uses_disk_reserve,json=usesDiskReserve,proto3" json:"uses_disk_reserve,omitempty"`
 	// The backlog limits of these observers do not apply, since the transaction drains them.
 	DrainedObservers []string `protobuf:"bytes,15,rep,name=drained_observers,json=drainedObservers,proto3" json:"drained_observers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The whole transaction deletes data, rather than finishing other accepted work.
+	FreesSpace    bool `protobuf:"varint,160,opt,name=frees_space,json=freesSpace,proto3" json:"frees_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1841,6 +1843,13 @@ func (x *PrewriteRequest) GetDrainedObservers() []string {
 		return x.DrainedObservers
 	}
 	return nil
+}
+
+func (x *PrewriteRequest) GetFreesSpace() bool {
+	if x != nil {
+		return x.FreesSpace
+	}
+	return false
 }
 
 // ConditionalWriteRequest commits, without a transaction, each value whose version number
@@ -4176,14 +4185,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
-	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xc8\x01\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xea\x01\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\fR\x04rows\x12*\n" +
 	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\x12+\n" +
-	"\x11drained_observers\x18\x0f \x03(\tR\x10drainedObservers\"\xe7\x01\n" +
+	"\x11drained_observers\x18\x0f \x03(\tR\x10drainedObservers\x12 \n" +
+	"\vfrees_space\x18\xa0\x01 \x01(\bR\n" +
+	"freesSpace\"\xe7\x01\n" +
 	"\x17ConditionalWriteRequest\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
 	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +

@@ -647,6 +647,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r := new(PrewriteRequest)
 	r.StartTimestamp = m.StartTimestamp
 	r.UsesDiskReserve = m.UsesDiskReserve
+	r.FreesSpace = m.FreesSpace
 	if rhs := m.PrimaryRow; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2822,6 +2823,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FreesSpace != that.FreesSpace {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5514,6 +5518,18 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FreesSpace {
+		i--
+		if m.FreesSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.DrainedObservers) > 0 {
 		for iNdEx := len(m.DrainedObservers) - 1; iNdEx >= 0; iNdEx-- {
@@ -8296,6 +8312,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FreesSpace {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12879,6 +12898,26 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DrainedObservers = append(m.DrainedObservers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreesSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreesSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21300,6 +21339,26 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DrainedObservers = append(m.DrainedObservers, stringValue)
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreesSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreesSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -90,14 +90,7 @@ func TestFullFollowersCommitEntryThatQuorumNeeds(t *testing.T) {
 		}
 		time.Sleep(1100 * time.Millisecond)
 		resumeEntries()
-		commitError := <-result
-
-		readContext, cancelRead := context.WithTimeout(f.ctx, 20*time.Second)
-		defer cancelRead()
-		snapshot, err := f.client.NewSnapshot(readContext)
-		require.NoError(t, err)
-		cell, err := snapshot.Get(readContext, client.Key{Table: tableName, Row: leftRow, Column: plainColumn})
-		require.NoError(t, err)
-		require.Equal(t, commitError == nil, string(cell.Value) == value, "commit error: %v", commitError)
+		require.NoError(t, <-result)
+		require.Equal(t, value, f.getCell(leftRow))
 	})
 }
