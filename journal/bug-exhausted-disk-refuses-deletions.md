@@ -1,0 +1,15 @@
+# A backlog could exhaust the disk, which then refused deletions
+
+**Found by** a model reading [the design of the reserve](disk-reserve.md).
+
+**Symptom.** Indexing stopped at a third of the reserve, so `wait` did not return. Deletions were refused at the same level, so only more disk space ended the stall.
+
+**Cause.** Deletions and the backlog had one limit.
+
+**Fix.** Deletions, and the transactions that set no value, are admitted down to a quarter of the reserve. The client marks the whole transaction, because a store sees only a part of it.
+
+That alone was not enough, for two reasons. The copy of a small page is written as a value, so the mark follows the calls of `Set`. And a worker put a deleted page in one batch with the refused backlog. Halving such a batch was rejected, since each refused commit writes a rollback record. The worker instead runs each row without a commit, and commits those that set no value.
+
+**Test.** `TestExhaustedDiskIndexesDeletionsBesideItsBacklog`.
+
+**Cost.** While disks are exhausted, a weak observer runs once more for each row of a refused batch. A disk with less than a quarter of its reserve still needs more space from the operator.
