@@ -47,8 +47,21 @@ func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Pr
 	if err != nil {
 		return Progress{}, err
 	}
+	return c.getSpanProgress(ctx, subscription.Observer, start, end)
+}
+
+// GetRowProgress is GetProgress for the changes of one row. It asks only that row's shard.
+func (c *Client) GetRowProgress(ctx context.Context, subscription Subscription, row string) (Progress, error) {
+	if _, _, err := subscription.getSpan(); err != nil {
+		return Progress{}, err
+	}
+	start := encodeRowKey(subscription.Table, row)
+	return c.getSpanProgress(ctx, subscription.Observer, start, mvcc.GetSuccessor(start))
+}
+
+func (c *Client) getSpanProgress(ctx context.Context, observer string, start, end []byte) (Progress, error) {
 	progress := Progress{Processed: math.MaxUint64, ProcessedExceptQuarantined: math.MaxUint64, Stable: math.MaxUint64}
-	err = c.visitProgress(ctx, start, end, subscription.Observer, func(shard *pb.ProgressResponse) {
+	err := c.visitProgress(ctx, start, end, observer, func(shard *pb.ProgressResponse) {
 		progress.Processed = min(progress.Processed, Timestamp(shard.ProcessedTimestamp))
 		progress.ProcessedExceptQuarantined = min(progress.ProcessedExceptQuarantined, Timestamp(shard.ProcessedExceptQuarantined))
 		progress.Stable = min(progress.Stable, Timestamp(shard.StableTimestamp))

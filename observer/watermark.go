@@ -46,6 +46,11 @@ func GetProgress(ctx context.Context, c *client.Client, observer Observer) (clie
 	return c.GetProgress(ctx, observer.getSubscription())
 }
 
+// GetRowProgress is GetProgress for the changes of one row. It asks only that row's shard.
+func GetRowProgress(ctx context.Context, c *client.Client, observer Observer, row string) (client.Progress, error) {
+	return c.GetRowProgress(ctx, observer.getSubscription(), row)
+}
+
 func newWatermark(ctx context.Context, c *client.Client, progress client.Progress) (Watermark, error) {
 	// Allocated after every shard has reported, it is above the commit timestamp
 	// of each run that the reports account for.

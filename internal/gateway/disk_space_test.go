@@ -42,13 +42,6 @@ func TestCrawlerTrapIsAdmittedByItsExpandedSize(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
 	gateway := startGateway(t, cluster, defaultIngestLimits)
-	links := make([]string, 4000)
-	for index := range links {
-		links[index] = fmt.Sprintf(`"?d=%d"`, index)
-	}
-	formatTrapPage := func(index int) string {
-		return formatLine(fmt.Sprintf("http://trap.example/%01980d", index), 1, `"links":[`+strings.Join(links, ",")+"]")
-	}
 	gateway.ingestLines(formatTrapPage(0), formatTrapPage(1))
 	_, err := gateway.Ingest(t.Context(), strings.NewReader(formatTrapPage(2)))
 	require.Contains(t, requireErrorCode(t, api.CodeOverloaded, err).Message, "earlier large pages were not indexed")

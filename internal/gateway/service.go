@@ -61,11 +61,16 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		progress, err := observer.GetProgress(ctx, cluster, index.Observer())
 		return progress.ProcessedExceptQuarantined, err
 	}
-	config := ingest.Config{
-		Limits: limits.Limits, SubmitPages: index.SubmitPages, Expansion: ingest.NewExpansionWindow(ctx, getProcessed),
-		GetSchedule: cluster.GetSchedule,
+	getRowProgress := func(ctx context.Context, row string) (client.Progress, error) {
+		return observer.GetRowProgress(ctx, cluster, index.Observer(), row)
 	}
-	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, config), newBulkBatcher(ctx, config)
+	newConfig := func() ingest.Config {
+		return ingest.Config{
+			Limits: limits.Limits, SubmitPages: index.SubmitPages, Expansion: ingest.NewExpansionWindow(ctx, getProcessed, getRowProgress),
+			GetSchedule: cluster.GetSchedule,
+		}
+	}
+	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, newConfig()), newBulkBatcher(ctx, newConfig())
 	s.feedMemory = changefeed.NewMemory(s.readMemory, limits.maxReservedBytes)
 	s.floor.raise(floor)
 	s.sampler.readStatus = s.readStatus

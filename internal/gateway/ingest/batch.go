@@ -55,7 +55,8 @@ func (b *batch) writePages(isPaced bool) {
 }
 
 // blockPages charges the unanswered pages to blockedBytes, so that the pages of other
-// shards have the whole queue. It returns false if they exceed MaxBlockedBytes.
+// shards have the whole queue and expansion window.
+// It returns false if they exceed MaxBlockedBytes.
 func (b *batch) blockPages() bool {
 	batcher := b.batcher
 	for _, page := range b.pages {
@@ -66,6 +67,7 @@ func (b *batch) blockPages() bool {
 			return false
 		}
 		batcher.releasePage(page)
+		batcher.config.Expansion.suspendPage(page.expansion)
 		page.isBlocked = true
 		batcher.blockedBytes += page.byteCount
 	}

@@ -48,7 +48,8 @@ type Config struct {
 	SubmitPages func(context.Context, []linkindex.Version, func([]linkindex.PageResult))
 	// GetSchedule returns the cluster's present schedule.
 	GetSchedule func() pacing.Schedule
-	// Expansion admits pages with very many links. Batchers may share it.
+	// Expansion admits pages with very many links. Each batcher needs its own, or the
+	// pages that stores refuse to one delay those of the other.
 	Expansion *ExpansionWindow
 }
 

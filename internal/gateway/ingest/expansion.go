@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -27,15 +28,23 @@ const (
 	minPollPause    = 50 * time.Millisecond
 	maxPollPause    = targetIndexingDelay / 4
 	pollPauseFactor = 4
+
+	// rowPollTimeout is how long a shard may fail to answer before its pages stop counting.
+	// It covers a failover.
+	rowPollTimeout = 2 * time.Second
+	// maxPolledRowCount bounds the requests for single rows in each targetIndexingDelay.
+	maxPolledRowCount = 4096
 )
 
 // ExpansionWindow bounds the rows that pages expand to beyond an ordinary size, from their
 // admission until they are indexed. The stores limit the backlog in pages, but a page of a
 // few kilobytes can expand to megabytes, as those of a crawler trap do. The window grows
 // while such pages are indexed within targetIndexingDelay, and shrinks otherwise.
+// A page that waits for an unavailable shard does not count.
 type ExpansionWindow struct {
-	ctx          context.Context
-	getProcessed func(context.Context) (client.Timestamp, error)
+	ctx            context.Context
+	getProcessed   func(context.Context) (client.Timestamp, error)
+	getRowProgress func(ctx context.Context, row string) (client.Progress, error)
 
 	mutex                  sync.Mutex
 	windowBytes, usedBytes int64
@@ -47,17 +56,27 @@ type ExpansionWindow struct {
 
 // expandedPage is one page's part of an ExpansionWindow.
 type expandedPage struct {
+	row       string
 	byteCount int64
 	// admitted is closed at admissionTime.
 	admitted        chan struct{}
 	admissionTime   time.Time
 	commitTimestamp client.Timestamp
+	// isSuspended reports that byteCount is not in usedBytes.
+	isSuspended bool
+	// pollTime is that of the commit, or of the last request for the progress of row.
+	pollTime time.Time
+	// isReleasable reports that the row is indexed or blocked, or its shard is unavailable.
+	isReleasable bool
 }
 
 // NewExpansionWindow returns a window that works until ctx ends. getProcessed returns a
-// timestamp up to which changes are indexed.
-func NewExpansionWindow(ctx context.Context, getProcessed func(context.Context) (client.Timestamp, error)) *ExpansionWindow {
-	return &ExpansionWindow{ctx: ctx, getProcessed: getProcessed, windowBytes: minWindowBytes}
+// timestamp up to which changes are indexed. getRowProgress is asked about the pages that
+// this timestamp is late to pass.
+func NewExpansionWindow(
+	ctx context.Context, getProcessed func(context.Context) (client.Timestamp, error), getRowProgress func(context.Context, string) (client.Progress, error),
+) *ExpansionWindow {
+	return &ExpansionWindow{ctx: ctx, getProcessed: getProcessed, getRowProgress: getRowProgress, windowBytes: minWindowBytes}
 }
 
 // admitPage waits for room in the window. The caller passes the result, which is nil for
@@ -104,6 +123,17 @@ func (w *ExpansionWindow) admitWaiting() {
 	}
 }
 
+// suspendPage stops counting a page whose shard does not answer its write, until it commits.
+func (w *ExpansionWindow) suspendPage(page *expandedPage) {
+	if page == nil {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	page.isSuspended, w.usedBytes = true, w.usedBytes-page.byteCount
+	w.admitWaiting()
+}
+
 // finishPage takes the timestamp at which the page is committed, or zero if it has failed.
 func (w *ExpansionWindow) finishPage(finished *expandedPage, commitTimestamp client.Timestamp) {
 	if finished == nil {
@@ -111,6 +141,10 @@ func (w *ExpansionWindow) finishPage(finished *expandedPage, commitTimestamp cli
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if finished.isSuspended {
+		finished.isSuspended, w.usedBytes = false, w.usedBytes+finished.byteCount
+	}
+	finished.pollTime = time.Now()
 	if finished.commitTimestamp = commitTimestamp; commitTimestamp == 0 {
 		w.usedBytes -= finished.byteCount
 		w.admitWaiting()
@@ -123,23 +157,63 @@ func (w *ExpansionWindow) finishPage(finished *expandedPage, commitTimestamp cli
 
 // pollWatermark returns once no page is unindexed.
 func (w *ExpansionWindow) pollWatermark() {
+	var rowPollTime time.Time
 	for pause := minPollPause; rpc.Sleep(w.ctx, pause) == nil; {
 		startTime := time.Now()
-		// While a shard is unavailable nothing is released, which pauses large pages.
-		if processed, err := w.getProcessed(w.ctx); err == nil && !w.releaseIndexed(processed) {
-			return
+		ctx, cancel := context.WithTimeout(w.ctx, targetIndexingDelay)
+		processed, err := w.getProcessed(ctx)
+		if cancel(); err != nil {
+			processed = 0
 		}
 		pause = min(max(minPollPause, pollPauseFactor*time.Since(startTime)), maxPollPause)
+		if time.Since(rowPollTime) >= targetIndexingDelay {
+			rowPollTime = time.Now()
+			w.pollRows(w.selectOverduePages(processed))
+		}
+		if !w.releaseIndexed(processed) {
+			return
+		}
 	}
 }
 
-// releaseIndexed releases the pages committed at or below processed, adapts the
-// window to their delays, and reports whether any page remains unindexed.
+// selectOverduePages returns pages above processed that were neither committed nor polled
+// in the last targetIndexingDelay, those with the earliest pollTime first.
+func (w *ExpansionWindow) selectOverduePages(processed client.Timestamp) []*expandedPage {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	pages := slices.DeleteFunc(slices.Clone(w.unindexed), func(page *expandedPage) bool {
+		return page.commitTimestamp <= processed || time.Since(page.pollTime) < targetIndexingDelay
+	})
+	slices.SortFunc(pages, func(first, second *expandedPage) int { return first.pollTime.Compare(second.pollTime) })
+	return pages[:min(len(pages), maxPolledRowCount)]
+}
+
+// pollRows sets isReleasable of pages by their own rows, since one unavailable shard or
+// blocked row holds back the watermark of the whole table. The stores bound blocked rows.
+func (w *ExpansionWindow) pollRows(pages []*expandedPage) {
+	ctx, cancel := context.WithTimeout(w.ctx, rowPollTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, page := range pages {
+		requests.Go(func() {
+			page.pollTime = time.Now()
+			if progress, err := w.getRowProgress(ctx, page.row); err != nil {
+				page.isReleasable = ctx.Err() != nil || errors.Is(err, client.ErrUnavailable)
+			} else {
+				page.isReleasable = progress.Processed >= page.commitTimestamp || progress.BlockedCount > 0
+			}
+		})
+	}
+	requests.Wait()
+}
+
+// releaseIndexed releases the pages committed at or below processed and the releasable ones,
+// adapts the window to their delays, and reports whether any page remains unindexed.
 func (w *ExpansionWindow) releaseIndexed(processed client.Timestamp) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.unindexed = slices.DeleteFunc(w.unindexed, func(committed *expandedPage) bool {
-		if committed.commitTimestamp > processed {
+		if committed.commitTimestamp > processed && !committed.isReleasable {
 			return false
 		}
 		w.usedBytes -= committed.byteCount

@@ -45,6 +45,11 @@ func (x *simulatedIndex) getProcessed(context.Context) (processed client.Timesta
 	return processed, nil
 }
 
+func (x *simulatedIndex) getRowProgress(ctx context.Context, _ string) (client.Progress, error) {
+	processed, err := x.getProcessed(ctx)
+	return client.Progress{Processed: processed}, err
+}
+
 // measureLoad returns the fraction of the capacity that is used over duration, and
 // the greatest delay of a page.
 func (x *simulatedIndex) measureLoad(serviceTime, duration time.Duration) (utilization float64, maxDelay time.Duration) {
@@ -65,7 +70,7 @@ func TestExpansionWindowsFillTheCapacityWithoutABacklog(t *testing.T) {
 			defer cancel()
 			index := &simulatedIndex{serviceTime: 5 * time.Millisecond}
 			for range gatewayCount {
-				window := NewExpansionWindow(ctx, index.getProcessed)
+				window := NewExpansionWindow(ctx, index.getProcessed, index.getRowProgress)
 				for range 16 {
 					go func() {
 						for rpc.Sleep(ctx, time.Millisecond) == nil {
@@ -89,7 +94,7 @@ func TestExpansionWindowsFillTheCapacityWithoutABacklog(t *testing.T) {
 
 func TestExpansionWindowRefusesAfterItsTimeoutAndReusesTheRoomOfAFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window := NewExpansionWindow(t.Context(), nil)
+		window := NewExpansionWindow(t.Context(), nil, nil)
 		oversized, err := window.admitPage(t.Context(), "", 2*minWindowBytes)
 		require.NoError(t, err)
 		_, err = window.admitPage(t.Context(), "", ordinaryExpandedBytes+1)

@@ -51,7 +51,7 @@ func runBatcherTest(t *testing.T, limits Limits, test func(*testing.T, *fixture)
 		ctx, cancel := context.WithCancelCause(t.Context())
 		f := &fixture{t: t, cancel: cancel}
 		f.Batcher = NewBatcher(ctx, Config{
-			Limits: limits, SubmitPages: f.submitPages, Expansion: NewExpansionWindow(ctx, nil), GetSchedule: func() pacing.Schedule { return testSchedule },
+			Limits: limits, SubmitPages: f.submitPages, Expansion: NewExpansionWindow(ctx, nil, nil), GetSchedule: func() pacing.Schedule { return testSchedule },
 		})
 		defer f.WaitForBatches()
 		defer cancel(nil)

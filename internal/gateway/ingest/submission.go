@@ -45,6 +45,8 @@ type Outcome struct {
 type Submission struct {
 	batcher  *Batcher
 	capacity *semaphore.Weighted
+	// refusal is the error with which the expansion window has refused a page.
+	refusal error
 
 	mutex sync.Mutex
 	// referenceCount is the number of pending pages, plus 1 until WaitForPages.
@@ -61,12 +63,20 @@ func (b *Batcher) NewSubmission() *Submission {
 }
 
 // SubmitPage queues version. It blocks while the queue or the submission's share of it is
-// full, and fails only if ctx ends or the expansion window refuses the page.
+// full, and fails only if ctx ends. Once the expansion window has refused a page, the later
+// large ones are refused without a wait, and WaitForPages fails.
 func (s *Submission) SubmitPage(ctx context.Context, version linkindex.Version) (err error) {
 	page := &pendingPage{version: version, submission: s, byteCount: int64(version.CountBytes() + pageOverheadBytes)}
 	expansion := s.batcher.config.Expansion
+	if s.refusal != nil && version.CountExpandedBytes() > ordinaryExpandedBytes {
+		return nil
+	}
 	if page.expansion, err = expansion.admitPage(ctx, version.GetURL(), version.CountExpandedBytes()); err != nil {
-		return err
+		s.refusal = err
+		return ctx.Err()
+	}
+	if page.expansion != nil {
+		page.expansion.row = version.GetRow()
 	}
 	if err := s.acquireCapacity(ctx, page); err != nil {
 		expansion.finishPage(page.expansion, 0)
@@ -148,6 +158,9 @@ func (s *Submission) WaitForPages(ctx context.Context) (Outcome, error) {
 	if s.firstErr != nil {
 		return Outcome{}, fmt.Errorf("%d of %d page changes are not confirmed as committed: %w",
 			s.failedCount, int64(s.failedCount)+s.outcome.Committed, s.firstErr)
+	}
+	if s.refusal != nil {
+		return Outcome{}, s.refusal
 	}
 	return s.outcome, nil
 }

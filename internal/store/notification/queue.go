@@ -1,6 +1,7 @@
 package notification
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -46,6 +47,12 @@ func (q *queue) findRow(key []byte) *notifiedRow {
 func (q *queue) listRows(start, end []byte) iter.Seq[*notifiedRow] {
 	return func(yield func(*notifiedRow) bool) {
 		if q == nil {
+			return
+		}
+		if bytes.Equal(end, mvcc.GetSuccessor(start)) {
+			if row := q.findRow(start); row != nil {
+				yield(row)
+			}
 			return
 		}
 		for key, row := range q.rows {
