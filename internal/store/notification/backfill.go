@@ -43,7 +43,7 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 		return targetCount
 	}
 	// Beyond this limit, further failures would make IsFull refuse writes.
-	if column.ThrottlesWrites && len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog {
+	if column.ThrottlesWrites && (len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit()) {
 		return 0
 	}
 	// Reloads of failing rows would otherwise keep the queue from ever being short enough.

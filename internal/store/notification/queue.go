@@ -15,11 +15,20 @@ import (
 // ignores, to this multiple of that limit.
 const blockedBacklogFactor = 10
 
+// A backlog's row keys are limited to keyBytesPerBacklogRow for each row of its limit, or to
+// minKeyBytesLimit if that is more. A store needs about five times their size at a checkpoint.
+const (
+	keyBytesPerBacklogRow = 256
+	minKeyBytesLimit      = 5 << 20
+)
+
 // queue orders a shard's notified rows for one observer.
 type queue struct {
 	rows map[string]*notifiedRow
 	// notificationCount counts the timestamps of all rows.
 	notificationCount int
+	// keyBytes is the size of the keys of all rows, and blockedKeyBytes that of the blocked ones.
+	keyBytes, blockedKeyBytes int
 	// ready and due may still have rows that have left rows.
 	ready   []*notifiedRow
 	blocked map[*notifiedRow]struct{}
@@ -67,7 +76,7 @@ func (q *queue) add(notification mvcc.Notification, now time.Time) {
 	row := q.findRow(notification.Row)
 	if row == nil {
 		row = &notifiedRow{key: string(notification.Row)}
-		q.rows[row.key] = row
+		q.rows[row.key], q.keyBytes = row, q.keyBytes+len(row.key)
 		q.enqueue(row, now)
 	}
 	row.timestamps = append(row.timestamps, notification.Timestamp)
@@ -95,9 +104,21 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 		return isRemoved
 	})
 	if q.notificationCount += len(row.timestamps); len(row.timestamps) == 0 {
+		if q.rows[row.key] != nil {
+			q.keyBytes -= len(row.key)
+		}
 		delete(q.rows, row.key)
-		delete(q.blocked, row)
+		q.setBlocked(row, false)
 		row.claim = nil
+	}
+}
+
+func (q *queue) setBlocked(row *notifiedRow, isBlocked bool) {
+	if _, wasBlocked := q.blocked[row]; isBlocked && !wasBlocked {
+		q.blocked[row], q.blockedKeyBytes = struct{}{}, q.blockedKeyBytes+len(row.key)
+	} else if !isBlocked && wasBlocked {
+		delete(q.blocked, row)
+		q.blockedKeyBytes -= len(row.key)
 	}
 }
 
@@ -127,12 +148,13 @@ func (q *queue) assign(row *notifiedRow, c *Claim) {
 func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time) {
 	row.claim = nil
 	if result.Cause == "" {
-		delete(q.blocked, row)
+		q.setBlocked(row, false)
 		row.blockage = nil
 		q.enqueue(row, now)
 		return
 	}
-	row.blockage, q.blocked[row] = cmp.Or(row.blockage, &blockage{}), struct{}{}
+	row.blockage = cmp.Or(row.blockage, &blockage{})
+	q.setBlocked(row, true)
 	row.blockage.recordFailure(result, now)
 }
 

@@ -15,6 +15,7 @@ package notification
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -61,18 +62,29 @@ func (s *Queues) RemoveObserver(observer string) { delete(s.byObserver, observer
 // IsFull reports whether the backlog of observer is at its limit.
 func (s *Queues) IsFull(observer string) bool {
 	q := s.byObserver[observer]
-	return q != nil && (len(q.rows)-len(q.blocked) >= s.maxBacklog || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog)
+	return q != nil && (s.hasFullBacklog(q) || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog || q.blockedKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
+}
+
+// hasFullBacklog ignores blocked rows. The keys of one backfill step never fill a backlog.
+func (s *Queues) hasFullBacklog(q *queue) bool {
+	rowCount := len(q.rows) - len(q.blocked)
+	return rowCount >= s.maxBacklog || (rowCount > maxBackfillRows && q.keyBytes-q.blockedKeyBytes >= s.getKeyBytesLimit())
+}
+
+func (s *Queues) getKeyBytesLimit() int {
+	// The inner bound prevents an overflow of the limit for blocked rows.
+	return max(min(s.maxBacklog, math.MaxInt/keyBytesPerBacklogRow/blockedBacklogFactor)*keyBytesPerBacklogRow, minKeyBytesLimit)
 }
 
 // DescribeBacklog says why IsFull holds for an observer. If the rows are blocked, the fault
 // lies elsewhere, such as with the observer of a column that this one writes.
 func (s *Queues) DescribeBacklog(observer string) string {
-	if q := s.byObserver[observer]; q != nil && len(q.rows)-len(q.blocked) < s.maxBacklog {
+	if q := s.byObserver[observer]; q != nil && !s.hasFullBacklog(q) {
 		for row := range q.blocked {
 			return fmt.Sprintf("observer %q is blocked on %d rows, one of them by: %s", observer, len(q.blocked), row.blockage.cause)
 		}
 	}
-	return fmt.Sprintf("observer %q has reached its backlog limit of %d rows", observer, s.maxBacklog)
+	return fmt.Sprintf("observer %q has reached its backlog limit of %d rows or %d bytes of row keys", observer, s.maxBacklog, s.getKeyBytesLimit())
 }
 
 // Expire takes back the rows of expired claims, and offers the blocked rows that are due.
