@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,9 +48,10 @@ type storeClient struct {
 }
 
 type storeStream struct {
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	requests *queue.Queue[*pb.Request]
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// requestIDs has the IDs of the requests to send, which may have left pending.
+	requestIDs *queue.Queue[uint64]
 	// hasReceived and uploadedBytes are reset by the silence check.
 	hasReceived   atomic.Bool
 	uploadedBytes atomic.Int64
@@ -74,6 +75,10 @@ type exchange struct {
 	// err is a *pb.Failure, or else the store's answer is unknown.
 	response *pb.Response
 	err      error
+	// unsent is the request, of unsentBytes, until it is in a batch or abandoned. The mutex of
+	// the storeClient guards them.
+	unsent      *pb.Request
+	unsentBytes int
 	// These fields are the sender's.
 	route      *route
 	nodeID     uint64
@@ -90,6 +95,9 @@ func (e *exchange) finish(response *pb.Response, err error) {
 
 // send does not wait for the result.
 func (c *storeClient) send(request *pb.Request, e *exchange) {
+	request = &pb.Request{Id: math.MaxUint64, Start: request.Start, End: request.End, IsPaced: pacing.IsPaced(e.ctx), Body: request.Body}
+	// The size allows for the longest ID.
+	byteCount := request.SizeVT()
 	c.mutex.Lock()
 	if c.stream == nil {
 		c.stream = c.startStream()
@@ -106,13 +114,14 @@ func (c *storeClient) send(request *pb.Request, e *exchange) {
 	}
 	stream.lastID++
 	id := stream.lastID
+	request.Id, e.unsent, e.unsentBytes = id, request, byteCount
 	stream.pending[id] = e
 	c.mutex.Unlock()
-	stream.requests.Push(&pb.Request{Id: id, Start: request.Start, End: request.End, IsPaced: pacing.IsPaced(e.ctx), Body: request.Body})
+	stream.requestIDs.Push(id)
 }
 
 func (c *storeClient) startStream() *storeStream {
-	stream := &storeStream{requests: queue.New[*pb.Request](), pending: map[uint64]*exchange{}}
+	stream := &storeStream{requestIDs: queue.New[uint64](), pending: map[uint64]*exchange{}}
 	stream.ctx, stream.cancel = context.WithCancelCause(c.router.ctx)
 	go func() {
 		stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), c.runStream(stream)))
@@ -169,13 +178,11 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-s.requests.Ready():
+		case <-s.requestIDs.Ready():
 		}
-		for requests := s.requests.Take(); len(requests) > 0; {
-			count := queue.CountPrefix(requests, rpc.MaxBatchBytes, (*pb.Request).SizeVT)
-			batch := c.dropAbandonedRequests(s, requests[:count])
-			requests = requests[count:]
-			if len(batch) == 0 {
+		for requestIDs := s.requestIDs.Take(); len(requestIDs) > 0; {
+			var batch []*pb.Request
+			if batch, requestIDs = c.takeBatch(s, requestIDs); len(batch) == 0 {
 				continue
 			}
 			// A request above rpc.MaxBatchBytes is alone in its batch.
@@ -207,19 +214,36 @@ func (c *storeClient) refuseRequest(stream *storeStream, requestID uint64, failu
 	}
 }
 
-// dropAbandonedRequests keeps retries from waiting behind the attempts that they replace,
-// when the store or the network is slow.
-func (c *storeClient) dropAbandonedRequests(stream *storeStream, requests []*pb.Request) []*pb.Request {
+// takeBatch returns the first requests that fit rpc.MaxBatchBytes, at least one unless all
+// are abandoned, and the IDs of the rest.
+func (c *storeClient) takeBatch(stream *storeStream, requestIDs []uint64) (batch []*pb.Request, remainingIDs []uint64) {
+	batch = make([]*pb.Request, 0, len(requestIDs))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.DeleteFunc(requests, func(request *pb.Request) bool {
-		e := stream.pending[request.Id]
-		isAbandoned := e == nil || e.ctx.Err() != nil
-		if isAbandoned {
-			delete(stream.pending, request.Id)
+	byteCount := 0
+	for index, id := range requestIDs {
+		e := stream.pending[id]
+		if e == nil {
+			continue
 		}
-		return isAbandoned
-	})
+		if e.dropIfAbandoned(); e.unsent == nil {
+			delete(stream.pending, id)
+			continue
+		}
+		if byteCount += e.unsentBytes; byteCount > rpc.MaxBatchBytes && len(batch) > 0 {
+			return batch, requestIDs[index:]
+		}
+		batch, e.unsent = append(batch, e.unsent), nil
+	}
+	return batch, nil
+}
+
+// dropIfAbandoned frees an unsent request whose context has ended. On a slow store or network,
+// retries then neither wait behind the attempts that they replace, nor add to their memory.
+func (e *exchange) dropIfAbandoned() {
+	if e.unsent != nil && e.ctx.Err() != nil {
+		e.unsent = nil
+	}
 }
 
 // countUnanswered updates and returns the number of unanswered requests of all the
@@ -245,6 +269,9 @@ func (c *storeClient) watchSilence(stream *storeStream) {
 	var silence, uploadTime time.Duration
 	for rpc.Sleep(stream.ctx, silenceCheckInterval) == nil {
 		c.mutex.Lock()
+		for _, e := range stream.pending {
+			e.dropIfAbandoned()
+		}
 		isWaiting := len(stream.pending) > 0 || c.lastError != nil
 		stream.isWatched = isWaiting
 		hasReceived := stream.hasReceived.Swap(false)

@@ -3,9 +3,11 @@ package routing
 import (
 	"context"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -64,6 +66,17 @@ func TestRequestIsNotSentAfterItsContextHasEnded(t *testing.T) {
 			cancel()
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 		}
+		// An abandoned request is freed while the sender is still blocked.
+		abandoned := new([1 << 20]byte)
+		reference := weak.Make(abandoned)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = router.CallStore(ctx, 1, &pb.Request{Start: abandoned[:]})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.Sleep(2 * silenceCheckInterval)
+		runtime.GC()
+		isFreed := reference.Value() == nil
+
 		close(store.resumed)
 		_, err = router.CallStore(t.Context(), 1, &pb.Request{})
 		require.NoError(t, err)
@@ -71,5 +84,6 @@ func TestRequestIsNotSentAfterItsContextHasEnded(t *testing.T) {
 		// The sender's pause and the silence check end.
 		time.Sleep(time.Second)
 		require.Zero(t, router.unansweredCount.Load())
+		require.True(t, isFreed, "the send queue kept an abandoned request")
 	})
 }
