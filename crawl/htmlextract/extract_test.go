@@ -176,9 +176,12 @@ func TestLargeTagDoesNotChangeHowTheRestIsRead(t *testing.T) {
 
 func TestNofollowDirectives(t *testing.T) {
 	for directives, expected := range map[string]bool{
-		"NOFOLLOW":         true,
-		"noindex,nofollow": true,
-		"noindex nofollow": true,
+		"NOFOLLOW":                                                      true,
+		"noindex,nofollow":                                              true,
+		"noindex nofollow":                                              true,
+		"noindex,\u00A0nofollow":                                        true,
+		"noindex\u3000nofollow":                                         true,
+		"max-image-preview\u00A0:\u00A0none":                            false,
 		"noindex nofollow max-image-preview:large":                      true,
 		"max-snippet:-1 noindex nofollow":                               true,
 		"max-image-preview: none noindex":                               false,

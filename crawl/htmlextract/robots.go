@@ -28,7 +28,8 @@ func (r *Robots) AddMeta(name, content string) {
 func (r *Robots) AddDirectives(directives string) {
 	for directive := range strings.FieldsFuncSeq(strings.ToLower(directives), isDirectiveSeparator) {
 		isValue := false
-		for _, match := range wordPattern.FindAllStringSubmatch(directive, -1) {
+		// Unlike \s, strings.Fields knows the spaces outside ASCII.
+		for _, match := range wordPattern.FindAllStringSubmatch(strings.Join(strings.Fields(directive), " "), -1) {
 			word, hasColon := match[1], match[2] != ""
 			switch {
 			case isValue:
