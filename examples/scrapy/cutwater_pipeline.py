@@ -16,7 +16,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Any, Self
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import urllib3
 from scrapy import Request, signals
@@ -41,6 +41,8 @@ INCOMPLETE_FLAGS = {"dataloss", "download_stopped"}
 # Scrapy decompresses as much of a damaged body as it can, and reports no error. The gateway
 # therefore gets the Content-Encoding values and the body as they were downloaded.
 encoded_body_by_request: WeakKeyDictionary[Request, tuple[list[bytes], bytes]] = WeakKeyDictionary()
+# The requests that a 304 has answered, which shows that a cached response is still current.
+revalidated_requests: WeakSet[Request] = WeakSet()
 
 
 def retain_encoded_body(response: Response, request: Request) -> None:
@@ -48,6 +50,11 @@ def retain_encoded_body(response: Response, request: Request) -> None:
         encoded_body_by_request[request] = (list(encodings), response.body)
     else:
         encoded_body_by_request.pop(request, None)
+
+
+def record_revalidation(response: Response, request: Request) -> None:
+    if response.status == 304:
+        revalidated_requests.add(request)
 
 
 def format_http_header(start_line: str, values_by_name: Mapping[bytes, list[bytes]]) -> bytes:
@@ -69,15 +76,21 @@ class FetchedPage:
     def from_response(cls, response: Response) -> Self:
         request = response.request or Request(response.url)
         headers, body = response.headers.copy(), response.body
-        # Scrapy has already checked the length of the body, and removed its chunk framing.
+        fetched_at = datetime.now(UTC)
+        # Scrapy has already removed the chunk framing.
         headers.pop("Transfer-Encoding", None)
-        headers.pop("Content-Length", None)
-        if request in encoded_body_by_request:
-            headers["Content-Encoding"], body = encoded_body_by_request[request]
+        if "cached" not in response.flags:
+            # The flags tell whether the body has its full length. The cache does not store them.
+            headers.pop("Content-Length", None)
+            if request in encoded_body_by_request:
+                headers["Content-Encoding"], body = encoded_body_by_request[request]
+        elif request not in revalidated_requests and "cache_timestamp" in request.meta:
+            # With the present time, an old copy would replace the pages of later crawls.
+            fetched_at = datetime.fromtimestamp(request.meta["cache_timestamp"], UTC)
         request_headers = {name.encode(): request.headers.getlist(name) for name in FORWARDED_REQUEST_HEADERS}
         return cls(
             response.url,
-            datetime.now(UTC),
+            fetched_at,
             block=format_http_header(f"HTTP/1.1 {response.status} ", headers) + body,
             request_block=format_http_header(f"{request.method} {response.url} HTTP/1.1", request_headers),
             is_incomplete=not INCOMPLETE_FLAGS.isdisjoint(response.flags),
@@ -145,6 +158,7 @@ class CutwaterPipeline:
             timeout=REQUEST_TIMEOUT_SECONDS,
         )
         crawler.signals.connect(retain_encoded_body, signals.response_downloaded)
+        crawler.signals.connect(record_revalidation, signals.response_downloaded)
         crawler.signals.connect(self.report_failure, signals.spider_closed)
 
     @classmethod

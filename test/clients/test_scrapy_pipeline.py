@@ -63,7 +63,9 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         self.server.request_counts[self.path] += 1
         if self.server.request_counts[self.path] == 1:
-            self.send_body(gzip.compress(DOCUMENT), {"Content-Encoding": "gzip"})
+            self.send_body(gzip.compress(DOCUMENT), {"Content-Encoding": "gzip", "ETag": '"1"'})
+        elif self.path == "/unavailable":
+            self.send_body(gzip.compress(b"Service unavailable"), {"Content-Encoding": "gzip"}, 503)
         elif self.path == "/cut-gzip":
             self.send_body(gzip.compress(DOCUMENT)[:1000], {"Content-Encoding": "gzip"})
         else:
@@ -114,6 +116,23 @@ class PipelineTest(unittest.TestCase):
         cluster.run_command("wait")
         link_counts = {path: cluster.run_command("page", self.site_url + path).get("link_count") for path in SECOND_REQUESTS}
         self.assertEqual(link_counts, dict.fromkeys(SECOND_REQUESTS, LINK_COUNT))
+
+    def test_cached_response_replaces_no_page(self):
+        cluster = self.enterContext(run_cluster())
+        url = self.site_url + "/unavailable"
+        (self.work_directory / "urls.txt").write_text(url)
+        arguments = ["-a", "url_file=urls.txt", "-s", "ROBOTSTXT_OBEY=False", "-s", "HTTPCACHE_ENABLED=True"]
+        arguments += ["-s", f"HTTPCACHE_DIR={self.work_directory}/cache"]
+        versions = []
+        # The second crawl gets a 503 and falls back to the cache, and the third downloads nothing.
+        for policy in ("RFC2616Policy", "RFC2616Policy", "DummyPolicy"):
+            policy_arguments = ["-s", f"HTTPCACHE_POLICY=scrapy.extensions.httpcache.{policy}"]
+            self.run_spider(EXAMPLE_DIRECTORY / "site_spider.py", cluster.endpoint, arguments + policy_arguments, 0)
+            cluster.run_command("wait")
+            page = cluster.run_command("page", url)
+            versions.append((page["link_count"], page["fetched_at"]))
+        self.assertEqual(self.server.request_counts["/unavailable"], 2)
+        self.assertEqual(versions, [(LINK_COUNT, versions[0][1])] * 3)
 
     def test_refusal_fails_spider_that_is_already_closing(self):
         self.server.ingest_statuses = [403] * (LINK_COUNT + 1)
