@@ -41,19 +41,22 @@ func TestUploadWhoseRestIsRejectedGetsItsResponse(t *testing.T) {
 	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), defaultIngestLimits)
 	// Most of the body fits in no socket buffer.
 	body := slices.Concat([]byte("WARC/1.1\r\nContent-Length: x\r\n\r\nWARC/1.1\r\n\r\n"), make([]byte, 32<<20))
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, gateway.endpoint+"/v1/ingest", bytes.NewReader(body))
-	require.NoError(t, err)
-	connection, err := net.Dial("tcp", request.URL.Host)
-	require.NoError(t, err)
-	defer connection.Close()
-	// Like Python's urllib, this client reads nothing until it has sent everything.
-	require.NoError(t, request.Write(connection))
-	response, err := http.ReadResponse(bufio.NewReader(connection), request)
-	require.NoError(t, err)
-	var result api.IngestResponse
-	require.NoError(t, json.NewDecoder(response.Body).Decode(&result))
-	require.Len(t, result.Rejections, 1)
-	require.Contains(t, result.Rejections[0].Cause, "the rest of the input is not read")
+	for _, contentLength := range []int64{int64(len(body)), -1} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, gateway.endpoint+"/v1/ingest", bytes.NewReader(body))
+		require.NoError(t, err)
+		request.ContentLength = contentLength
+		connection, err := net.Dial("tcp", request.URL.Host)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		// Like Python's urllib, this client reads nothing until it has sent everything.
+		require.NoError(t, request.Write(connection))
+		response, err := http.ReadResponse(bufio.NewReader(connection), request)
+		require.NoError(t, err)
+		var result api.IngestResponse
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&result))
+		require.Len(t, result.Rejections, 1)
+		require.Contains(t, result.Rejections[0].Cause, "the rest of the input is not read")
+	}
 }
 
 func TestFailureOfTemporaryFileIsNoInvalidRequest(t *testing.T) {

@@ -19,6 +19,10 @@ import (
 // plain JSON Lines. Concurrent requests then provide the parallelism.
 const maxSequentialBodyBytes = 4 << 20
 
+// rejectedStreamTimeout bounds how long the rejected rest of a body without Content-Length is
+// read. Such a body may never end, and its client must learn that it is no longer ingested.
+const rejectedStreamTimeout = time.Minute
+
 // sequentialParser parses lines in its read buffer. input.ReadRecords copies each
 // line twice and passes it between goroutines.
 type sequentialParser struct {
@@ -44,13 +48,25 @@ func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentL
 		}
 	}
 	err := revisit.ReadStream(ctx, reader, input.NewBudget(parallelism), handle)
-	if err == nil && contentLength > 0 {
-		// A rejection may cover the rest of the body. A client that is still sending that would
-		// see a reset connection instead of the response.
-		defer closeOnCancel(ctx, body)()
-		_, err = io.Copy(io.Discard, reader)
+	if err != nil {
+		return err
 	}
-	return err
+	defer closeOnCancel(ctx, body)()
+	return discardRejectedRest(reader, contentLength)
+}
+
+// discardRejectedRest reads the part of a body that a rejection covers. A client that is still
+// sending it would see a reset connection instead of the response.
+func discardRejectedRest(reader io.Reader, contentLength int64) error {
+	buffer := make([]byte, 32<<10)
+	for startTime := time.Now(); contentLength > 0 || time.Since(startTime) < rejectedStreamTimeout; {
+		if _, err := reader.Read(buffer); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // closeOnCancel closes body if ctx ends before stop is called. stop waits for that
