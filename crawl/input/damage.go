@@ -51,6 +51,8 @@ type warcDamage struct {
 	// members replaces framingErr if it is set.
 	framingErr error
 	members    *memberDamage
+	// intactOffset is the start of the first run of intact members with a record, or 0.
+	intactOffset int64
 }
 
 // reportWARCDamage adds the rejection for s.damage, if it is set. Unless isAtEnd is set,
@@ -70,6 +72,9 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 	const reason = "may be part of a download, in which a crawled site can forge records"
 	if count := s.records.CountUnauthenticated(); count > 0 && isAtEnd {
 		rejection = extendRejection(rejection, "the rest of the input is not read, because it "+reason)
+		if damage.intactOffset > 0 {
+			rejection = extendRejection(rejection, fmt.Sprintf("intact %s data with records starts at byte %d", s.members.codec.name, damage.intactOffset))
+		}
 	} else if count > 0 {
 		rejection = extendRejection(rejection, fmt.Sprintf("the input up to offset %d (record count: %d) is not read, because it %s", s.offset, count, reason))
 	}

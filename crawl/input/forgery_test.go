@@ -100,6 +100,17 @@ func TestDeclaredEndInLaterPayloadForgesNoPage(t *testing.T) {
 	}
 }
 
+func TestCutRecordOfAnyTypeForgesNoPage(t *testing.T) {
+	later := formatDownload(warcinfoField, slices.Concat([]byte("\r\n\r\n"), formatForgedRecord()))
+	missingBytes := bytes.Index(later, formatForgedRecord())
+	for _, recordType := range []string{"metadata", "request", "revisit", "warcinfo", "conversion", "continuation"} {
+		record := bytes.Replace(removeDigest(formatDownload(warcinfoField, make([]byte, 1000))), []byte("response"), []byte(recordType), 1)
+		records := readAll(t, slices.Concat(record[:len(record)-missingBytes], later, []byte(formatIdentifiedRecord(1))))
+		require.Equal(t, []string{"/1"}, listPaths(records), recordType)
+		require.ErrorContains(t, records[0].Err, "seems to be cut", recordType)
+	}
+}
+
 func TestIntactDownloadOfWARCFileCostsNoRecord(t *testing.T) {
 	forged := formatForgedRecord()
 	// Only a digest or compression tells the download of a cut file from a cut record.
@@ -150,6 +161,17 @@ func TestReadingResumesOnlyAtRecordWithRandomKnownID(t *testing.T) {
 			require.ErrorContains(t, records[0].Err, "may be part of a download", name)
 		}
 	}
+}
+
+// The members after a corrupt one can be intact up to the end of the file, and still be a site's.
+func TestRejectedRestNamesItsFirstIntactRecord(t *testing.T) {
+	forged := compressGzip(t, formatForgedRecord())
+	download := storeGzip(t, formatDownload("", slices.Concat(compressGzip(t, []byte("no record")), []byte("junk"), forged, forged)))
+	download[10] |= 6 // The reserved block type.
+	file := slices.Concat(compressGzip(t, []byte(formatIdentifiedRecord(0))), download[:bytes.LastIndex(download, forged)+len(forged)])
+	records := readFromFileAndPipe(t, file)
+	require.Equal(t, []string{"/0"}, listPaths(records))
+	require.ErrorContains(t, records[1].Err, fmt.Sprintf("intact gzip data with records starts at byte %d", bytes.Index(file, forged)))
 }
 
 // repeatingReader never ends.

@@ -230,6 +230,9 @@ func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage
 	case errors.Is(s.damage.framingErr, io.ErrUnexpectedEOF):
 		s.damage.members = damage // The record continues in the damaged member.
 	}
+	if s.records.CountUnauthenticated() == 0 && !damage.isAtEnd {
+		s.damage.intactOffset = damage.endOffset
+	}
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"strconv"
-	"strings"
 
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -42,9 +41,7 @@ func inspectBlock(record *Record, start []byte, stream io.Reader) (blockContent,
 	}
 	content, err := scanInnerHeaders(io.MultiReader(bytes.NewReader(start), block), record.blockLength)
 	content.hasWrongDigest = verifier != nil && content.hasHeader && !verifier.isMatch()
-	// A site chooses header fields in other records too, but these are too short to reach a later payload.
-	recordType := strings.ToLower(record.header.getValue("WARC-Type"))
-	content.endsInsideRecord = content.endsInsideRecord && verifier == nil && (recordType == typeResponse || recordType == typeResource)
+	content.endsInsideRecord = content.endsInsideRecord && verifier == nil
 	if err == nil && rest.N > 0 {
 		err = io.EOF
 	}
