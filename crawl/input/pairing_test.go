@@ -1,6 +1,7 @@
 package input
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -101,4 +102,73 @@ func TestFirstRequestOfStreamIsLate(t *testing.T) {
 	knownbug.ExpectFailure(t, "first-request-of-stream-is-late", func(t require.TestingT) {
 		require.Empty(t, listPaths(records))
 	})
+}
+
+// formatExchangeRecord returns a request for /0 with method, or a response if method is empty.
+func formatExchangeRecord(method, date, fields string) string {
+	recordType, block := "request", method+" /0 HTTP/1.1\r\n\r\n"
+	if method == "" {
+		recordType, block = "response", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<html>"
+	}
+	return fmt.Sprintf("WARC/1.1\r\n%sWARC-Type: %s\r\nWARC-Date: 2026-01-%sZ\r\nWARC-Target-URI: https://example.com/0\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n",
+		fields, recordType, date, len(block), block)
+}
+
+func listResponseOutcomes(records []Record) (outcomes []string) {
+	for _, record := range records {
+		if outcome := getOutcome(record); outcome != "request" && outcome != "warcinfo" {
+			outcomes = append(outcomes, outcome)
+		}
+	}
+	return outcomes
+}
+
+func TestUnansweredRequestIsNotPairedWithLaterFetch(t *testing.T) {
+	// A word is a method, or "-" for a response, and the day of its date.
+	for description, expected := range map[string]string{
+		"GET1 -2 POST2 -3 GET3":            "non_get live",
+		"POST1 -2 GET2 -3 POST3":           "live non_get",
+		"-1 GET1 GET2 -2 POST2 -3 GET3":    "live non_get live",
+		"GET1 -1 GET2 -3 POST3 -4":         "live live non_get",
+		"POST1 -2":                         "non_get",
+		"-1 GET1 GET2 -2 POST2 -2":         "live non_get request_missing",
+		"-1 GET1 POST2 -2 GET2 -2 GET3 -3": "live non_get live live",
+		"-1 GET1 GET2 -2 GET3 -3 POST4 -4": "live live live non_get",
+		"-1 GET1 GET2 -3 GET3 -4":          "live live request_missing",
+	} {
+		var text strings.Builder
+		for word := range strings.FieldsSeq(description) {
+			text.WriteString(formatExchangeRecord(strings.Trim(word[:len(word)-1], "-"), "0"+word[len(word)-1:]+"T00:00:00", ""))
+		}
+		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readAll(t, []byte(text.String()))), description)
+	}
+}
+
+func TestUnansweredRequestDoesNotHideRequestInAnotherFile(t *testing.T) {
+	const date = "01T00:00:00"
+	text := formatExchangeRecord("", date, "WARC-Record-ID: <urn:a>\r\n") + formatExchangeRecord("GET", date, "WARC-Concurrent-To: <urn:a>\r\n") +
+		formatExchangeRecord("GET", date, "WARC-Concurrent-To: <urn:absent>\r\n") + formatExchangeRecord("", date, "WARC-Record-ID: <urn:b>\r\n")
+	options := testOptions
+	options.FindRequest = func(*warc.Exchange) (warc.RequestKind, error) { return warc.RequestNonGET, nil }
+	var records []Record
+	require.NoError(t, ReadRecords(t.Context(), strings.NewReader(text), options, func(record Record) error {
+		records = append(records, record)
+		return nil
+	}))
+	require.Equal(t, []string{"live", "non_get"}, listResponseOutcomes(records))
+}
+
+func TestPageAtStartOfRotatedWgetFileIsRead(t *testing.T) {
+	response := formatExchangeRecord("", "01T00:00:00", "WARC-Concurrent-To: <urn:absent>\r\n")
+	for name, testCase := range map[string]struct{ software, response, nextMethod, expected string }{
+		"GET crawl":        {"Wget/1.21.3 (linux-gnu)", response, "GET", "live"},
+		"POST crawl":       {"Wget/1.21.3 (linux-gnu)", response, "POST", "request_missing"},
+		"answer to a HEAD": {"Wget/1.21.3 (linux-gnu)", strings.Replace(response, "\r\n\r\n<html>", "      \r\n\r\n", 1), "GET", "request_missing"},
+		"scriptable fork":  {"Wget/1.21.3-at.20231213.03 (linux-gnu)", response, "GET", "request_missing"},
+	} {
+		block := "software: " + testCase.software + "\r\n"
+		text := fmt.Sprintf("WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(block), block) +
+			testCase.response + formatExchangeRecord(testCase.nextMethod, "02T00:00:00", "")
+		require.Equal(t, []string{testCase.expected}, listResponseOutcomes(readAll(t, []byte(text))), name)
+	}
 }

@@ -36,7 +36,7 @@ type capture struct {
 	// response is nil if skipReason is set, and for a revisit without an HTTP header.
 	response *response
 
-	isWAT bool
+	isFromWget, isWAT bool
 	// watPage is nil if the generator did not parse the body.
 	watPage *watPage
 }
@@ -44,7 +44,7 @@ type capture struct {
 // parseCapture returns a capture with a valid header even beside an error.
 func parseCapture(record *Record) (*capture, error) {
 	envelope, err := parseEnvelope(record)
-	result := &capture{header: record.header}
+	result := &capture{header: record.header, isFromWget: record.isFromWget}
 	if envelope != nil {
 		result.header = header(envelope.WARCHeader)
 	}

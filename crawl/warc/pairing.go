@@ -2,6 +2,7 @@ package warc
 
 import (
 	"strings"
+	"time"
 
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -17,6 +18,9 @@ const (
 // exchangeDateLayout is WARC-Date cut to whole seconds.
 const exchangeDateLayout = "2006-01-02T15:04:05"
 
+// maxExchangeDuration is how far the dates of a request and its response usually differ at most.
+const maxExchangeDuration = time.Minute
+
 // Exchange identifies one half of an HTTP exchange. The response half is a response or a
 // revisit record.
 type Exchange struct {
@@ -28,6 +32,9 @@ type Exchange struct {
 	isOtherDocument bool
 	// isFragment is set for a response whose HTML is not that of a whole page.
 	isFragment bool
+	// isWgetPage is set for a live page with a body that GNU Wget has recorded. It answers
+	// neither a HEAD nor a request whose method changes afterwards, as at a redirect.
+	isWgetPage bool
 	recordID   string
 	// concurrentIDs are the other records that its WARC-Concurrent-To fields name.
 	concurrentIDs []string
@@ -51,10 +58,18 @@ func (c *capture) getExchange(result Result) *Exchange {
 	} else if change := result.Change; change != nil {
 		exchange.changesPage, exchange.isFragment = change.Kind != crawl.KindNotModified, result.isFragment
 		exchange.isOtherDocument = change.Kind == crawl.KindDeleted && hasContent(c.response.status)
+		exchange.isWgetPage = c.isFromWget && change.Kind == crawl.KindLive && c.response.bodyLength > 0
 	}
 	date := c.header.getValue("WARC-Date")
 	exchange.targetURI, exchange.date = strings.Clone(c.header.getURI("WARC-Target-URI")), strings.Clone(date[:min(len(date), len(exchangeDateLayout))])
 	return exchange
+}
+
+// isCloseInTime reports true if a date is unknown.
+func (e *Exchange) isCloseInTime(other *Exchange) bool {
+	date, err := time.Parse(exchangeDateLayout, e.date)
+	otherDate, otherErr := time.Parse(exchangeDateLayout, other.date)
+	return err != nil || otherErr != nil || date.Sub(otherDate).Abs() <= maxExchangeDuration
 }
 
 // pairingKey indexes the halves of one direction by the ID of the request or the response,
@@ -122,6 +137,8 @@ type Pairer[Item any] struct {
 	// lastEntry is that of the latest exchange.
 	lastEntry  *pairingEntry[Item]
 	isFinished bool
+	// The order of the latest pair. Neither is set before the first.
+	isRequestFirst, isResponseFirst bool
 }
 
 type pairingEntry[Item any] struct {
@@ -133,6 +150,10 @@ type pairingEntry[Item any] struct {
 	dependsOnMethod, isHeld bool
 	// requestKind is that of the request of a response, which may be a guess.
 	requestKind RequestKind
+	// candidateKind is that of an earlier request for the URI of a response, which may belong to
+	// a fetch that failed. hasCloseCandidate reports that its date does not suggest that.
+	candidateKind     RequestKind
+	hasCloseCandidate bool
 	// isMatched is set by a match that is final, and isNamed by one through an ID.
 	isMatched, isNamed bool
 	// isAdjacent reports that the other half of a final match is the next or previous record.
@@ -164,6 +185,10 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 	if exchange != nil {
 		entry.exchange, entry.isHeld = *exchange, !exchange.isRequest && dependsOnMethod
 		entry.expectsRequest = !exchange.isRequest && p.lastEntry != nil && p.lastEntry.followsResponse
+		// Wget starts a new file between a request and its response too, and has one method for a whole crawl.
+		if last := p.lastEntry; last != nil && last.exchange.isWgetPage && !last.requestKind.IsKnown() && exchange.requestKind == RequestPage {
+			last.candidateKind, last.hasCloseCandidate, last.isHeld = max(last.candidateKind, RequestPage), true, false
+		}
 		p.hasRequests, p.lastEntry = p.hasRequests || exchange.isRequest, entry
 		p.indexEntry(entry)
 	}
@@ -216,9 +241,22 @@ func (p *Pairer[Item]) matchByURI(entry *pairingEntry[Item]) bool {
 		if exchange.isRequest && (exchange.date > other.exchange.date || other.requestKind.IsKnown() && !isAdjacent) {
 			continue
 		}
+		if !exchange.isRequest {
+			isClose := exchange.isCloseInTime(&other.exchange)
+			// The request may have had no response, so that the right one is still to come.
+			if p.isResponseFirst || !isClose && (!isAdjacent || !p.isRequestFirst) {
+				entry.candidateKind, entry.hasCloseCandidate = other.exchange.requestKind, isClose
+				return false
+			}
+		}
 		// A record that is named may yet follow. pywb names one that it has discarded.
 		isFinal := len(exchange.concurrentIDs)+len(other.exchange.concurrentIDs) == 0
 		p.pairEntries(other, entry, isFinal)
+		if other.hasCloseCandidate {
+			// Either request may be the right one, and this one may belong to the next response.
+			other.requestKind = max(other.requestKind, other.candidateKind)
+			return false
+		}
 		return isFinal || isAdjacent || exchange.isRequest
 	}
 	return false
@@ -233,6 +271,7 @@ func (p *Pairer[Item]) pairEntries(earlier, later *pairingEntry[Item], isFinal b
 		request.followsResponse = true
 		request.isLate = response.isAssumedGET && response.exchange.ClassifyResponse(request.exchange.requestKind) != ""
 	}
+	p.isRequestFirst, p.isResponseFirst = earlier.exchange.isRequest, later.exchange.isRequest
 	response.requestKind = request.exchange.requestKind
 	if isFinal {
 		response.isHeld, request.isMatched, request.isAdjacent = false, true, earlier.index+1 == later.index
@@ -264,6 +303,10 @@ func (p *Pairer[Item]) getRequestKind(entry *pairingEntry[Item]) RequestKind {
 	switch {
 	case entry.requestKind != RequestUnrecorded || entry.exchange.isRequest || !p.hasRequests:
 		return entry.requestKind
+	case entry.candidateKind > RequestPage:
+		return entry.candidateKind
+	case entry.hasCloseCandidate && (len(entry.exchange.concurrentIDs) == 0 || entry.exchange.isWgetPage):
+		return RequestUnrecorded // A request in another file still takes precedence.
 	case len(entry.exchange.concurrentIDs) > 0:
 		return RequestMissing
 	case !p.isFinished || p.hasLostRequest:

@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -28,7 +29,11 @@ const (
 	maxVersionLineBytes = len("WARC/0.17\r\n")
 )
 
-var versionLinePattern = regexp.MustCompile(`WARC/[01]\.\d\d?\r?\n`)
+var (
+	versionLinePattern = regexp.MustCompile(`WARC/[01]\.\d\d?\r?\n`)
+	// wgetWarcinfoPattern leaves out the forks whose scripts choose a method for each URL.
+	wgetWarcinfoPattern = regexp.MustCompile(`\Asoftware: Wget/[\d.]+ \(`)
+)
 
 // Record is one framed WARC record.
 type Record struct {
@@ -36,6 +41,8 @@ type Record struct {
 	// block has only the first maxHeaderBytes if blockLength > maxBlockBytes.
 	block       []byte
 	blockLength int64
+	// isFromWget reports that the latest warcinfo record names GNU Wget.
+	isFromWget bool
 }
 
 // CountBytes returns about how much memory the record holds.
@@ -77,6 +84,7 @@ type Reader struct {
 	unauthenticatedCount int
 	// replayEndOffset is the end of the bytes that were last pushed back.
 	replayEndOffset int64
+	isFromWget      bool
 }
 
 // NewReader returns a Reader for stream.
@@ -102,6 +110,10 @@ func (r *Reader) ReadRecord() (*Record, error) {
 	if err == nil {
 		r.authenticator.addIntactHeader(record.header)
 		r.isResynchronizing = false
+		if strings.EqualFold(record.header.getValue("WARC-Type"), typeWarcinfo) {
+			r.isFromWget = wgetWarcinfoPattern.Match(record.block)
+		}
+		record.isFromWget = r.isFromWget
 	} else if !wasResynchronizing && !errors.Is(err, io.EOF) {
 		r.isResynchronizing, r.unauthenticatedCount = true, 0
 	}
