@@ -34,6 +34,10 @@ func (g *Group) tickElection() {
 		// The election timeout starts once the term is durable and the vote requests can leave.
 		return
 	}
+	if g.isAwaitingRegistration() {
+		g.registrationTicks++
+		return
+	}
 	g.node.Tick()
 	if g.campaignTicks == 0 {
 		return

@@ -98,6 +98,8 @@ type Group struct {
 	registeredTerm, registeredVersion          uint64
 	isRegisteringTerm, isRegisteringMembership bool
 	heldVoteRequests                           []*pb.RaftMessage
+	// registrationTicks is how long a candidate has waited for the present registration.
+	registrationTicks int
 }
 
 func (h *Host) getReplicaID(groupID uint64, membership *pb.Membership) raftlog.ID {
@@ -273,7 +275,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		g.commitRemoval(message.From, message.RecoveryReply.Membership)
 	default:
 		isAdmitted, minTerm := g.recovery.AdmitMessage(message)
-		if !isAdmitted {
+		if !isAdmitted || (message.Type == int32(raftpb.MsgPreVote) && g.isAwaitingRegistration()) {
 			return
 		}
 		if minTerm != 0 {

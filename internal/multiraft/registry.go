@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/proto/pb"
@@ -60,6 +61,17 @@ func (g *Group) holdVoteRequest(message *pb.RaftMessage) bool {
 	return true
 }
 
+// maxRegistrationTicks bounds how long a candidate that cannot reach the registry keeps its
+// vote from one that can.
+const maxRegistrationTicks = 6 * electionTicks
+
+// isAwaitingRegistration reports whether the replica is a candidate whose vote requests have
+// not left. It then neither times out nor answers pre-votes: if a registration takes longer
+// than an election timeout, each term would otherwise be replaced before it is registered.
+func (g *Group) isAwaitingRegistration() bool {
+	return len(g.heldVoteRequests) > 0 && g.registrationTicks < maxRegistrationTicks && g.node.BasicStatus().RaftState == raft.StateCandidate
+}
+
 // registerTerm reports whether the TermRegistry has term. Otherwise it starts the registration.
 func (g *Group) registerTerm(term uint64) (isRegistered bool) {
 	if g.host.config.TermRegistry == nil || term <= g.registeredTerm {
@@ -77,7 +89,7 @@ func (g *Group) registerTerm(term uint64) (isRegistered bool) {
 
 func (g *Group) releaseVoteRequests() {
 	held := g.heldVoteRequests
-	g.heldVoteRequests = nil
+	g.heldVoteRequests, g.registrationTicks = nil, 0
 	for _, message := range held {
 		g.send(message)
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // coordinatorTimeout is how long one coordinator has to answer before the next
-// is tried.
+// is tried, unless attemptWhileLive extends it.
 const coordinatorTimeout = 1500 * time.Millisecond
 
 // ErrIncompatibleCluster reports that every coordinator has a protocol version or TLS
@@ -105,9 +105,11 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 		return response, true, context.Cause(r.ctx)
 	}
 	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		attemptContext, cancel := context.WithTimeout(ctx, coordinatorTimeout)
-		defer cancel()
-		response, err = method(pb.NewCoordinatorClient(connection), WithHeaderID(attemptContext, ClusterHeader, r.history.clusterID.Load()), request)
+		client := pb.NewCoordinatorClient(connection)
+		err = attemptWhileLive(ctx, client, func(ctx context.Context) (err error) {
+			response, err = method(client, WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
+			return err
+		})
 		if historyError := r.learnHistory(findHistory(response, err)); historyError != nil {
 			response, err = *new(Response), historyError
 		}

@@ -56,3 +56,20 @@ func TestOracleServesWhileAllCoordinatorDisksAreSlow(t *testing.T) {
 		})
 	}
 }
+
+// Failure: each attempt times out before its command is committed, so no shard elects a leader.
+func TestShardElectsLeaderWhileAllCoordinatorDisksAreSlow(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3})
+		for _, fault := range f.attachDiskFaults(f.CoordinatorNodes) {
+			fault.delayOperations(isLogSync, 2*time.Second)
+			defer fault.removeInjector()
+		}
+		f.findLeader(firstShardID, f.StoreNodes).Kill()
+		time.Sleep(30 * time.Second)
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		_, err := f.router.CallRow(ctx, encodeRow("a"), newRead("a", 0))
+		require.NoError(t, err)
+	})
+}

@@ -1,0 +1,52 @@
+package routing
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// livenessTimeout is the last part of each coordinatorTimeout, in which a coordinator that
+	// has not answered a call must answer Identify.
+	livenessTimeout = 500 * time.Millisecond
+	// maxAttemptDuration bounds an attempt at a coordinator that does.
+	maxAttemptDuration = 10 * coordinatorTimeout
+)
+
+// attemptWhileLive runs call for coordinatorTimeout, and longer for as long as the coordinator
+// shows that it runs. With slow disks a commit outlasts that timeout, and so would each retry.
+// A leader that cannot commit loses its term, which fails the call.
+func attemptWhileLive(ctx context.Context, client pb.CoordinatorClient, call func(context.Context) error) error {
+	attemptContext, cancel := context.WithTimeout(ctx, maxAttemptDuration)
+	defer cancel()
+	defer time.AfterFunc(coordinatorTimeout-livenessTimeout, func() {
+		defer cancel()
+		for isCoordinatorLive(attemptContext, client) {
+			if rpc.Sleep(attemptContext, coordinatorTimeout-livenessTimeout) != nil {
+				return
+			}
+		}
+	}).Stop()
+	err := call(attemptContext)
+	if status.Code(err) == codes.Canceled && ctx.Err() == nil && attemptContext.Err() != nil {
+		return status.FromContextError(context.DeadlineExceeded).Err()
+	}
+	return err
+}
+
+// isCoordinatorLive returns false only after livenessTimeout, or once ctx has ended.
+func isCoordinatorLive(ctx context.Context, client pb.CoordinatorClient) bool {
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
+	_, err := client.Identify(ctx, &pb.Empty{})
+	if err != nil {
+		<-ctx.Done()
+	}
+	return err == nil
+}
