@@ -68,6 +68,8 @@ type Client struct {
 	polls    sharedPolls
 	// stableTimestamp is the greatest result of GetStableTimestamp.
 	stableTimestamp atomic.Uint64
+	// preferredTimestamp is that of the last call of AdvanceViews.
+	preferredTimestamp atomic.Uint64
 }
 
 // Open returns a client, which connects on first use.

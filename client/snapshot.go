@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,21 +124,33 @@ func (c *Client) View(ctx context.Context, minimum Timestamp, read func(Reader) 
 		clock := newFixedClock(timestamp)
 		// Only a deposed leader is below the client's stableTimestamp, and it then refuses the read.
 		clock.minimum = max(uint64(minimum), c.stableTimestamp.Load(), 1)
+		clock.preferred = c.preferredTimestamp.Load()
 		err := read(&reader{router: c.router, clock: clock})
 		if timestamp = clock.restartTimestamp.Load(); timestamp == 0 {
-			return max(Timestamp(clock.timestamp.Load()), minimum), err
+			return max(Timestamp(cmp.Or(clock.timestamp.Load(), clock.preferred)), minimum), err
 		}
 	}
+}
+
+// AdvanceViews makes the later Views of this client show every commit so far, unless the
+// lock of an earlier transaction is in the way. Even then, they are not below any stable
+// timestamp that all shards had reached before the call.
+func (c *Client) AdvanceViews(ctx context.Context) error {
+	now, err := c.AllocateTimestamp(ctx)
+	for known := c.preferredTimestamp.Load(); known < uint64(now); known = c.preferredTimestamp.Load() {
+		c.preferredTimestamp.CompareAndSwap(known, uint64(now))
+	}
+	return err
 }
 
 // readClock holds the timestamp of a reader's requests.
 type readClock struct {
 	// timestamp is zero until the first response of a View has chosen it.
 	timestamp atomic.Uint64
-	// minimum is zero except in a View.
-	minimum          uint64
-	restartTimestamp atomic.Uint64
-	mutex            sync.Mutex
+	// minimum and preferred are zero except in a View.
+	minimum, preferred uint64
+	restartTimestamp   atomic.Uint64
+	mutex              sync.Mutex
 }
 
 func newFixedClock(timestamp uint64) *readClock {
@@ -147,7 +160,7 @@ func newFixedClock(timestamp uint64) *readClock {
 }
 
 func (c *readClock) newRequest(isCounter bool) *pb.ReadRequest {
-	return &pb.ReadRequest{Timestamp: c.timestamp.Load(), MinTimestamp: c.minimum, IsCounter: isCounter}
+	return &pb.ReadRequest{Timestamp: c.timestamp.Load(), MinTimestamp: c.minimum, PreferredTimestamp: c.preferred, IsCounter: isCounter}
 }
 
 // acceptResponse reports whether the response was read at the clock's timestamp.

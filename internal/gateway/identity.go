@@ -37,12 +37,12 @@ func (c *currentService) serveCluster(ctx, running context.Context, cluster *cli
 	if err != nil {
 		return err
 	}
-	// floor is above every snapshot that an earlier run of this gateway can have reported.
-	floor, err := cluster.AllocateTimestamp(ctx)
-	if err != nil {
+	// Each snapshot that an earlier run of this gateway returned from a wait was stable in all
+	// shards. A floor at the present would make queries wait for the lock of a dead writer.
+	if err := cluster.AdvanceViews(ctx); err != nil {
 		return err
 	}
-	s := newService(ctx, running, cluster, index, floor, limits, logger)
+	s := newService(ctx, running, cluster, index, index.GetCreationTimestamp(), limits, logger)
 	c.Store(s)
 	logger.Info("gateway is ready", "index_id", index.GetCreationTimestamp())
 	var background sync.WaitGroup

@@ -36,9 +36,9 @@ func (l *leader) read(c call, request *pb.ReadRequest) (*pb.ReadResponse, error)
 	lockFreeTimestamp := max(stable, request.MinTimestamp, l.store.router.GetHistoryStart())
 	response := &pb.ReadResponse{Timestamp: request.Timestamp}
 	if response.Timestamp == 0 {
-		response.Timestamp = lockFreeTimestamp
+		response.Timestamp = max(lockFreeTimestamp, request.PreferredTimestamp)
 	}
-	if response.Timestamp > confirmed {
+	if max(response.Timestamp, request.PreferredTimestamp) > confirmed {
 		if err := c.confirm(); err != nil {
 			return nil, err
 		}

@@ -187,7 +187,7 @@ func (l *leader) runGets(calls []call) {
 	ordered := make([]call, 0, len(calls))
 	for _, isAboveStable := range [...]bool{false, true} {
 		for _, c := range calls {
-			if read := c.GetRead(); isAboveStable == (max(read.Timestamp, read.MinTimestamp) > stable) {
+			if read := c.GetRead(); isAboveStable == (max(read.Timestamp, read.MinTimestamp, read.PreferredTimestamp) > stable) {
 				c.confirm = confirm
 				ordered = append(ordered, c)
 			}

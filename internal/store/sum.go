@@ -14,7 +14,7 @@ func (l *leader) readWithSum(c call, request *pb.ReadRequest) (*pb.ReadResponse,
 	sumCall := c
 	sumCall.Request = &pb.Request{Id: c.Id, Start: c.Start, End: mvcc.GetSuccessor(c.Start)}
 	sum, err := l.read(sumCall, &pb.ReadRequest{
-		Timestamp: request.Timestamp, MinTimestamp: request.MinTimestamp, IsCounter: true,
+		Timestamp: request.Timestamp, MinTimestamp: request.MinTimestamp, PreferredTimestamp: request.PreferredTimestamp, IsCounter: true,
 		Keys: []*pb.Cell{{Row: c.Start, Column: request.SumColumn}},
 	})
 	if err != nil || sum.IsRestart {

@@ -1509,7 +1509,10 @@ type ReadRequest struct {
 	// If not zero, a read that meets a lock does not wait when a timestamp at or
 	// above this one avoids the lock; the response names that timestamp.
 	MinTimestamp uint64 `protobuf:"varint,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
-	IsCounter    bool   `protobuf:"varint,3,opt,name=is_counter,json=isCounter,proto3" json:"is_counter,omitempty"`
+	// Raises the timestamp that zero selects, but not the one that avoids a lock.
+	// Only a leader that was confirmed after its allocation answers.
+	PreferredTimestamp uint64 `protobuf:"varint,9,opt,name=preferred_timestamp,json=preferredTimestamp,proto3" json:"preferred_timestamp,omitempty"`
+	IsCounter          bool   `protobuf:"varint,3,opt,name=is_counter,json=isCounter,proto3" json:"is_counter,omitempty"`
 	// The cells to get, sorted. If there are none, the request is a scan.
 	Keys []*Cell `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	// For a scan: the only column to return, if any.
@@ -1574,6 +1577,13 @@ func (x *ReadRequest) GetTimestamp() uint64 {
 func (x *ReadRequest) GetMinTimestamp() uint64 {
 	if x != nil {
 		return x.MinTimestamp
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetPreferredTimestamp() uint64 {
+	if x != nil {
+		return x.PreferredTimestamp
 	}
 	return 0
 }
@@ -4157,10 +4167,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rColumnAddress\x12\x1d\n" +
 	"\n" +
 	"is_counter\x18\x01 \x01(\bR\tisCounter\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\fR\x06column\"\xec\x03\n" +
+	"\x06column\x18\x02 \x01(\fR\x06column\"\x9d\x04\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
-	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1d\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12/\n" +
+	"\x13preferred_timestamp\x18\t \x01(\x04R\x12preferredTimestamp\x12\x1d\n" +
 	"\n" +
 	"is_counter\x18\x03 \x01(\bR\tisCounter\x12\"\n" +
 	"\x04keys\x18\x04 \x03(\v2\x0e.cutwater.CellR\x04keys\x12\x16\n" +

@@ -558,6 +558,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r := new(ReadRequest)
 	r.Timestamp = m.Timestamp
 	r.MinTimestamp = m.MinTimestamp
+	r.PreferredTimestamp = m.PreferredTimestamp
 	r.IsCounter = m.IsCounter
 	r.Limit = m.Limit
 	r.MaxValueBytes = m.MaxValueBytes
@@ -2710,6 +2711,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if string(this.SumColumn) != string(that.SumColumn) {
+		return false
+	}
+	if this.PreferredTimestamp != that.PreferredTimestamp {
 		return false
 	}
 	if this.SinceTimestamp != that.SinceTimestamp {
@@ -5322,6 +5326,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceTimestamp))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.PreferredTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreferredTimestamp))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.SumColumn) > 0 {
 		i -= len(m.SumColumn)
@@ -8222,6 +8231,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	l = len(m.SumColumn)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PreferredTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreferredTimestamp))
 	}
 	if m.SinceTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceTimestamp))
@@ -12299,6 +12311,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				m.SumColumn = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreferredTimestamp", wireType)
+			}
+			m.PreferredTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreferredTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SinceTimestamp", wireType)
@@ -20749,6 +20780,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SumColumn = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreferredTimestamp", wireType)
+			}
+			m.PreferredTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreferredTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SinceTimestamp", wireType)
