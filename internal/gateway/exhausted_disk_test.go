@@ -9,7 +9,16 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
+
+// waitForDiskRefusal repeats the first version of a page until the store refuses it.
+func (g *testGateway) waitForDiskRefusal(t *testing.T, url string) {
+	waitUntil(t, func() bool {
+		_, err := g.Ingest(t.Context(), strings.NewReader(formatLine(url, 1, linkToTarget)))
+		return err != nil && strings.Contains(err.Error(), "disks are full")
+	})
+}
 
 // The deletions are indexed although the backlog before them is refused.
 func TestExhaustedDiskIndexesDeletionsBesideItsBacklog(t *testing.T) {
@@ -19,14 +28,6 @@ func TestExhaustedDiskIndexesDeletionsBesideItsBacklog(t *testing.T) {
 	setAvailableBytes := func(byteCount uint64) {
 		cluster.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: byteCount, TotalBytes: 1 << 40})
 	}
-	fetchTime := 1
-	waitForRefusal := func(expectedMessage, url, fields string) {
-		waitUntil(t, func() bool {
-			fetchTime++
-			_, err := gateway.Ingest(t.Context(), strings.NewReader(formatLine(url, fetchTime, fields)))
-			return err != nil && strings.Contains(err.Error(), expectedMessage)
-		})
-	}
 	stopWorker := startWorker(t, cluster)
 	gateway.indexLines(formatLine("http://a.com/deleted", 1, linkToTarget))
 	stopWorker()
@@ -34,17 +35,25 @@ func TestExhaustedDiskIndexesDeletionsBesideItsBacklog(t *testing.T) {
 
 	// The reserve is 128 MiB.
 	setAvailableBytes(40 << 20)
-	waitForRefusal("has 40 MiB", "http://a.com/backlog-1", linkToTarget)
+	gateway.waitForDiskRefusal(t, "http://a.com/backlog-1")
 	startWorker(t, cluster)
 	waitUntil(t, func() bool { return gateway.getStatus().Index.BlockedCount == 2 })
 	gateway.ingestLines(formatLine("http://a.com/deleted", 2, `"deleted":true`))
 	waitUntil(t, func() bool { return gateway.getCount(targetURL, api.ReadOptions{}).Count == 0 })
 
-	// The rest is for compactions.
-	setAvailableBytes(30 << 20)
-	waitForRefusal("has 30 MiB", "http://a.com/deleted", `"deleted":true`)
-
 	setAvailableBytes(1 << 39)
 	gateway.indexLines()
 	require.EqualValues(t, 2, gateway.getCount(targetURL, api.ReadOptions{}).Count)
+}
+
+// Flushes can take a small disk this far after its backlog has stopped.
+func TestDeletionEndsStallBelowQuarterOfReserve(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	gateway := startGateway(t, cluster, defaultIngestLimits)
+	gateway.ingestLines(formatLine("http://a.com/", 1, linkToTarget))
+	cluster.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 30 << 20, TotalBytes: 1 << 40})
+	gateway.waitForDiskRefusal(t, "http://a.com/")
+	_, err := gateway.Ingest(t.Context(), strings.NewReader(formatLine("http://a.com/", 2, `"deleted":true`)))
+	knownbug.ExpectFailure(t, "deletions-refused-below-quarter-reserve", func(t require.TestingT) { require.NoError(t, err) })
 }
