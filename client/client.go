@@ -65,7 +65,9 @@ type Client struct {
 	// cleanups has one unit acquired for each finished transaction that is unlocking its
 	// rows. It is not a mutex, because a wait for one stops the clock of testing/synctest.
 	cleanups *semaphore.Weighted
-	polls    sharedPolls
+	// cleanupBytes is the size of the write buffers of those transactions.
+	cleanupBytes atomic.Int64
+	polls        sharedPolls
 	// stableTimestamp is the greatest result of GetStableTimestamp.
 	stableTimestamp atomic.Uint64
 	// preferredTimestamp is that of the last call of AdvanceViews.

@@ -20,6 +20,10 @@ const (
 	// cleanupTimeout bounds the unlocking that follows a decision. The stores
 	// finish whatever it leaves.
 	cleanupTimeout = 2 * pb.LockTTL
+	// A transaction keeps its write buffer until its rows are unlocked. While such buffers
+	// exceed maxCleanupBytes, the caller of one above minBudgetedCleanupBytes waits for that.
+	maxCleanupBytes         = 32 << 20
+	minBudgetedCleanupBytes = 256 << 10
 )
 
 var errPrewriteTimeout = fmt.Errorf("%w: the transaction could not lock its rows within %s", ErrUnavailable, prewriteTimeout)
@@ -171,8 +175,12 @@ func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64)
 func (c *commit) startCleanup(ctx context.Context, cleanUp func(context.Context)) {
 	ownsBuffer := c.ownsBuffer.Swap(false)
 	_ = c.client.cleanups.Acquire(context.Background(), 1)
+	byteCount, done := int64(c.countBytes(0, len(c.rows))), make(chan struct{})
+	totalBytes := c.client.cleanupBytes.Add(byteCount)
 	go func() {
 		defer c.client.cleanups.Release(1)
+		defer close(done)
+		defer c.client.cleanupBytes.Add(-byteCount)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 		defer cancel()
 		cleanUp(ctx)
@@ -180,4 +188,10 @@ func (c *commit) startCleanup(ctx context.Context, cleanUp func(context.Context)
 			c.buffer.release()
 		}
 	}()
+	if totalBytes > maxCleanupBytes && byteCount > minBudgetedCleanupBytes {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: a committed transaction keeps its write buffer until its rows are unlocked, and
@@ -36,8 +35,6 @@ func TestClientBoundsTheBuffersOfTransactionsThatAreUnlocking(t *testing.T) {
 			}
 		}
 		allowUnlocks()
-		knownbug.ExpectFailure(t, "memory-budget-omits-client-buffers", func(t require.TestingT) {
-			require.LessOrEqual(t, bufferedBytes, transactionCount*valueBytes/2)
-		})
+		require.Equal(t, 32<<20, bufferedBytes)
 	})
 }
