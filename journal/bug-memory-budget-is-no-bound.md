@@ -1,0 +1,23 @@
+# `--memory` is not a bound
+
+**Partly open.** **Found by** a model measuring nodes under overload and reading the code. [memory-budget.md](memory-budget.md) has the design: each large use of memory has a share, and these had none. Figures are peak resident memory, from one run each.
+
+## Fixed
+
+| Memory | How it showed | Fix | Test |
+|---|---|---|---|
+| A backlog of long URLs | Without a worker, 60,000 URLs of 4 KB took a store with 512 MiB to 1,260 MiB. The limit counted rows. A key is held twice, and copied again at a checkpoint. | A shard's backlog is also full at 256 bytes of keys for each row of `--max-backlog`, at least 5 MiB, and at ten times that for blocked rows. The same load got 429 after 4,000 pages, at 226 MiB. | `TestLongRowKeysFillTheBacklogByTheirSize` |
+| A client's send queue | A store that was alive but read nothing left each timed-out attempt in the queue. | The silence check frees abandoned requests. Their entries stay, or a stream that never connects would no longer be watched. | `TestRequestIsNotSentAfterItsContextHasEnded` |
+| Buffers of finished transactions | A worker reached 112% of its budget. In the test, a client kept all 64 MiB of eight transactions whose unlocking was delayed. | Above 32 MiB of them, a commit of over 256 KiB waits for its own unlocking. | `TestClientBoundsTheBuffersOfTransactionsThatAreUnlocking` |
+
+**Cost.** Ingest of long URLs gets 429 at a shorter backlog. A large commit can return up to 4 s later while a shard is slow.
+
+## Open
+
+Each test is expected to fail. The options were weighed by the code, and not built.
+
+| Name and test | How it shows | Why there is no small fix |
+|---|---|---|
+| `memory-budget-omits-expanded-lines`, `TestRequestsThatWaitWithExpandedLinesStayWithinTheIngestLimits` | 32 concurrent bodies of 4.5 MB from a crawler trap took a gateway with 1 GiB to 2,058 MiB. Each parser resolves a line's relative links before any limit sees it. | A wait after parsing holds the same memory. The parsers, which `ingest` shares, must reserve before they resolve, in an order that cannot deadlock with delivery in order. |
+| `memory-budget-omits-old-locks`, `TestLockBudgetBoundsTheLocksOfStalledTransactions` | A transaction stops counting after 5 s, so stalled ones add a budget of locks every 5 s, until their prewrites time out after 30 s. | If they kept counting, one unavailable shard would stop the large transactions of all others. |
+| `memory-budget-omits-notifications`, `TestLongRowKeysAreSpilledByTheirSize` | An observer that does not throttle writes keeps `--max-backlog` rows of a shard in memory, whatever their size. All these limits are also for one shard and observer, and not for the store. | Spills, reloads and backfills have thresholds in rows, which must change together or a reload causes the next spill. A limit for the store has to cover its followers, which cannot refuse entries. |
