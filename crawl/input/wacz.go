@@ -21,7 +21,7 @@ const (
 var crawlEntryPattern = regexp.MustCompile(`(?i)^archive/|\.warc(\.gz|\.zst)?$|\.wacz$`)
 
 var errUnconfirmedEntry = crawl.NewRejection(crawl.ReasonInvalidCompression,
-	"entry is not read, because it follows damage in the ZIP archive and may be part of a download; extract it if the archive is complete")
+	"entry is not read, because it follows damage or an unknown compression method in the ZIP archive and may be part of a download; extract it if the archive is complete")
 
 // splitArchive adds the records of the ZIP file input, each entry as an input of its own.
 func (s *splitter) splitArchive(ctx context.Context, input source) error {

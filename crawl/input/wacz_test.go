@@ -3,6 +3,7 @@ package input
 import (
 	"archive/zip"
 	"bytes"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -81,7 +82,32 @@ func TestDamageInWACZIsConfinedToItsMemberOrEntry(t *testing.T) {
 		records := readFromFileAndPipe(t, file)
 		require.Equal(t, map[string]int{"live": 2, "invalid_compression": 1}, countOutcomes(records))
 		require.ErrorContains(t, records[slices.IndexFunc(records, func(record Record) bool { return record.Err != nil })].Err, entryName)
+
+		// With its sizes after the data, a damaged entry also costs the later ones.
+		file = writeWACZ(t, zip.Store)
+		file[bytes.Index(file, []byte(pageURL))] ^= 1
+		expected := map[string][]string{"archive/a.warc.gz": {"invalid_compression", "live", "invalid_compression"}, "archive/b.warc": {"live", "live", "invalid_compression"}}
+		require.Equal(t, expected[entryName], listResponseOutcomes(readFromFileAndPipe(t, file)))
 	}
+}
+
+func TestStreamedWACZIsReadAfterBzip2Entry(t *testing.T) {
+	const content, compressed = "{}", "\x42\x5A\x68\x39\x31\x41\x59\x26\x53\x59\xA7\x26\xDD\x4E\x00\x00\x00\x00\x80\x00\x0A\x20\x00\x21\x00\x82\xB1\x77\x24\x53\x85\x09\x0A\x72\x6D\xD4\xE0"
+	var buffer bytes.Buffer
+	archive := zip.NewWriter(&buffer)
+	entry, err := archive.CreateRaw(&zip.FileHeader{
+		Name: "datapackage.json", Method: zipMethodBzip2, Flags: 1 << 3,
+		CRC32: crc32.ChecksumIEEE([]byte(content)), CompressedSize64: uint64(len(compressed)), UncompressedSize64: uint64(len(content)),
+	})
+	require.NoError(t, err)
+	_, err = entry.Write([]byte(compressed))
+	require.NoError(t, err)
+	entry, err = archive.Create("archive/a.warc")
+	require.NoError(t, err)
+	_, err = entry.Write([]byte(formatWARCRecord(0)))
+	require.NoError(t, err)
+	require.NoError(t, archive.Close())
+	require.Equal(t, []string{"/0"}, listPaths(readFromFileAndPipe(t, buffer.Bytes())))
 }
 
 func TestFlippedBitInWACZAltersNoChange(t *testing.T) {

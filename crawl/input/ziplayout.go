@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bufio"
 	"cmp"
+	"compress/bzip2"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -12,6 +13,9 @@ import (
 
 	"github.com/klauspost/compress/flate"
 )
+
+// zipMethodBzip2 is a compression method that archive/zip lacks (APPNOTE.TXT, section 4.4.5).
+const zipMethodBzip2 = 12
 
 // localHeader is the fixed part of a ZIP entry's local file header (APPNOTE.TXT, section
 // 4.3.7), which archive/zip does not expose.
@@ -79,8 +83,11 @@ func findLocalHeader(file io.ReaderAt, startOffset, dataOffset int64) (header lo
 func compareChecksum(data io.Reader, method uint16, expectedChecksum uint32) (bool, error) {
 	stream := bufio.NewReader(data)
 	var content io.Reader = stream
-	if method == zip.Deflate {
+	switch method {
+	case zip.Deflate:
 		content = flate.NewReader(stream)
+	case zipMethodBzip2:
+		content = bzip2.NewReader(stream)
 	}
 	checksum := crc32.NewIEEE()
 	_, err := io.Copy(checksum, content)
