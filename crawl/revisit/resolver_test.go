@@ -180,6 +180,20 @@ func TestDigestOfEmptyBodyIdentifiesNoOriginal(t *testing.T) {
 	}
 }
 
+func TestRevisitOfCutFetchIsIncomplete(t *testing.T) {
+	const start = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n"
+	// The crawler has found the bytes that it got in a complete response.
+	for _, testCase := range []struct{ fields, body, expected string }{
+		{"Content-Length: 500", "", "incomplete_fetch"},
+		{"Content-Encoding: gzip", "", "incomplete_fetch"},
+		{"Content-Length: 0", "", "live /new/ 01-03 "},
+		{"Content-Encoding: gzip\r\nContent-Length: 500", pageBody, resolvedPage},
+	} {
+		original := formatOriginal("", fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", start, len(testCase.body), testCase.body))
+		require.Equal(t, testCase.expected, readRevisitOutcome(t, formatRevisit(digestField, start+testCase.fields+"\r\n\r\n"), original), testCase)
+	}
+}
+
 func TestOtherSiteCannotChangePageThroughItsRevisit(t *testing.T) {
 	const otherSite = "WARC-Target-URI: https://other.example/\r\n"
 	for header, expected := range map[string]string{

@@ -253,9 +253,13 @@ func ResolveRevisit(revisit, original *Record, isVoid bool) (resolved *Record, o
 		if merged.header.getValue(omittedBodyField) == "" {
 			laterNames = append(laterNames, "Content-Type") // Binary data is no page under any type.
 		}
+		framing := response.header.selectFields("Content-Length", "Content-Encoding", "Transfer-Encoding")
+		if response.bodyLength == 0 && !response.isIncomplete() {
+			// A fetch that broke off before its body has the digest of every empty response.
+			framing = later.response.header.selectFields("Content-Length", "Content-Encoding")
+		}
 		response.status = later.response.status
-		response.header = slices.Concat(
-			response.header.selectFields("Content-Type", "Content-Length", "Content-Encoding", "Transfer-Encoding"),
+		response.header = slices.Concat(response.header.selectFields("Content-Type"), framing,
 			later.response.header.selectFields(laterNames...))
 	}
 	merged.header = slices.Concat(header{{"WARC-Type", typeResponse}},
