@@ -181,7 +181,7 @@ func (c *checkpoint) recordProgress(file *inputFile) error {
 
 func (c *checkpoint) saveProgress() error {
 	c.saveTime = time.Now()
-	maps.DeleteFunc(c.unsaved, func(file *inputFile, _ struct{}) bool { return file.isModified.Load() })
+	maps.DeleteFunc(c.unsaved, func(file *inputFile, _ struct{}) bool { return file.isModified.Load() || file.hasMissingRequest.Load() })
 	for file := range c.unsaved {
 		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress, readerVersion}); err != nil {
 			return fmt.Errorf("save checkpoint: %w", err)

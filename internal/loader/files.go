@@ -39,6 +39,8 @@ type inputFile struct {
 	version fileVersion
 	// isModified reports that the file was read in another version.
 	isModified atomic.Bool
+	// hasMissingRequest reports a skipped response whose request a later run may find in a new file.
+	hasMissingRequest atomic.Bool
 	// resumedRecordCount is the number of leading records that earlier runs have settled.
 	resumedRecordCount int64
 	// hasPendingRevisits reports that earlier runs left revisits among them unresolved.

@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/revisit"
+	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 const (
@@ -118,6 +119,9 @@ func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io
 	var line []byte
 	return input.ReadRecords(ctx, stream, options, func(record input.Record) error {
 		settledCount--
+		if record.SkipReason == warc.SkipMissingRequest {
+			file.hasMissingRequest.Store(true)
+		}
 		if isSettled := settledCount >= 0; record.Revisit != nil {
 			return r.deferRevisit(ctx, file, record, isSettled)
 		} else if isSettled {
