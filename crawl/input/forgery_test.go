@@ -127,6 +127,38 @@ func TestIntactDownloadOfWARCFileCostsNoRecord(t *testing.T) {
 	}
 }
 
+func TestDigestShowsTooShortLengthThatEndsInPayload(t *testing.T) {
+	forged := formatForgedRecord()
+	// A damaged header must not make the site's ID a known one.
+	interruptedHeader := forged[:bytes.Index(forged, []byte("WARC-Type"))]
+	for _, prefixBytes := range []int{0, 34 << 20} {
+		for _, start := range [][]byte{nil, interruptedHeader} {
+			tail := slices.Concat([]byte("\r\n\r\n"), start, forged, forged)
+			download := formatDownload(warcinfoField, slices.Concat(make([]byte, prefixBytes), tail))
+			blockLength := len(download) - bytes.Index(download, []byte("HTTP/")) - len("\r\n\r\n")
+			download = bytes.Replace(download, fmt.Append(nil, "Length: ", blockLength), fmt.Append(nil, "Length: ", blockLength-len(tail)), 1)
+			for _, compress := range []func(testing.TB, []byte) []byte{compressors["plain"], storeGzip} {
+				records := readAll(t, slices.Concat(compress(t, download), compress(t, []byte(formatIdentifiedRecord(1)))))
+				require.Equal(t, []string{"/1"}, listPaths(records))
+				require.ErrorContains(t, records[1].Err, "does not match its WARC-Block-Digest")
+			}
+		}
+	}
+}
+
+func TestWrongBlockDigestCostsNoRecordThatIsShownToBeOwn(t *testing.T) {
+	wrongDigest := fmt.Sprintf("WARC-Block-Digest: sha256:%x\r\n", sha256.Sum256(nil))
+	_, block, _ := strings.Cut(strings.TrimSuffix(formatWARCRecord(0), "\r\n\r\n"), "\r\n\r\n")
+	_, payload, _ := strings.Cut(block, "\r\n\r\n")
+	for _, text := range []string{
+		addFields(wrongDigest, formatIdentifiedRecord(0)) + formatIdentifiedRecord(1),
+		addFields(wrongDigest+fmt.Sprintf("WARC-Payload-Digest: sha256:%x\r\n", sha256.Sum256([]byte(payload))), formatWARCRecord(0)) + formatWARCRecord(1),
+	} {
+		require.Equal(t, []string{"/0", "/1"}, listPaths(readAll(t, []byte(text))))
+	}
+}
+
+// Without a digest, these bytes are also a valid file of two records.
 func TestTooShortLengthThatEndsAtTerminatorInPayload(t *testing.T) {
 	payload := slices.Concat([]byte("\r\n\r\n"), formatForgedRecord())
 	records := readAll(t, slices.Concat(removeDigest(bytes.TrimSuffix(formatDownload("", nil), []byte("\r\n\r\n"))), payload, []byte("\r\n\r\n")))

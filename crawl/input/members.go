@@ -55,6 +55,10 @@ type memberReader struct {
 	// intact. memberErr is io.EOF at the end of the input.
 	memberOffset int64
 	memberErr    error
+	// returnedBytes counts the content so far. contentStarts has its values at the start of
+	// the previous and the current member.
+	returnedBytes int64
+	contentStarts [2]int64
 }
 
 // cursor reads a source sequentially, and releases what precedes retainedOffset.
@@ -90,6 +94,17 @@ func newMemberReader(input source, format codec) *memberReader {
 
 // Read fails only with io.EOF or a readError.
 func (r *memberReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.readContent(buffer)
+	r.returnedBytes += int64(byteCount)
+	return byteCount, err
+}
+
+// isPreviousMember reports whether a range of the content is that of the member before the current one.
+func (r *memberReader) isPreviousMember(startOffset, endOffset int64) bool {
+	return r.contentStarts == [2]int64{startOffset, endOffset}
+}
+
+func (r *memberReader) readContent(buffer []byte) (int, error) {
 	for r.memberErr == nil {
 		switch {
 		case r.largeContent != nil:
@@ -117,6 +132,9 @@ func (r *memberReader) Read(buffer []byte) (int, error) {
 // verifyMember makes the member at the present offset the current one.
 func (r *memberReader) verifyMember() error {
 	r.memberOffset = r.getOffset()
+	if r.returnedBytes > r.contentStarts[1] {
+		r.contentStarts = [2]int64{r.contentStarts[1], r.returnedBytes}
+	}
 	r.cursor.retainedOffset = r.memberOffset
 	r.content.Reset()
 	if _, err := r.compressed.Peek(1); err != nil {

@@ -3,6 +3,7 @@ package input
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -69,6 +71,25 @@ func listChanges(records []Record) (changes []crawl.Change) {
 	return changes
 }
 
+// hasOnlyWrongChecksum reports whether another decoder finds the structure and length of damaged intact.
+func hasOnlyWrongChecksum(t *testing.T, damaged, intact []byte) bool {
+	t.Helper()
+	if bytes.HasPrefix(intact, []byte(zstdMagic)) {
+		decoder, err := zstd.NewReader(bytes.NewReader(damaged), zstd.WithDecoderConcurrency(1))
+		require.NoError(t, err)
+		defer decoder.Close()
+		_, err = io.Copy(io.Discard, decoder)
+		return errors.Is(err, zstd.ErrCRCMismatch) && bytes.Equal(damaged[:16], intact[:16]) // A header can state another extent.
+	}
+	compressed := bytes.NewReader(damaged)
+	decoder, err := gzip.NewReader(compressed)
+	if err != nil {
+		return false
+	}
+	length, err := io.Copy(io.Discard, decoder)
+	return errors.Is(err, gzip.ErrChecksum) && compressed.Len() == 0 && length == int64(binary.LittleEndian.Uint32(intact[len(intact)-4:]))
+}
+
 func TestDamageLosesExactlyTheRecordsOfItsMember(t *testing.T) {
 	const memberCount, recordsPerMember, trialCount = 3, 10, 300
 	for formatName, formatRecord := range identifiedFormatters {
@@ -96,8 +117,11 @@ func TestDamageLosesExactlyTheRecordsOfItsMember(t *testing.T) {
 					expected := intact
 					if changes := listChanges(records); len(changes) < len(records) {
 						expected = slices.Delete(slices.Clone(intact), memberIndex*recordsPerMember, (memberIndex+1)*recordsPerMember)
-						// Only an ID from before the damage always shows which members are the file's own.
-						if (formatName != "warc" || memberIndex == 0) && len(changes) < len(expected) {
+						// An ID from before the damage or a known extent shows which members are the file's own.
+						// A damaged first zstd frame yields no content, so the format is unknown.
+						mustResume := memberIndex > 0 && (formatName == "warc" || hasOnlyWrongChecksum(t, damaged, members[memberIndex])) ||
+							compressionName != "zstd" && len(damaged) == len(members[memberIndex]) && bytes.HasPrefix(members[memberIndex], damaged[:len(damaged)-4])
+						if !mustResume && len(changes) < len(expected) {
 							expected = append([]crawl.Change(nil), intact[:memberIndex*recordsPerMember]...)
 							require.Regexp(t, "to the end is not read|input ends before", records[len(records)-1].Err.Error())
 						}
@@ -130,7 +154,7 @@ func TestFlippedBitInCompressedHTTPBodyAltersNoPage(t *testing.T) {
 }
 
 func TestRecordIsNotJoinedAcrossDamagedMember(t *testing.T) {
-	for name, formatRecord := range identifiedFormatters {
+	for name, formatRecord := range map[string]func(int) string{"jsonl": formatLine, "warc": formatIdentifiedRecord, "warc without IDs": formatWARCRecord} {
 		// As with bgzip, members end inside records. Each has the length of one record, so
 		// that its neighbors would join to a valid one.
 		recordBytes := len(formatRecord(0))
@@ -145,6 +169,9 @@ func TestRecordIsNotJoinedAcrossDamagedMember(t *testing.T) {
 				}
 			}
 			expected := slices.Delete(slices.Clone(intact), max(damagedIndex-1, 0), min(damagedIndex+1, len(intact)))
+			if name == "warc without IDs" {
+				expected = append([]crawl.Change(nil), intact[:max(damagedIndex-1, 0)]...)
+			}
 			require.Equal(t, expected, listChanges(readFromFileAndPipe(t, file)), "%s, member %d", name, damagedIndex)
 		}
 	}
@@ -166,7 +193,13 @@ func TestLargeMemberIsVerifiedBeforeItIsRead(t *testing.T) {
 		large, small := compress(t, formatLargeLines()), compress(t, []byte(formatLine(3)))
 		require.Greater(t, len(large), maxBufferedBytes)
 		damaged := bytes.Clone(large)
-		damaged[len(damaged)-1] ^= 1 // In the trailer, so that the extent of the member is known.
+		damaged[len(damaged)-1000] ^= 1
+		require.Equal(t, []string{"/3"}, listPaths(readFromFileAndPipe(t, slices.Concat(small, damaged))))
+		if bytes.HasPrefix(large, []byte(zstdMagic)) {
+			// That bit breaks the structure of the frame. Reading resumes only if its extent is known.
+			damaged = bytes.Clone(large)
+			damaged[len(damaged)-1] ^= 1
+		}
 		require.Equal(t, []string{
 			"line 1: live", "line 2: live", "line 3: live", "line 4: invalid_compression", "line 5: live",
 			"line 6: live", "line 7: live", "line 8: live", "line 9: truncated_input",
@@ -243,6 +276,11 @@ func TestFileStoredInMemberWithWrongChecksumIsNotRead(t *testing.T) {
 	outer[bytes.Index(outer, []byte("download:"))] ^= 1
 	next := compressGzip(t, []byte(formatIdentifiedRecord(1)))
 	require.Equal(t, listChanges(readAll(t, next)), listChanges(readFromFileAndPipe(t, slices.Concat(outer, next))))
+
+	// Without a known ID, nothing shows that next is the crawler's own.
+	outer = storeGzip(t, slices.Concat([]byte("download: "), compressGzip(t, []byte(formatWARCRecord(0)))))
+	outer[bytes.Index(outer, []byte("download"))] ^= 1
+	require.Equal(t, []string{"line 1: invalid_compression"}, listOutcomes(readFromFileAndPipe(t, slices.Concat(outer, next))))
 }
 
 // countingFile counts the bytes that are read with ReadAt.

@@ -262,7 +262,9 @@ func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err 
 func (s *splitter) startWARCReader(stream io.Reader) {
 	if s.records == nil {
 		s.records = warc.NewReader(stream)
-		s.records.IsCompressed = s.members != nil
+		if s.members != nil {
+			s.records.IsCompressed, s.records.IsPreviousMember = true, s.members.isPreviousMember
+		}
 	}
 }
 

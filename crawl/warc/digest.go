@@ -80,3 +80,17 @@ func (r *Record) HasWrongDigest() bool {
 	verifier := startVerification(r.header, r.block)
 	return verifier != nil && !verifier.isMatch()
 }
+
+// hasDoubtfulEnd reports whether the record has a WARC-Block-Digest, and matches neither that
+// nor its payload digest. Its Content-Length may then end inside its payload.
+func (r *Record) hasDoubtfulEnd() bool {
+	if newDigestVerifier(r.header.getValue("WARC-Block-Digest")) == nil {
+		return false // Writers disagree on what a payload digest covers.
+	} else if r.blockLength > maxBlockBytes {
+		return r.hasWrongScannedDigest
+	} else if !r.HasWrongDigest() {
+		return false
+	}
+	verifier := startVerification(r.header.selectFields("WARC-Type", "WARC-Payload-Digest"), r.block)
+	return verifier == nil || !verifier.isMatch()
+}

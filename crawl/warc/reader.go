@@ -41,6 +41,8 @@ type Record struct {
 	// block has only the first maxHeaderBytes if blockLength > maxBlockBytes.
 	block       []byte
 	blockLength int64
+	// hasWrongScannedDigest is set only by inspectBlock, which sees all of a block past the size limit.
+	hasWrongScannedDigest bool
 	// isFromWget reports that the latest warcinfo record names GNU Wget.
 	isFromWget bool
 }
@@ -72,6 +74,9 @@ type Reader struct {
 	// IsCompressed says that a cut record shows as damaged compression. A record without a
 	// digest may then end inside a record of its payload.
 	IsCompressed bool
+	// IsPreviousMember, unless nil, reports whether a range of the stream is exactly the compressed
+	// member before the one that is being read.
+	IsPreviousMember func(startOffset, endOffset int64) bool
 
 	source *replayReader
 	stream *bufio.Reader
@@ -85,6 +90,9 @@ type Reader struct {
 	// replayEndOffset is the end of the bytes that were last pushed back.
 	replayEndOffset int64
 	isFromWget      bool
+	// previous is the latest intact record, or nil.
+	previous       *Record
+	previousOffset int64
 }
 
 // NewReader returns a Reader for stream.
@@ -109,7 +117,7 @@ func (r *Reader) ReadRecord() (*Record, error) {
 	record, err := r.readFrame()
 	if err == nil {
 		r.authenticator.addIntactHeader(record.header)
-		r.isResynchronizing = false
+		r.isResynchronizing, r.previous, r.previousOffset = false, record, r.recordOffset
 		if strings.EqualFold(record.header.getValue("WARC-Type"), typeWarcinfo) {
 			r.isFromWget = wgetWarcinfoPattern.Match(record.block)
 		}
@@ -129,6 +137,13 @@ func (r *Reader) readOwnHeader() (header, error) {
 		return nil, err
 	}
 	fields, text, err := r.readHeader()
+	if (err == nil || crawl.IsRejection(err) || errors.Is(err, io.ErrUnexpectedEOF)) && r.mayContinuePayload(fields) {
+		if err == nil {
+			r.pushBack(append([]byte("WARC/1.1\n"), text...)) // The search counts it.
+		}
+		return nil, crawl.NewRejection(crawl.ReasonInvalidWARC, "the preceding record, for %.120q, does not match its WARC-Block-Digest, so its Content-Length may be too short",
+			r.previous.header.getValue("WARC-Target-URI"))
+	}
 	if err != nil {
 		r.authenticator.addDamagedHeader(text)
 	}

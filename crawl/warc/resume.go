@@ -55,6 +55,10 @@ func (a *authenticator) listKnownIDs() []string {
 	return slices.Concat(listRandomIDs(a.warcinfo), listRandomIDs(a.intact), listRandomIDs(a.damaged))
 }
 
+func hasKnownID(fields header, knownIDs []string) bool {
+	return slices.ContainsFunc(listRandomIDs(fields), func(recordID string) bool { return slices.Contains(knownIDs, recordID) })
+}
+
 // listRandomIDs leaves out WARC-Refers-To, since an earlier crawl may have been published.
 func listRandomIDs(fields header) (recordIDs []string) {
 	for _, name := range []string{"WARC-Record-ID", "WARC-Warcinfo-ID", "WARC-Concurrent-To"} {
@@ -63,6 +67,15 @@ func listRandomIDs(fields header) (recordIDs []string) {
 		}
 	}
 	return recordIDs
+}
+
+// mayContinuePayload reports whether the header that was just read may lie in the payload of the
+// previous record. The digest is checked last, since it costs most.
+func (r *Reader) mayContinuePayload(fields header) bool {
+	if r.previous == nil || r.IsPreviousMember != nil && r.IsPreviousMember(r.previousOffset, r.recordOffset) {
+		return false
+	}
+	return !hasKnownID(fields, r.authenticator.listKnownIDs()) && r.previous.hasDoubtfulEnd()
 }
 
 // findAuthenticHeader consumes input up to the end of the next header that has a known ID.
@@ -78,7 +91,7 @@ func (r *Reader) findAuthenticHeader() (header, error) {
 			return nil, io.EOF
 		case err != nil && !crawl.IsRejection(err):
 			return nil, err
-		case slices.ContainsFunc(listRandomIDs(fields), func(recordID string) bool { return slices.Contains(knownIDs, recordID) }):
+		case hasKnownID(fields, knownIDs):
 			return fields, nil
 		}
 		if r.unauthenticatedCount++; len(knownIDs) == 0 || r.unauthenticatedCount >= maxUnauthenticatedCount {

@@ -40,7 +40,8 @@ func inspectBlock(record *Record, start []byte, stream io.Reader) (blockContent,
 		block = io.TeeReader(rest, verifier)
 	}
 	content, err := scanInnerHeaders(io.MultiReader(bytes.NewReader(start), block), record.blockLength)
-	content.hasWrongDigest = verifier != nil && content.hasHeader && !verifier.isMatch()
+	record.hasWrongScannedDigest = verifier != nil && !verifier.isMatch()
+	content.hasWrongDigest = content.hasHeader && record.hasWrongScannedDigest
 	content.endsInsideRecord = content.endsInsideRecord && verifier == nil
 	if err == nil && rest.N > 0 {
 		err = io.EOF

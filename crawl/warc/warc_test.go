@@ -55,8 +55,10 @@ func convertStream(stream io.Reader) (descriptions []string, changes []*crawl.Ch
 	reader, converter := NewReader(stream), NewConverter()
 	for {
 		record, err := reader.ReadRecord()
-		if errors.Is(err, io.EOF) || errors.Is(err, ErrCannotResume) {
+		if errors.Is(err, io.EOF) {
 			return descriptions, changes
+		} else if errors.Is(err, ErrCannotResume) {
+			return append(descriptions, "cannot resume"), changes
 		}
 		var result Result
 		if err == nil {
@@ -230,6 +232,10 @@ func TestDamagedFraming(t *testing.T) {
 		for _, stream := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
 			descriptions, _ := convertStream(stream)
 			require.Equal(t, expected, descriptions, name)
+		}
+		if testCase[1] != pageResult {
+			descriptions, _ := convertStream(strings.NewReader(strings.ReplaceAll(text, "6f1c2a9e-3b7d-4e58", "6f1c2a9e-3b7d-1e58")))
+			require.Equal(t, []string{pageResult, testCase[1], "cannot resume"}, descriptions, "%s, without a random ID", name)
 		}
 		reader := NewReader(strings.NewReader(text))
 		for range 3 {
