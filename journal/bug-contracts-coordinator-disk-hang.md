@@ -12,4 +12,4 @@ Stepping down on any overdue write was rejected: if all disks are slow, it would
 
 **Test:** `TestCoordinatorWithHungDiskHandsOverTheOracle`, `TestStoreWithHungDiskHandsOverWhileAnotherIsSlow`.
 
-**Cost:** a deposed coordinator may report the metrics of the cluster until it has noticed, which takes up to 2 s.
+**Cost:** a deposed coordinator may report the metrics of the cluster until it has noticed, which takes up to 2 s. If every sync of every replica takes over 3 s, a leader that falls one write behind hands over without need.
