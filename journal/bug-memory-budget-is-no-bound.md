@@ -14,7 +14,9 @@
 
 ## Open
 
-Each test is expected to fail. The options were weighed by the code, and not built.
+With the bound on buffers, a worker with 512 MiB reached 102%, 83% and 88% in three runs of `bench/memory.py large-pages`. That is no measured gain over the earlier 82 to 101% with one batch, so one batch of the largest pages can still pass the minimum budget slightly. That has no deterministic test.
+
+Each test below is expected to fail. The options were weighed by the code, and not built.
 
 | Name and test | How it shows | Why there is no small fix |
 |---|---|---|
