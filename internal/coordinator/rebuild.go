@@ -112,7 +112,8 @@ func (l *leader) getTimestampFloor() uint64 {
 
 // restoreDirectory records the stores that a former group has barred, as one store remembers
 // them. During a rebuild it also adds the other stores of that group, with their drain marks.
-func (l *leader) restoreDirectory(barriers *pb.Barriers) error {
+func (l *leader) restoreDirectory(request *pb.HeartbeatRequest) error {
+	barriers := request.Barriers
 	if len(barriers.GetFencedNodeIds())+len(barriers.GetStores()) == 0 {
 		return nil
 	}
@@ -120,7 +121,7 @@ func (l *leader) restoreDirectory(barriers *pb.Barriers) error {
 	defer l.directoryMutex.Unlock()
 	stores, command := l.replica.getDirectory().GetStores(), &pb.CoordinatorCommand{}
 	if l.replica.isRebuilding() {
-		command.Stores = slices.DeleteFunc(slices.Clone(barriers.Stores), func(store *pb.StoreRecord) bool { return findStore(stores, store.NodeId) != nil })
+		command.Stores = mergeRememberedStores(stores, barriers.Stores, request.Store.GetNodeId())
 	}
 	for _, nodeID := range barriers.FencedNodeIds {
 		store := findStore(stores, nodeID)
@@ -140,6 +141,25 @@ func (l *leader) restoreDirectory(barriers *pb.Barriers) error {
 	// Later terms must not allocate below the new history either.
 	command.TimestampCeiling = command.HistoryStartTimestamp
 	return l.propose(command, nil)
+}
+
+// mergeRememberedStores returns the records that remembered, the list of store senderNodeID, adds
+// to or changes in the directory of an unfinished rebuild. Any store may have registered before.
+func mergeRememberedStores(directory, remembered []*pb.StoreRecord, senderNodeID uint64) (changed []*pb.StoreRecord) {
+	for _, store := range remembered {
+		switch known := findStore(directory, store.NodeId).CloneVT(); {
+		case known == nil:
+			store = store.CloneVT()
+			// Until the rebuild ends, exactly the stores that registered empty have HasNoPendingMove.
+			store.IsLost = store.NodeId != senderNodeID && slices.ContainsFunc(directory, func(other *pb.StoreRecord) bool {
+				return other.HasNoPendingMove && !other.IsLost && isNamesake(other, store)
+			})
+			changed = append(changed, store)
+		case store.IsDraining && !known.IsDraining:
+			known.IsDraining, changed = true, append(changed, known)
+		}
+	}
+	return changed
 }
 
 // findUnreportedRow returns the first row for which this term lacks the reports that a rebuild

@@ -34,6 +34,12 @@ func (l *leader) registerStore(request *pb.HeartbeatRequest) error {
 			return nil
 		}
 	}
+	if known == nil && isEmpty && l.replica.isRebuilding() {
+		// The directory may still lack a namesake that runs.
+		if err := l.checkHasHeardFromStores(); err != nil {
+			return err
+		}
+	}
 	command := &pb.CoordinatorCommand{Stores: []*pb.StoreRecord{store}}
 	// A store that is neither empty nor known reports to a rebuilt group. That cannot tell
 	// which of two namesakes replaced the other, and so admits both.

@@ -57,6 +57,10 @@ func (l *leader) buildStatus() *pb.ClusterStatus {
 			continue
 		}
 		status := &pb.StoreStatus{Store: store, State: describeStoreState(store, l.getStoreState(store), hasReplicas[store.NodeId] || !store.HasNoPendingMove, cluster.IsLeaderNew)}
+		if hasReplicas[store.NodeId] && l.isAddressTaken(store) {
+			// A replacement is complete once no store has this state.
+			status.State = "lost"
+		}
 		l.mutex.Lock()
 		status.SlowCause = l.slowCauses[store.NodeId]
 		status.Events = l.heartbeats[store.NodeId].events

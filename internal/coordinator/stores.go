@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -51,7 +52,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 			return nil, err
 		}
 	}
-	if err := l.restoreDirectory(request.Barriers); err != nil {
+	if err := l.restoreDirectory(request); err != nil {
 		return nil, err
 	}
 	nodeID := request.Store.GetNodeId()
@@ -142,9 +143,20 @@ func (l *leader) getSilence(nodeID uint64) time.Duration {
 
 func (l *leader) hasRecentHeartbeat(nodeID uint64) bool { return l.getSilence(nodeID) < suspectTimeout }
 
+// isAddressTaken reports whether another store has sent a later heartbeat from the address of
+// store. That is enough to rebuild its replicas, but unlike IsLost it excuses no voter from a recovery.
+func (l *leader) isAddressTaken(store *pb.StoreRecord) bool {
+	stores := l.replica.getDirectory().GetStores()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(stores, func(other *pb.StoreRecord) bool {
+		return other.Address == store.Address && !other.IsLost && l.heartbeats[other.NodeId].time.After(l.heartbeats[store.NodeId].time)
+	})
+}
+
 func (l *leader) getStoreState(store *pb.StoreRecord) placement.StoreState {
 	switch silence := l.getSilence(store.NodeId); {
-	case store.IsLost || silence >= suspectTimeout+l.config.DeadStoreTimeout:
+	case store.IsLost || silence >= suspectTimeout+l.config.DeadStoreTimeout || l.isAddressTaken(store):
 		return placement.StoreDead
 	case silence >= suspectTimeout:
 		return placement.StoreSuspect

@@ -3,6 +3,8 @@ package routing
 import (
 	"context"
 	"fmt"
+
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // A store that the recovery of a lost quorum has fenced may only be cut off from the
@@ -12,6 +14,13 @@ import (
 // isDirectoryCurrent reports whether the directory has the fences of the newest known history.
 func (r *Router) isDirectoryCurrent() bool {
 	return r.GetHistoryStart() <= r.lookupHistoryStart.Load()
+}
+
+// isRecoveryRequest reports whether request is exempt from that wait. Coordinators report no
+// history during their rebuild, which may itself wait for the recovery of a shard. These
+// requests belong to no transaction, and their sender chooses the store.
+func isRecoveryRequest(request *pb.Request) bool {
+	return request.GetDescribe() != nil || request.GetCommitLog() != nil || request.GetSalvage() != nil
 }
 
 // refreshDirectory returns once isDirectoryCurrent holds.

@@ -140,7 +140,7 @@ func (r *Router) PollStore(ctx context.Context, nodeID uint64, request *pb.Reque
 }
 
 func (r *Router) startExchange(request *pb.Request, e *exchange) {
-	if r.isDirectoryCurrent() {
+	if r.isDirectoryCurrent() || isRecoveryRequest(request) {
 		r.sendExchange(request, e)
 		return
 	}

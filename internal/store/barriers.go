@@ -65,15 +65,21 @@ func (h *heartbeater) runBarrierWrites() {
 	}
 }
 
-// mergeBarriers forgets a store only once it is lost, since the directory of a rebuilt group starts empty.
+// mergeBarriers forgets a store only once it is lost, and a drain never, since the directory of a
+// rebuilt group starts empty.
 func mergeBarriers(stored *pb.Barriers, timestampLimit uint64, directory map[uint64]*pb.StoreRecord) *pb.Barriers {
 	next := &pb.Barriers{TimestampLimit: max(stored.GetTimestampLimit(), timestampLimit), FencedNodeIds: slices.Clone(stored.GetFencedNodeIds())}
+	wasDraining := map[uint64]bool{}
+	for _, record := range stored.GetStores() {
+		wasDraining[record.NodeId] = record.IsDraining
+	}
 	next.Stores = slices.DeleteFunc(slices.Clone(stored.GetStores()), func(record *pb.StoreRecord) bool { return directory[record.NodeId] != nil })
 	for nodeID, record := range directory {
 		if record.IsFenced && !slices.Contains(next.FencedNodeIds, nodeID) {
 			next.FencedNodeIds = append(next.FencedNodeIds, nodeID)
 		} else if !record.IsLost {
 			record = record.CloneVT()
+			record.IsDraining = record.IsDraining || wasDraining[nodeID]
 			record.HasNoPendingMove, next.Stores = false, append(next.Stores, record)
 		}
 	}
