@@ -206,6 +206,18 @@ func TestRejectedRestNamesItsFirstIntactRecord(t *testing.T) {
 	require.ErrorContains(t, records[1].Err, fmt.Sprintf("intact gzip data with records starts at byte %d", bytes.Index(file, forged)))
 }
 
+// Only the content of the corrupt member would tell this file from the one above.
+func TestRecordsWithoutSharedIDAfterCorruptMember(t *testing.T) {
+	corrupt := compressGzip(t, []byte(formatWARCRecord(1)))
+	corrupt[10] |= 6 // The reserved block type.
+	head, tail := slices.Concat(compressGzip(t, []byte(formatWARCRecord(0))), corrupt), compressGzip(t, []byte(formatWARCRecord(2)))
+	records := readAll(t, slices.Concat(head, tail))
+	require.ErrorContains(t, records[1].Err, fmt.Sprint("starts at byte ", len(head)))
+	knownbug.ExpectFailure(t, "warc-damage-rejects-rest", func(t require.TestingT) {
+		require.Equal(t, []string{"/0", "/2"}, listPaths(records))
+	})
+}
+
 // repeatingReader never ends.
 type repeatingReader struct{ data, unread []byte }
 
