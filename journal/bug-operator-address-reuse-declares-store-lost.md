@@ -8,4 +8,4 @@
 
 **Tests.** `TestStoreWhoseAddressIsTakenIsNotLost` and `TestStoreWithoutNameDoesNotMarkFormerHolderOfItsAddressAsLost`.
 
-**Cost.** The replicas of a store without `--name` that is started empty are rebuilt only after `--dead-store-timeout`, or after `declare-lost` with its ID.
+**Cost.** The predecessor of a store without `--name` stays in `status` until its ID is declared lost. Its replicas are [rebuilt at once](bug-members-replaced-store-not-marked-lost.md).
