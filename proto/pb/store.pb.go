@@ -2574,8 +2574,10 @@ type StoreDescription struct {
 	// Both are from Barriers, and set only with the replicas.
 	FencedNodeIds []uint64 `protobuf:"fixed64,121,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
 	StoreNodeIds  []uint64 `protobuf:"fixed64,122,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The store has lost writes, and will not catch up with a descriptor that is newer than its replica.
+	IsAcceptingLoss bool `protobuf:"varint,123,opt,name=is_accepting_loss,json=isAcceptingLoss,proto3" json:"is_accepting_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreDescription) Reset() {
@@ -2648,6 +2650,13 @@ func (x *StoreDescription) GetStoreNodeIds() []uint64 {
 		return x.StoreNodeIds
 	}
 	return nil
+}
+
+func (x *StoreDescription) GetIsAcceptingLoss() bool {
+	if x != nil {
+		return x.IsAcceptingLoss
+	}
+	return false
 }
 
 type ReplicaDescription struct {
@@ -4274,7 +4283,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
 	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"8\n" +
 	"\x0fDescribeRequest\x12%\n" +
-	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\"\xf2\x01\n" +
+	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\"\x9e\x02\n" +
 	"\x10StoreDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -4284,7 +4293,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\v2\x1c.cutwater.ReplicaDescriptionR\breplicas\x12\x17\n" +
 	"\anode_id\x18x \x01(\x06R\x06nodeId\x12&\n" +
 	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\x12$\n" +
-	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\"|\n" +
+	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\x12*\n" +
+	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\"|\n" +
 	"\x12ReplicaDescription\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +

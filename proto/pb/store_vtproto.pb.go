@@ -936,6 +936,7 @@ func (m *StoreDescription) CloneVT() *StoreDescription {
 	r.ClusterId = m.ClusterId
 	r.Generation = m.Generation
 	r.NodeId = m.NodeId
+	r.IsAcceptingLoss = m.IsAcceptingLoss
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaDescription, len(rhs))
 		for k, v := range rhs {
@@ -3231,6 +3232,9 @@ func (this *StoreDescription) EqualVT(that *StoreDescription) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsAcceptingLoss != that.IsAcceptingLoss {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6235,6 +6239,18 @@ func (m *StoreDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAcceptingLoss {
+		i--
+		if m.IsAcceptingLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.StoreNodeIds) > 0 {
 		for iNdEx := len(m.StoreNodeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -8594,6 +8610,9 @@ func (m *StoreDescription) SizeVT() (n int) {
 	}
 	if len(m.StoreNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.StoreNodeIds)*8)) + len(m.StoreNodeIds)*8
+	}
+	if m.IsAcceptingLoss {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14582,6 +14601,26 @@ func (m *StoreDescription) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreNodeIds", wireType)
 			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAcceptingLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAcceptingLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23047,6 +23086,26 @@ func (m *StoreDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreNodeIds", wireType)
 			}
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAcceptingLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAcceptingLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
