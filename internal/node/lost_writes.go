@@ -19,6 +19,9 @@ const (
 	lostWritesFileName = "LOST_WRITES"
 	// acceptedLossFileName is the name that an operator gives that file to accept the loss.
 	acceptedLossFileName = lostWritesFileName + ".accepted"
+	// trackedIncarnationFloor separates the incarnations that a store has stored in its directory
+	// from those of release 997f42e, which would need 2^22 starts to reach it.
+	trackedIncarnationFloor = 1 << 62
 )
 
 // lostWrites is the content of lostWritesFileName.
@@ -85,6 +88,9 @@ func (n *Node) resolveLostWrites(witnessed []uint64) error {
 // TrackIncarnations returns a witness that stores each incarnation in the data directory before
 // it passes it on. If witness holds a greater one, the directory has missed a run of the node.
 func (n *Node) TrackIncarnations(witness restart.Witness) restart.Witness {
+	// A rebuilt witness has forgotten the stored incarnation, and so may the restart record.
+	floor := max(n.identity.Incarnation, trackedIncarnationFloor)
+	n.RestartRecord.SetIncarnationFloor(floor)
 	return func(incarnation uint64) (uint64, error) {
 		if incarnation > n.identity.Incarnation {
 			n.identity.Incarnation = incarnation
@@ -93,7 +99,7 @@ func (n *Node) TrackIncarnations(witness restart.Witness) restart.Witness {
 			}
 		}
 		witnessed, err := witness(incarnation)
-		if stored := n.identity.Incarnation; err == nil && incarnation == 0 && stored != 0 && witnessed > stored {
+		if err == nil && incarnation == 0 && witnessed > floor {
 			err = n.recordLostWrites(n.GetPath(logDirectoryName), 0)
 		}
 		return witnessed, err
@@ -114,8 +120,8 @@ func (n *Node) removeFile(name string) error {
 	return n.SyncDirectory(n.DataDirectory)
 }
 
-// checkLostWrites is multiraft.Config.CheckLostWrites.
-func (n *Node) checkLostWrites() error {
+// CheckLostWrites is multiraft.Config.CheckLostWrites.
+func (n *Node) CheckLostWrites() error {
 	loss := n.lostWrites.Load()
 	if loss == nil {
 		return nil
@@ -128,17 +134,18 @@ func (n *Node) checkLostWrites() error {
 	return fmt.Errorf("%s lacks writes that this node had synced; put the current data directory back if it exists; otherwise %s", loss.Path, remedy)
 }
 
-// FinishAcceptedLoss calls startHistory if an operator has accepted a loss of writes, and then
-// deletes that acceptance. It must precede the recovery of every replica.
-func (n *Node) FinishAcceptedLoss(startHistory func() error) error {
-	if _, err := n.FS.Stat(n.GetPath(acceptedLossFileName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+// HasAcceptedLoss reports whether an operator has accepted a loss of writes.
+func (n *Node) HasAcceptedLoss() (bool, error) {
+	_, err := n.FS.Stat(n.GetPath(acceptedLossFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
-	if err := startHistory(); err != nil {
-		return err
-	}
+	return err == nil, err
+}
+
+// FinishAcceptedLoss deletes the acceptance and the evidence. It must follow the start of a new
+// history, and precede the recovery of every replica.
+func (n *Node) FinishAcceptedLoss() error {
 	n.Logger.Warn("a loss of commits was accepted, and a new history has started; run verify --repair, and ingest the recent input again")
 	return errors.Join(n.discardLostWrites(), n.removeFile(acceptedLossFileName))
 }

@@ -48,6 +48,8 @@ type Config struct {
 	MemoryBudget memory.Budget
 	// Monitor, if not nil, receives the metrics and the readiness check.
 	Monitor *monitor.Monitor
+	// DefersRaftLog leaves the call of OpenRaftLog to the role.
+	DefersRaftLog bool
 
 	// FS replaces the operating system's file system.
 	FS vfs.FS
@@ -131,10 +133,11 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	}
 	n.RestartRecord = n.openRestartRecord(config)
 	defer func() { _ = n.RestartRecord.Close() }()
-	if n.log, err = n.OpenLog(restart.RaftLog, n.GetPath(logDirectoryName)); err != nil {
-		return fmt.Errorf("open the Raft log in %s: %w", n.DataDirectory, err)
+	if !n.DefersRaftLog {
+		if err := n.OpenRaftLog(); err != nil {
+			return err
+		}
 	}
-	n.log.ScaleCache(n.MemoryBudget)
 	n.Server = rpc.NewServer(n.ServerOptions)
 	pb.RegisterRaftServer(n.Server, &n.raftService)
 
@@ -149,7 +152,10 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 		if ctx.Err() != nil {
 			err = nil
 		}
-		result <- cmp.Or(err, n.log.Close())
+		if n.log != nil {
+			err = cmp.Or(err, n.log.Close())
+		}
+		result <- err
 	}()
 	// A failed disk can block a write, and with it the shutdown, for ever.
 	expired := make(chan struct{})
@@ -163,6 +169,15 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 		return fatal.error
 	}
 	return err
+}
+
+// OpenRaftLog starts a new segment, after which no restart record of another machine matches the log.
+func (n *Node) OpenRaftLog() (err error) {
+	if n.log, err = n.OpenLog(restart.RaftLog, n.GetPath(logDirectoryName)); err != nil {
+		return fmt.Errorf("open the Raft log in %s: %w", n.DataDirectory, err)
+	}
+	n.log.ScaleCache(n.MemoryBudget)
+	return nil
 }
 
 // GetID returns the node's ID, which is random and lives as long as its disk.
@@ -195,7 +210,7 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry, m
 	return multiraft.NewHost(multiraft.Config{
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
 		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, Disk: n.Disk,
-		MembershipSource: memberships, RegistersMemberships: registry != nil, CheckLostWrites: n.checkLostWrites,
+		MembershipSource: memberships, RegistersMemberships: registry != nil, CheckLostWrites: n.CheckLostWrites,
 		TakeLongestRead: n.readTimer.takeLongestRead,
 	})
 }

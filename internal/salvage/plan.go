@@ -32,20 +32,17 @@ func (r *replica) isNewerThan(other *replica) bool {
 	return cmp.Or(cmp.Compare(r.LastTerm, other.LastTerm), cmp.Compare(r.LastIndex, other.LastIndex), cmp.Compare(r.State.AppliedIndex, other.State.AppliedIndex)) > 0
 }
 
-func hasQuorum(shard *pb.ShardDescriptor, isLost func(nodeID uint64) bool) bool {
-	survivorCount := 0
-	for _, member := range shard.GetMembership().GetMembers() {
-		if !member.IsLearner && !isLost(member.NodeId) {
-			survivorCount++
-		}
-	}
-	return survivorCount > shard.GetMembership().CountVoters()/2
+// hasCurrentReplica reports whether a store has the first row of p in a replica that is as new as p.shard.
+func (p *piece) hasCurrentReplica(replicas []*replica, nodeID uint64) bool {
+	return slices.ContainsFunc(replicas, func(r *replica) bool {
+		return r.nodeID == nodeID && r.State.Shard.ContainsRow(p.start) && !p.shard.Supersedes(r.State.Shard)
+	})
 }
 
 // planPieces returns the ranges without a quorum, in order. The shard map and the replicas
 // may each have missed splits, merges and moves, so the rows are cut at every boundary
-// that any of them has.
-func planPieces(shardMap []*pb.ShardDescriptor, replicas []*replica, isLost func(nodeID uint64) bool) (pieces []*piece) {
+// that any of them has. A store of rolledBackNodeIDs counts as a voter only where its replica is current.
+func planPieces(shardMap []*pb.ShardDescriptor, replicas []*replica, isLost func(nodeID uint64) bool, rolledBackNodeIDs ...uint64) (pieces []*piece) {
 	shards := slices.Clone(shardMap)
 	for _, r := range replicas {
 		shards = append(shards, r.State.Shard)
@@ -81,8 +78,11 @@ func planPieces(shardMap []*pb.ShardDescriptor, replicas []*replica, isLost func
 	}
 	last := &piece{}
 	for _, interval := range intervals {
+		isAvailable := func(nodeID uint64) bool {
+			return !isLost(nodeID) && (!slices.Contains(rolledBackNodeIDs, nodeID) || interval.hasCurrentReplica(replicas, nodeID))
+		}
 		switch {
-		case hasQuorum(interval.shard, isLost):
+		case interval.shard.GetMembership().HasQuorum(isAvailable):
 		case len(pieces) > 0 && bytes.Equal(last.end, interval.start) && last.shard == interval.shard && last.source == interval.source:
 			last.end = interval.end
 		default:

@@ -22,6 +22,8 @@ type survey struct {
 	stores   map[uint64]*pb.StoreRecord
 	replicas []*replica
 	pieces   []*piece
+	// rolledBackNodeIDs has the stores with StoreDescription.IsAcceptingLoss.
+	rolledBackNodeIDs []uint64
 }
 
 // surveyCluster fails unless some range has lost its quorum for good.
@@ -45,11 +47,11 @@ func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error)
 			}
 		}
 	}
-	if s.pieces = planPieces(shardMap, s.replicas, s.isLost); len(s.pieces) == 0 {
+	if s.pieces = planPieces(shardMap, s.replicas, s.isLost, s.rolledBackNodeIDs...); len(s.pieces) == 0 {
 		return nil, ErrQuorumIntact
 	}
-	if len(s.listLostVoters()) == 0 {
-		return nil, fmt.Errorf("no store is declared lost, so row %q is on a store that the coordinators have not heard from; start it, or declare it lost by its ID", pb.FormatRowKey(s.pieces[0].start))
+	if index := slices.IndexFunc(s.pieces, func(p *piece) bool { return p.shard == nil }); index >= 0 && len(s.listLostVoters()) == 0 {
+		return nil, fmt.Errorf("no store is declared lost, so row %q is on a store that the coordinators have not heard from; start it, or declare it lost by its ID", pb.FormatRowKey(s.pieces[index].start))
 	}
 	if err := s.checkNoRestoreIsIncomplete(ctx); err != nil {
 		return nil, err
@@ -78,6 +80,9 @@ func (s *survey) listReplicas(ctx context.Context) error {
 			if s.stores[nodeID] == nil {
 				return fmt.Errorf("store %q knows of a store that the coordinators have not heard from; start it, or run declare-lost %016x", s.stores[nodeIDs[index]].Name, nodeID)
 			}
+		}
+		if descriptions[index].IsAcceptingLoss {
+			s.rolledBackNodeIDs = append(s.rolledBackNodeIDs, nodeIDs[index])
 		}
 		for _, description := range descriptions[index].Replicas {
 			s.replicas = append(s.replicas, &replica{description, nodeIDs[index]})

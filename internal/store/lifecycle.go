@@ -186,7 +186,7 @@ func (s *store) findAbsorber(r *replica) *replica {
 // destroyIfStale destroys a replica that missed its own removal or merge, given
 // the coordinator's descriptor of the shard that holds its first row.
 func (s *store) destroyIfStale(r *replica, current *pb.ShardDescriptor) {
-	isAllowed := func() bool { return s.findAbsorber(r) == nil }
+	isAllowed := func() bool { return s.findAbsorber(r) == nil && !s.isAcceptingLoss() }
 	switch shard := r.getShard(); {
 	case isMergedAway(shard, current):
 		s.destroyReplica(r, allReplicas, nil, isAllowed)

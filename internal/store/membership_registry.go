@@ -13,10 +13,7 @@ import (
 // registerShards is a multiraft.MembershipSource that first registers the applied descriptors
 // of the shards. Like registerTerms, it repeats even a call that the coordinators refuse.
 func (s *store) registerShards(shardIDs []uint64) (map[uint64]*pb.Membership, error) {
-	if err := s.FinishAcceptedLoss(s.startHistory); err != nil {
-		if s.ctx.Err() == nil {
-			s.Fail(err)
-		}
+	if err := s.waitForAcceptedLoss(); err != nil {
 		return nil, err
 	}
 	slices.Sort(shardIDs)

@@ -22,6 +22,9 @@ func (s *store) registerIncarnation() error {
 	if err == nil {
 		err = s.ResolveRestartClaim(witnessed)
 	}
+	if err == nil {
+		err = s.refuseUnrecoverableLoss()
+	}
 	if err != nil {
 		return err
 	} else if s.RestartRecord.CheckProof() == nil {
@@ -67,7 +70,9 @@ var shellWordPattern = regexp.MustCompile(`^[\w.:/@+=-]+$`)
 
 // describeMissingStore is the argument of node.Node.ReportRecoveryWaits.
 func (s *store) describeMissingStore(nodeID uint64) (name, remedy string) {
-	if nodeID == 0 {
+	if nodeID == 0 && s.isAcceptingLoss() {
+		return pb.MissingShardRecovery, "run: cutwater recover-shards --accept-data-loss"
+	} else if nodeID == 0 {
 		return "the coordinators", "rebuild them with --rebuild-from if a majority of their disks is lost"
 	}
 	// A rebuilt coordinator group knows no name for a store that has not reported to it.

@@ -12,7 +12,7 @@ import (
 // These requests carry out the plan of package salvage for shards that have lost their quorum.
 
 func (s *store) describe(request *pb.DescribeRequest) (*pb.StoreDescription, error) {
-	description := &pb.StoreDescription{ClusterId: s.GetClusterID(), Generation: s.GetGeneration(), NodeId: s.GetID()}
+	description := &pb.StoreDescription{ClusterId: s.GetClusterID(), Generation: s.GetGeneration(), NodeId: s.GetID(), IsAcceptingLoss: s.isAcceptingLoss()}
 	if !request.ListsReplicas {
 		return description, nil
 	}

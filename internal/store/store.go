@@ -68,6 +68,8 @@ type store struct {
 	lifecycle chan struct{}
 	// replayed is closed once the replicas have replayed their logs.
 	replayed chan struct{}
+	// lossResolved is nil unless an operator has accepted a loss. resolveAcceptedLoss closes it.
+	lossResolved chan struct{}
 
 	mutex      sync.RWMutex
 	replicas   shardmap.Map[*replica]
@@ -98,6 +100,7 @@ type store struct {
 func Run(ctx context.Context, config Config) error {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, config.Node.MemoryBudget.GetBytes()/2)
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
+	config.Node.DefersRaftLog = true
 	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {
 		return newStore(ctx, n, config).run()
 	})
@@ -130,10 +133,16 @@ func (s *store) run() (err error) {
 	if _, err := heartbeats.exchange(); err != nil {
 		return err
 	}
+	if err := s.OpenRaftLog(); err != nil {
+		return err
+	}
 	if err := s.openEngine(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.closeEngine()) }()
+	if err := s.readAcceptedLoss(); err != nil {
+		return err
+	}
 	if err := s.registerIncarnation(); err != nil {
 		return err
 	}
@@ -152,6 +161,7 @@ func (s *store) run() (err error) {
 		s.Serve()
 		s.publishMetrics(heartbeats)
 		s.tasks.Go(heartbeats.run)
+		s.tasks.Go(s.resolveAcceptedLoss)
 		s.tasks.Go(s.runStableRounds)
 		s.tasks.Go(s.runMaintenance)
 		s.tasks.Go(s.handOverWhileExhausted)

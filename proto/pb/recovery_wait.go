@@ -2,8 +2,15 @@ package pb
 
 import "fmt"
 
+// MissingShardRecovery is RecoveryWait.MissingNode while a store that has accepted a loss of
+// writes waits for that command.
+const MissingShardRecovery = "recover-shards"
+
 // DescribeRemedy tells an operator how to end a RecoveryWait, and when that is safe.
 func DescribeRemedy(missingNode, remedy string) string {
+	if missingNode == MissingShardRecovery {
+		return remedy
+	}
 	return fmt.Sprintf("start %s or, only if no data directory was restored from a copy, %s", missingNode, remedy)
 }
 

@@ -64,6 +64,10 @@ type Record struct {
 	incarnation uint64
 	// nextIncarnation, unless zero, is one that an interrupted Renew may have registered.
 	nextIncarnation uint64
+	// incarnationFloor is below every incarnation that this run chooses.
+	incarnationFloor uint64
+	// openedSlots has the tails and the incarnation as Open has read them.
+	openedSlots [firstReplicaSlot]slot
 	// isClaimPending is set while the replicas are those of an earlier process, and the
 	// proof has neither failed nor been completed.
 	isClaimPending, isProven bool
@@ -89,6 +93,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Record, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the restart record in %s: %w", directory, err), r.Close())
 	}
+	copy(r.openedSlots[:], slots)
 	for kind, s := range slots[:logKindCount] {
 		r.uncheckedTails[kind] = raftlog.Tail{Salt: s[0], Length: s[1], NextSalt: s[2]}
 	}
@@ -145,6 +150,26 @@ func (r *Record) DetectLostWrites(kind LogKind, tail raftlog.Tail) (isLost bool,
 	default:
 		return r.isClaimPending, r.incarnation
 	}
+}
+
+// RevertRun restores the tails and the incarnation of the previous run, so that the next start is
+// checked against those. This run must have registered nothing, and must write no log afterwards.
+func (r *Record) RevertRun() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, s := range r.openedSlots {
+		if err := r.file.writeSlot(index, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SetIncarnationFloor makes Register and Renew choose an incarnation above floor.
+func (r *Record) SetIncarnationFloor(floor uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.incarnationFloor = floor
 }
 
 // IsClaimPending reports whether the result of ResolveClaim depends on the witnesses.
@@ -230,7 +255,7 @@ func (r *Record) Renew(witness Witness) error {
 	r.mutex.Lock()
 	// The registration of an interrupted call may still arrive, so its incarnation is repeated.
 	if r.nextIncarnation <= r.incarnation {
-		r.nextIncarnation = chooseIncarnation(r.incarnation)
+		r.nextIncarnation = chooseIncarnation(max(r.incarnation, r.incarnationFloor))
 	}
 	next, err := r.nextIncarnation, r.file.writeSlot(incarnationSlot, slot{r.incarnation, r.nextIncarnation})
 	r.mutex.Unlock()
@@ -255,7 +280,7 @@ func (r *Record) getIncarnationAbove(floor uint64) (incarnation uint64, err erro
 	if r.isClaimPending {
 		return 0, errors.New("the claim of the restart record is not resolved")
 	}
-	if r.incarnation <= floor {
+	if floor = max(floor, r.incarnationFloor); r.incarnation <= floor {
 		err = r.replaceIncarnation(floor)
 	}
 	return r.incarnation, err

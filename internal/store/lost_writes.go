@@ -1,0 +1,120 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// This file has what a store does about lost writes that no peer can give back.
+
+const acceptedLossPollInterval = 200 * time.Millisecond
+
+// listVotedShards returns the shards of the coordinators' map in which this store is a voter.
+func (s *store) listVotedShards() ([]*pb.ShardDescriptor, error) {
+	shards, err := s.router.ListShards(s.ctx, nil, mvcc.MaxRow)
+	return slices.DeleteFunc(shards, func(shard *pb.ShardDescriptor) bool {
+		member := shard.Membership.FindNode(s.GetID())
+		return member == nil || member.IsLearner
+	}), err
+}
+
+func (s *store) isSurvivingPeer(nodeID uint64) bool { return nodeID != s.GetID() && !s.IsLost(nodeID) }
+
+// refuseUnrecoverableLoss fails if the store has lost writes and is the last voter of a shard.
+// That replica's recovery would fail too, but only after the registration of an incarnation,
+// which makes the current directory look like an old copy.
+func (s *store) refuseUnrecoverableLoss() error {
+	loss := s.CheckLostWrites()
+	if loss == nil || s.isAcceptingLoss() {
+		return nil
+	}
+	shards, err := s.listVotedShards()
+	for _, shard := range shards {
+		if !slices.ContainsFunc(shard.Membership.Members, func(member *pb.Member) bool { return !member.IsLearner && s.isSurvivingPeer(member.NodeId) }) {
+			return cmp.Or(s.RestartRecord.RevertRun(), fmt.Errorf("shard %d may have committed entries that no other replica holds: %w", shard.Id, loss))
+		}
+	}
+	return err
+}
+
+func (s *store) readAcceptedLoss() error {
+	isAccepted, err := s.HasAcceptedLoss()
+	if isAccepted {
+		s.lossResolved = make(chan struct{})
+	}
+	return err
+}
+
+// isAcceptingLoss is true until the history after an accepted loss has started. Until then no
+// replica recovers, and none is destroyed as stale.
+func (s *store) isAcceptingLoss() bool {
+	select {
+	case <-s.lossResolved:
+		return false
+	default:
+		return s.lossResolved != nil
+	}
+}
+
+// waitForAcceptedLoss returns nil once isAcceptingLoss is false.
+func (s *store) waitForAcceptedLoss() error {
+	if !s.isAcceptingLoss() {
+		return nil
+	}
+	select {
+	case <-s.lossResolved:
+		return nil
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
+// resolveAcceptedLoss starts the new history, once package salvage has replaced each shard that
+// needs a replica that this directory lacks. An outdated replica would lead with a former range
+// or membership, and a stale one may be the last copy of rows that are now in another shard.
+func (s *store) resolveAcceptedLoss() {
+	if !s.isAcceptingLoss() {
+		return
+	}
+	<-s.replayed
+	err := s.waitForSalvage()
+	if err == nil {
+		err = s.startHistory()
+	}
+	if err == nil {
+		err = s.FinishAcceptedLoss()
+	}
+	if err == nil {
+		close(s.lossResolved)
+	} else if s.ctx.Err() == nil {
+		s.Fail(err)
+	}
+}
+
+func (s *store) waitForSalvage() error {
+	for hasWarned := false; ; hasWarned = true {
+		shards, err := s.listVotedShards()
+		replicas := s.listReplicas()
+		shards = slices.DeleteFunc(shards, func(shard *pb.ShardDescriptor) bool {
+			return shard.Membership.HasQuorum(s.isSurvivingPeer) || slices.ContainsFunc(replicas, func(r *replica) bool {
+				return r.getShard().ContainsRow(shard.Start) && !shard.Supersedes(r.getShard())
+			})
+		})
+		if err != nil || len(shards) == 0 {
+			return err
+		}
+		if !hasWarned {
+			s.Logger.Warn("the lost writes include splits, merges or moves; the store serves once you run: cutwater recover-shards --accept-data-loss", "shard_count", len(shards))
+		}
+		if err := rpc.Sleep(s.ctx, acceptedLossPollInterval); err != nil {
+			return err
+		}
+	}
+}

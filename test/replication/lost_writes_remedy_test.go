@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/salvage"
+)
+
+// requireRefusal starts store on a copy of disk.
+func (f *fixture) requireRefusal(store *clustertest.Node, disk *vfs.MemFS) {
+	f.t.Helper()
+	store.Disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	store.Start()
+	require.ErrorContains(f.t, f.waitForExit(store), "lacks writes")
+}
+
+// Failure: the refused run registers an incarnation, which the current directory has missed.
+func TestCurrentDirectoryServesAfterCopyWasRefused(t *testing.T) {
+	t.Parallel()
+	for _, isEarlierRun := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isEarlierRun=%t", isEarlierRun), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 1})
+				store, historyStart := f.StoreNodes[0], f.getHistoryStart()
+				f.setCell(leftRow, "old")
+				oldDisk := store.CopyDisk()
+				if isEarlierRun {
+					store.Stop()
+					store.Start()
+				}
+				f.setCell(leftRow, "new")
+				store.Stop()
+				currentDisk := store.Disk
+				// The second copy has no LOST_WRITES either.
+				f.requireRefusal(store, oldDisk)
+				f.requireRefusal(store, oldDisk)
+				store.Disk = currentDisk
+				store.Start()
+				require.Equal(t, "new", f.getCell(leftRow))
+				require.Equal(t, historyStart, f.getHistoryStart())
+			})
+		})
+	}
+}
+
+// Failure: the run starts a log segment of which neither the first record nor the coordinators know.
+func TestStartThatReachesNoCoordinatorLeavesNoEvidence(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		f.setCell(leftRow, "value")
+		memory := store.Memory
+		store.Stop()
+		reconnect := f.addFilter(func(m message) bool { return m.from == store.Name })
+		restartWithDisk(store, store.Disk)
+		f.advanceTime(time.Second)
+		store.Stop()
+		reconnect()
+		store.Memory = memory
+		store.Start()
+		require.Equal(t, "value", f.getCell(leftRow))
+	})
+}
+
+// Failure: the incarnations start again from zero, and stay below that of the copy.
+func TestCopyThatFollowsRebuildIsRefused(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		for range 12 {
+			restartWithDisk(store, store.Disk)
+			f.setCell(leftRow, "kept")
+		}
+		store.Stop()
+		f.RebuildCoordinators()
+		restartWithDisk(store, store.Disk)
+		f.setCell(leftRow, "kept")
+		f.restoreStoppedStore(store, func(*vfs.MemFS) *vfs.MemFS { return vfs.NewMem() })
+		f.requireRefusal(store, store.Disk)
+	})
+}
+
+// Failure: the shards stay unavailable, or the store deletes their last rows.
+func TestAcceptedLossOfLayoutChangeIsRecovered(t *testing.T) {
+	t.Parallel()
+	for name, changeLayout := range map[string]func(f *fixture, store *clustertest.Node){
+		"split": func(f *fixture, _ *clustertest.Node) { f.splitShard(rightRow) },
+		"move and return": func(f *fixture, store *clustertest.Node) {
+			other := f.AddStore()
+			f.moveReplica(leftRow, store, other)
+			f.moveReplica(leftRow, other, store)
+		},
+		"split and move of the left shard": func(f *fixture, store *clustertest.Node) {
+			f.splitShard(rightRow)
+			f.moveReplica(leftRow, store, f.AddStore())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 1})
+				store, historyStart := f.StoreNodes[0], f.getHistoryStart()
+				f.setCell(leftRow, "kept")
+				f.setCell(rightRow, "kept")
+				store.Stop()
+				oldDisk := store.CopyDisk()
+				store.Start()
+				f.setCell(rightRow, "lost")
+				changeLayout(f, store)
+				f.advanceTime(time.Second)
+				store.Stop()
+				f.requireRefusal(store, oldDisk)
+				require.NoError(t, store.Disk.Rename(lostWritesPath, lostWritesPath+".accepted"))
+				store.Start()
+				// A replica without a leader asks after 2 s whether it is stale.
+				f.advanceTime(5 * time.Second)
+				f.connectClients()
+				_, err := salvage.Run(f.ctx, f.router)
+				require.NoError(t, err)
+				require.Equal(t, []string{"kept", "kept"}, []string{f.getCell(leftRow), f.getCell(rightRow)})
+				require.Greater(t, f.getHistoryStart(), historyStart)
+			})
+		})
+	}
+}
