@@ -2,7 +2,6 @@ package linkindex
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"strings"
 
@@ -109,7 +108,7 @@ func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluste
 	for index := range clusters {
 		cluster := &clusters[index]
 		if cluster.Size = sizes[index]; cluster.hasChanged && cluster.Size != cluster.writtenCount {
-			lookups.Go(func() error { return s.readCanonicalURL(lookupContext, &cluster.Cluster) })
+			lookups.Go(func() error { return s.readCanonicalURL(lookupContext, cluster) })
 		}
 	}
 	err = lookups.Wait()
@@ -121,13 +120,15 @@ func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluste
 	return err
 }
 
-func (s *changeScan) readCanonicalURL(ctx context.Context, cluster *Cluster) error {
+func (s *changeScan) readCanonicalURL(ctx context.Context, cluster *changedCluster) error {
 	members, err := ListClusterMembers(ctx, s.snapshot, cluster.ContentHash, "", 1)
 	switch {
 	case err != nil:
 		return err
 	case len(members) == 0:
-		return fmt.Errorf("cluster %q has size %d but no member row", cluster.ContentHash, cluster.Size)
+		// A repair has yet to correct the members or the size, and that commit reports the cluster.
+		cluster.hasChanged = false
+		return nil
 	default:
 		cluster.CanonicalURL = members[0]
 		return nil

@@ -59,3 +59,26 @@ func TestChangesReportCorrectedSizeAndRemovedPage(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []*crawl.Change{{URL: sourceB, Kind: crawl.KindDeleted}}, pages)
 }
+
+// A repair commits the size of a lost cluster before its member.
+func TestChangesReportRepairedClusterOnceItHasMember(t *testing.T) {
+	f := newIndexedFixture(t)
+	var clusters []Cluster
+	for _, correct := range []func(client.ReadWriter){
+		func(transaction client.ReadWriter) {
+			transaction.Add(buildSizeKey("lost"), 1)
+			transaction.Delete(buildSizeCorrectionKey("lost"))
+		},
+		func(transaction client.ReadWriter) { transaction.Set(buildMemberKey("lost", sourceA), nil) },
+	} {
+		since := f.takeSnapshot().Timestamp()
+		f.writeCells(correct)
+		require.NoError(t, f.index.VisitChanges(t.Context(), f.takeSnapshot(), since, ChangeQuery{Views: ClusterChanges}, ChangeHandlers{
+			OnCluster: func(cluster Cluster) error {
+				clusters = append(clusters, cluster)
+				return nil
+			},
+		}))
+	}
+	require.Equal(t, []Cluster{{ContentHash: "lost", Size: 1, CanonicalURL: sourceA}}, clusters)
+}

@@ -48,6 +48,11 @@ type storedDeletion struct {
 	timestamp client.Timestamp
 }
 
+func (d storedDeletion) isExpiryOf(version []byte) bool {
+	fetchedAt, err := decodeFetchTime(version)
+	return err == nil && fetchedAt+1 == d.fetchedAt && crawl.Kind(version[1]&kindMask) != crawl.KindDeleted
+}
+
 // ExpirePages deletes the expired live pages and redirects of one step in a transaction,
 // and returns once the views reflect that. It is safe to repeat. Each deletion is dated a
 // nanosecond after its page, so any later fetch revives the page and a replay does not.
@@ -90,7 +95,8 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 }
 
 // addEarlierExpiries lists those of result.deletions that were committed after since, and are
-// dated a nanosecond after the version that they replaced.
+// dated a nanosecond after the version that they replaced. If that version has been collected,
+// the deletion is listed, since an expiry may have written it.
 func (x *Index) addEarlierExpiries(ctx context.Context, result *ExpiryResult, since client.Timestamp) error {
 	deletionsByCommit := map[client.Timestamp][]storedDeletion{}
 	for _, deletion := range result.deletions {
@@ -108,12 +114,13 @@ func (x *Index) addEarlierExpiries(ctx context.Context, result *ExpiryResult, si
 		if err == nil {
 			replaced, err = snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
 		}
-		if err != nil && !errors.Is(err, client.ErrSnapshotTooOld) {
+		isCollected := errors.Is(err, client.ErrSnapshotTooOld)
+		if err != nil && !isCollected {
 			return err
 		}
-		for index, cell := range replaced {
-			if fetchedAt, err := decodeFetchTime(cell.Value); err == nil && fetchedAt+1 == deletions[index].fetchedAt && crawl.Kind(cell.Value[1]&kindMask) != crawl.KindDeleted {
-				result.ExpiredURLs = append(result.ExpiredURLs, deletions[index].url)
+		for index, deletion := range deletions {
+			if isCollected || deletion.isExpiryOf(replaced[index].Value) {
+				result.ExpiredURLs = append(result.ExpiredURLs, deletion.url)
 			}
 		}
 	}

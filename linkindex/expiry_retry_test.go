@@ -2,6 +2,7 @@ package linkindex
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
 )
 
@@ -36,6 +39,28 @@ func TestRetriedExpiryWaitsForAndListsItsDeletions(t *testing.T) {
 		result, err = f.index.ExpirePages(t.Context(), expiry)
 		require.NoError(t, err)
 		require.Empty(t, result.ExpiredURLs)
+	})
+}
+
+func TestRetriedExpiryListsItsDeletionsAfterTheRetention(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixtureWithOptions(t, clustertest.Options{Network: new(memnet.Network), Retention: time.Second})
+		f.startWorker()
+		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam))
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		_, err := f.index.ExpirePages(t.Context(), expiry)
+		require.NoError(t, err)
+		deleted := f.takeSnapshot().Timestamp()
+		require.Eventually(t, func() bool {
+			snapshot, err := f.cluster.NewSnapshotAt(t.Context(), deleted)
+			if err == nil {
+				_, err = snapshot.Get(t.Context(), buildPageKey(sourceA, sourceColumn))
+			}
+			return errors.Is(err, client.ErrSnapshotTooOld)
+		}, time.Minute, time.Second)
+		result, err := f.index.ExpirePages(t.Context(), expiry)
+		require.NoError(t, err)
+		require.Equal(t, []string{sourceA}, result.ExpiredURLs)
 	})
 }
 
