@@ -80,7 +80,7 @@ func inspectRows[T any](ctx context.Context, router *routing.Router, subject pb.
 // ListSubscriptions returns the subscriptions that any shard has, by observer. Passing
 // them to Subscribe recreates them, and starts each unfinished backfill again.
 func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) {
-	shards, joined, err := c.collectRegistrations(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}})
+	shards, joined, err := c.inspectRegistrations(ctx, nil, mvcc.MaxRow)
 	if err != nil {
 		return nil, err
 	}
@@ -97,10 +97,10 @@ func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) 
 			BackfillTimestamp: Timestamp(notification.GetNotificationTimestamp(column)), BackfillColumn: string(column.BackfillColumn),
 			ThrottlesWrites: column.ThrottlesWrites, IsRemoving: joined.IsRemoved(column),
 		}
-		if subscription.BackfillTimestamp != 0 {
-			if err := c.inspectBackfill(ctx, &subscription, joined); err != nil {
-				return nil, err
-			}
+		if subscription.BackfillTimestamp == 0 {
+			subscription.RegistrationTimestamp, subscription.RemovalTimestamp = Timestamp(column.RegistrationTimestamp), Timestamp(joined.GetRemovalTimestamp(column.Observer))
+		} else if err := c.inspectBackfill(ctx, &subscription, joined); err != nil {
+			return nil, err
 		}
 		subscriptions = append(subscriptions, subscription)
 	}
@@ -117,10 +117,15 @@ func (c *Client) inspectBackfill(ctx context.Context, subscription *Subscription
 	if err != nil {
 		return err
 	}
-	shards, _, err := c.collectRegistrations(ctx, start, end, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}})
+	shards, _, err := c.inspectRegistrations(ctx, start, end)
 	for _, shard := range shards {
 		column := notification.FindColumn(shard.Remove(joined.Removals...).Columns, subscription.Observer)
 		subscription.IsBackfilling = subscription.IsBackfilling || column.GetBackfillTimestamp() == 0 || len(column.BackfillRow) > 0
+		// In a data directory of version 4, each call has left a backfill timestamp of its own.
+		if column != nil {
+			timestamp := max(notification.GetRegistrationTimestamp(column), notification.UnknownRegistrationTimestamp)
+			subscription.BackfillTimestamp = min(subscription.BackfillTimestamp, Timestamp(timestamp))
+		}
 		// A removal from a data directory of version 4 has left only the absence of the column.
 		if column == nil && notification.FindColumn(joined.Columns, subscription.Observer).GetRegistrationTimestamp() == 0 {
 			subscription.IsRemoving = true

@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -220,7 +221,8 @@ func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptio
 		return err
 	}
 	for _, subscription := range subscriptions {
-		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn(now))
+		registrationTimestamp := min(max(subscription.RegistrationTimestamp, notification.UnknownRegistrationTimestamp), now)
+		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn(registrationTimestamp, now))
 	}
 	return c.sendRestoreStep(ctx, step)
 }

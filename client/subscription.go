@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/notification"
@@ -12,6 +13,9 @@ import (
 
 // Subscriptions, assignments, claims and progress are the protocol under package
 // observer, which most programs should use instead.
+
+// conflictInspectionTimeout bounds how long an unavailable shard delays a registration in the others.
+const conflictInspectionTimeout = time.Second
 
 // Subscription names an observer and the column whose changes notify it.
 type Subscription struct {
@@ -29,6 +33,10 @@ type Subscription struct {
 	// IsRemoving is set by ListSubscriptions if Unsubscribe has reached only some shards.
 	// Either it or Subscribe must be called again.
 	IsRemoving bool
+	// ListSubscriptions sets these two for a subscription without a backfill, and Subscribe
+	// ignores them. RegistrationTimestamp is below each ack of the registration, or zero if
+	// unknown. RemovalTimestamp is that of the last Unsubscribe of the name, or zero.
+	RegistrationTimestamp, RemovalTimestamp Timestamp
 }
 
 func (s Subscription) getSpan() (start, end []byte, err error) {
@@ -52,10 +60,34 @@ func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error
 	if err == nil {
 		err = c.checkAllocated(ctx, subscription.BackfillTimestamp)
 	}
-	for column := subscription.buildColumn(now); err == nil && column != nil; {
+	if err != nil {
+		return err
+	}
+	column, err := c.resolveConflicts(ctx, subscription.buildColumn(now, now))
+	for err == nil && column != nil {
 		column, err = c.sendRegistration(ctx, column)
 	}
 	return err
+}
+
+// resolveConflicts returns the first request for column. It fails before any shard has
+// stored column if the observer follows another one, which only some shards may know.
+func (c *Client) resolveConflicts(ctx context.Context, column *pb.ObservedColumn) (*pb.ObservedColumn, error) {
+	inspectionContext, cancel := context.WithTimeout(ctx, conflictInspectionTimeout)
+	defer cancel()
+	_, joined, err := c.inspectRegistrations(inspectionContext, nil, mvcc.MaxRow)
+	if err != nil && joined.FindConflict(column) != nil {
+		// A shard that has not answered may have the column that takes precedence.
+		if _, joined, err = c.inspectRegistrations(ctx, nil, mvcc.MaxRow); err != nil {
+			return nil, err
+		}
+	}
+	column, err = joined.ResolveConflicts(column)
+	return column, convertError(err)
+}
+
+func (c *Client) inspectRegistrations(ctx context.Context, start, end []byte) (shards []notification.Registrations, joined notification.Registrations, err error) {
+	return c.collectRegistrations(ctx, start, end, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}})
 }
 
 // sendRegistration registers column in every shard. It returns nil if they then agree, and
@@ -71,6 +103,7 @@ func (c *Client) sendRegistration(ctx context.Context, column *pb.ObservedColumn
 	if registered == nil {
 		// The removal is later than column.
 		next.RegistrationTimestamp, err = c.router.AllocateTimestamp(ctx)
+		next.LastCallTimestamp, next.ReplacesConflicts = next.RegistrationTimestamp, false
 	} else if next.RegistrationTimestamp = registered.RegistrationTimestamp; next.BackfillTimestamp == 0 && registered.BackfillTimestamp != 0 {
 		next.BackfillTimestamp, next.BackfillColumn, next.BackfillRow = registered.BackfillTimestamp, registered.BackfillColumn, next.TablePrefix
 	}
@@ -95,12 +128,12 @@ func (c *Client) collectRegistrations(ctx context.Context, start, end []byte, re
 	return shards, joined, convertError(err)
 }
 
-// buildColumn returns the column of a registration at now, or at BackfillTimestamp if that is set.
-func (s Subscription) buildColumn(now Timestamp) *pb.ObservedColumn {
+// buildColumn returns the column of a call at now. BackfillTimestamp, if set, replaces registrationTimestamp.
+func (s Subscription) buildColumn(registrationTimestamp, now Timestamp) *pb.ObservedColumn {
 	column := &pb.ObservedColumn{
 		Observer: s.Observer, TablePrefix: encodeRowKey(s.Table, ""), Column: []byte(s.Column),
 		BackfillTimestamp: uint64(s.BackfillTimestamp), BackfillColumn: []byte(s.BackfillColumn), ThrottlesWrites: s.ThrottlesWrites,
-		RegistrationTimestamp: uint64(cmp.Or(s.BackfillTimestamp, now)),
+		RegistrationTimestamp: uint64(cmp.Or(s.BackfillTimestamp, registrationTimestamp)), LastCallTimestamp: uint64(now),
 	}
 	if s.IsBackfilling && s.BackfillTimestamp != 0 {
 		column.BackfillRow = column.TablePrefix

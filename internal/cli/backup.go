@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ import (
 )
 
 const defaultBackupParallelism = 8
+
+var errObserverReplaced = errors.New("an observer was removed and registered again without a backfill, so the backup may lack its notifications")
 
 // backupResult is the result of both backup and restore.
 type backupResult struct {
@@ -108,6 +111,8 @@ func (r *backupRun) writeBackup(ctx context.Context, outputDirectory string) (*b
 		manifest, err := r.resumeBackup(ctx, directory)
 		if hasErrorCode(err, api.CodeSnapshotTooOld) && r.share.Partition.IsWhole() {
 			r.connection.stderr.printLine("the snapshot of the interrupted backup is no longer readable; starting over")
+		} else if errors.Is(err, errObserverReplaced) && r.share.Partition.IsWhole() {
+			r.connection.stderr.printLine("%v; starting over", errObserverReplaced)
 		} else if manifest != nil || err != nil {
 			return manifest, err
 		}
@@ -176,9 +181,13 @@ func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkp
 	if err != nil {
 		return nil, err
 	}
+	if last.LastRemovalTimestamp > plan.Since {
+		return nil, fmt.Errorf("%w; start a new backup, with a new --min-snapshot if it has one", errObserverReplaced)
+	}
 	// The first pass has the notifications of a backfill only if that had written them
 	// all. A restore starts any other again, and its oracle starts above the snapshot.
 	for index, observer := range last.Observers {
+		last.Observers[index].RegistrationTimestamp = min(observer.RegistrationTimestamp, plan.Snapshot)
 		if observer.BackfillTimestamp != 0 && !slices.Contains(checkpoint.FirstObservers, observer) {
 			last.Observers[index].IsBackfilling, last.Observers[index].BackfillTimestamp = true, min(observer.BackfillTimestamp, plan.Snapshot)
 		}

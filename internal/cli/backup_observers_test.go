@@ -2,7 +2,9 @@ package cli
 
 import (
 	"encoding/binary"
+	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,4 +106,39 @@ func TestRestoreKeepsObserverNameThatIsNotUTF8(t *testing.T) {
 	require.NoError(t, observer.Register(t.Context(), source.client, counter))
 	source.setEvents(t, "a")
 	require.Equal(t, []int64{1}, source.restoreAndCountRuns(t, counter, "a"))
+}
+
+// The ack of "removed" is from an earlier registration, and that row has changed since.
+func TestAddingBackfillAfterRestoreRunsOnlyUnprocessedRows(t *testing.T) {
+	t.Parallel()
+	source, counter := startSystem(t, clustertest.Options{}), newCountingObserver("counter", false)
+	for _, row := range []string{"removed", "processed"} {
+		require.NoError(t, observer.Unregister(t.Context(), source.client, counter))
+		source.setEvents(t, "removed")
+		require.NoError(t, observer.Register(t.Context(), source.client, counter))
+		source.setEvents(t, row)
+		source.runObservers(t, counter)
+	}
+	counter.Backfill = true
+	require.Equal(t, []int64{2, 1}, source.restoreAndCountRuns(t, counter, "removed", "processed"))
+}
+
+// The removal drops the notification of "a" before any chunk has it.
+func TestBackupFailsIfObserverIsRegisteredAgainWithoutBackfill(t *testing.T) {
+	t.Parallel()
+	source, counter := startSystem(t, clustertest.Options{}), newCountingObserver("counter", false)
+	require.NoError(t, observer.Register(t.Context(), source.client, counter))
+	source.setEvents(t, "a")
+	replaceObserver := sync.OnceFunc(func() {
+		require.NoError(t, observer.Unregister(t.Context(), source.client, counter))
+		require.NoError(t, observer.Register(t.Context(), source.client, counter))
+	})
+	proxy := source.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		replaceObserver()
+		forward.ServeHTTP(response, request)
+	})
+	directory := t.TempDir()
+	result := proxy.runCommand(t, "backup", "--output-dir", directory).requireExitCode(t, exitFailure)
+	require.Contains(t, result.stderr, "removed and registered again")
+	source.requireSuccess(t, "backup", "--resume", "--output-dir", directory)
 }

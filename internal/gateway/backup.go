@@ -37,6 +37,7 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 		// Some shards have dropped its notifications. A new registration has a backfill of its own.
 		if !subscription.IsRemoving {
 			response.Observers = append(response.Observers, api.NewObserver(subscription))
+			response.LastRemovalTimestamp = max(response.LastRemovalTimestamp, subscription.RemovalTimestamp)
 		}
 	}
 	for _, cursor := range cursors {

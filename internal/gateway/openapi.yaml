@@ -1399,6 +1399,9 @@ components:
         schema_version: {type: string, description: That of the link index.}
         cursors: {type: array, items: {type: string}, description: "The start of each range, which may be read concurrently."}
         observers: {type: array, items: {$ref: "#/components/schemas/Observer"}}
+        last_removal_timestamp:
+          $ref: "#/components/schemas/Timestamp"
+          description: The latest removal of a listed observer without a backfill. A backup that began earlier may lack its notifications.
     FinishRestoreRequest:
       type: object
       required: [observers]
@@ -1414,6 +1417,7 @@ components:
         column_base64: {type: string}
         backfill_timestamp: {$ref: "#/components/schemas/Timestamp"}
         backfill_column_base64: {type: string}
+        registration_timestamp: {$ref: "#/components/schemas/Timestamp"}
         backfilling: {type: boolean, description: A restore starts the backfill again.}
     Difference:
       type: object

@@ -31,7 +31,7 @@ const (
 )
 
 func (l *leader) proposeMergeStep(step pb.MergeCommand_Step, intent *pb.MergeIntent) error {
-	return l.propose(&pb.Command{Effect: &pb.Command_Merge{Merge: &pb.MergeCommand{Step: step, Intent: intent}}}, nil)
+	return l.propose(&pb.Command{Effect: &pb.Command_Merge{Merge: &pb.MergeCommand{Step: step, Intent: intent, UpgradesColumns: true}}}, nil)
 }
 
 func (l *leader) sendMergeStep(ctx context.Context, step pb.MergeCommand_Step, intent *pb.MergeIntent) error {
@@ -144,7 +144,7 @@ func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) e
 	case step == pb.MergeCommand_BEGIN && a.canJoinMerge() && state.Shard.EqualVT(intent.Left) && canMerge(intent.Left, intent.Right):
 		state.Merge = intent
 	case step == pb.MergeCommand_COMMIT && state.Merge.EqualVT(intent):
-		return a.changeRange(func() error { return a.absorbRight(intent) })
+		return a.changeRange(func() error { return a.absorbRight(command) })
 	case step == pb.MergeCommand_ABORT && state.Merge != nil:
 		state.Merge = &pb.MergeIntent{Left: state.Merge.Left, Right: state.Merge.Right, IsAborted: true}
 	case step == pb.MergeCommand_FINISH_ABORT && state.Merge.GetIsAborted():
@@ -173,8 +173,8 @@ func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) e
 
 // absorbRight takes over the rows of the frozen right replica. The caller holds
 // the lifecycle lock.
-func (a *applier) absorbRight(intent *pb.MergeIntent) error {
-	s := a.store
+func (a *applier) absorbRight(command *pb.MergeCommand) error {
+	s, intent := a.store, command.Intent
 	right := s.findShardReplica(intent.Right)
 	if right == nil || !right.state.Load().Freeze.EqualVT(intent) {
 		s.Logger.Warn("merge finds no frozen replica, so this disk was rolled back; rebuilding from a snapshot", "shard", a.id.Group)
@@ -190,7 +190,7 @@ func (a *applier) absorbRight(intent *pb.MergeIntent) error {
 	}
 	a.writer.Absorb(&stored)
 	absorbed, state := stored.State, a.state
-	a.mergeObservers(absorbed)
+	a.mergeObservers(absorbed, command.UpgradesColumns)
 	state.Gaps = slices.Concat(state.Gaps, absorbed.Gaps)
 	shard := a.advanceEpoch()
 	shard.End, shard.Epoch = absorbed.Shard.End, max(shard.Epoch, absorbed.Shard.Epoch+1)

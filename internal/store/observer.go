@@ -53,23 +53,30 @@ func (a *applier) setRegistrations(registrations notification.Registrations) {
 	a.state.ObserverRemovals = registrations.Removals
 }
 
-// applyObserve keeps the notifications of an earlier registration that column replaces.
+// applyObserve keeps the notifications of an earlier registration of the same column.
 func (a *applier) applyObserve(column *pb.ObservedColumn) {
 	// Rebuilt coordinators start above MaxTimestamp, so that a later removal has a later timestamp.
-	a.state.MaxTimestamp = max(a.state.MaxTimestamp, column.RegistrationTimestamp)
+	a.state.MaxTimestamp = max(a.state.MaxTimestamp, column.RegistrationTimestamp, column.LastCallTimestamp)
+	if column.ReplacesConflicts {
+		a.setRegistrations(notification.GetRegistrations(a.state).RemoveConflicts(column))
+		a.dropUnregisteredNotifications(column.Observer)
+	}
 	a.setRegistrations(notification.GetRegistrations(a.state).Register(column))
 	a.dropUnregisteredNotifications(column.Observer)
 }
 
 func (a *applier) applyRemoveObserver(removal *pb.RemoveObserverCommand) {
 	a.state.MaxTimestamp = max(a.state.MaxTimestamp, removal.Timestamp)
+	if notification.GetRegistrations(a.state).IsSuperseded(removal) {
+		return
+	}
 	a.setRegistrations(notification.GetRegistrations(a.state).Remove(removal))
 	a.dropUnregisteredNotifications(removal.Observer)
 }
 
 // mergeObservers adds the registrations and spills of absorbed, whose notifications the writer has.
-func (a *applier) mergeObservers(absorbed *pb.ShardState) {
-	merged := notification.MergeRegistrations(a.state, absorbed)
+func (a *applier) mergeObservers(absorbed *pb.ShardState, upgradesColumns bool) {
+	merged := notification.MergeRegistrations(a.state, absorbed, upgradesColumns)
 	removedObservers := merged.ListRemoved(a.state.ObservedColumns, absorbed.ObservedColumns)
 	a.state.Spills = notification.MergeSpills(a.state.Spills, absorbed.Spills)
 	a.setRegistrations(merged)

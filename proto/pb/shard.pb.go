@@ -246,8 +246,14 @@ type ObservedColumn struct {
 	RegistrationTimestamp uint64 `protobuf:"varint,8,opt,name=registration_timestamp,json=registrationTimestamp,proto3" json:"registration_timestamp,omitempty"`
 	// Only in a request or a command: the observer's last known removal, which applies first.
 	RemovalTimestamp uint64 `protobuf:"varint,9,opt,name=removal_timestamp,json=removalTimestamp,proto3" json:"removal_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest timestamp of a call that has registered the observer. The shard ignores
+	// the request of an earlier removal.
+	LastCallTimestamp uint64 `protobuf:"varint,10,opt,name=last_call_timestamp,json=lastCallTimestamp,proto3" json:"last_call_timestamp,omitempty"`
+	// Only in a request or a command: it replaces each other column of the observer that
+	// has a later registration_timestamp.
+	ReplacesConflicts bool `protobuf:"varint,11,opt,name=replaces_conflicts,json=replacesConflicts,proto3" json:"replaces_conflicts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ObservedColumn) Reset() {
@@ -341,6 +347,20 @@ func (x *ObservedColumn) GetRemovalTimestamp() uint64 {
 		return x.RemovalTimestamp
 	}
 	return 0
+}
+
+func (x *ObservedColumn) GetLastCallTimestamp() uint64 {
+	if x != nil {
+		return x.LastCallTimestamp
+	}
+	return 0
+}
+
+func (x *ObservedColumn) GetReplacesConflicts() bool {
+	if x != nil {
+		return x.ReplacesConflicts
+	}
+	return false
 }
 
 // SpillState locates the notifications that a shard keeps in its runs, not in memory.
@@ -2253,11 +2273,14 @@ func (x *SplitCommand) GetAwaitsConfirmation() bool {
 }
 
 type MergeCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Step          MergeCommand_Step      `protobuf:"varint,1,opt,name=step,proto3,enum=cutwater.MergeCommand_Step" json:"step,omitempty"`
-	Intent        *MergeIntent           `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Step   MergeCommand_Step      `protobuf:"varint,1,opt,name=step,proto3,enum=cutwater.MergeCommand_Step" json:"step,omitempty"`
+	Intent *MergeIntent           `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	// Columns from data directory version 4 whose backfills differ get a registration
+	// timestamp. It is unset in the entries of that version, which replicas may replay.
+	UpgradesColumns bool `protobuf:"varint,3,opt,name=upgrades_columns,json=upgradesColumns,proto3" json:"upgrades_columns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MergeCommand) Reset() {
@@ -2302,6 +2325,13 @@ func (x *MergeCommand) GetIntent() *MergeIntent {
 		return x.Intent
 	}
 	return nil
+}
+
+func (x *MergeCommand) GetUpgradesColumns() bool {
+	if x != nil {
+		return x.UpgradesColumns
+	}
+	return false
 }
 
 // ChecksumCommand makes every replica hash its data at the same log index.
@@ -2623,7 +2653,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x14.cutwater.MembershipR\n" +
 	"membership\x12&\n" +
-	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\xf1\x02\n" +
+	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\xd0\x03\n" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +
@@ -2633,7 +2663,10 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0fbackfill_column\x18\x06 \x01(\fR\x0ebackfillColumn\x12)\n" +
 	"\x10throttles_writes\x18\a \x01(\bR\x0fthrottlesWrites\x125\n" +
 	"\x16registration_timestamp\x18\b \x01(\x04R\x15registrationTimestamp\x12+\n" +
-	"\x11removal_timestamp\x18\t \x01(\x04R\x10removalTimestamp\"\xbd\x01\n" +
+	"\x11removal_timestamp\x18\t \x01(\x04R\x10removalTimestamp\x12.\n" +
+	"\x13last_call_timestamp\x18\n" +
+	" \x01(\x04R\x11lastCallTimestamp\x12-\n" +
+	"\x12replaces_conflicts\x18\v \x01(\bR\x11replacesConflicts\"\xbd\x01\n" +
 	"\n" +
 	"SpillState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
@@ -2786,10 +2819,11 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12$\n" +
 	"\x0eright_shard_id\x18\x02 \x01(\x04R\frightShardId\x12\x1b\n" +
 	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\x12/\n" +
-	"\x13awaits_confirmation\x18\x04 \x01(\bR\x12awaitsConfirmation\"\xc4\x01\n" +
+	"\x13awaits_confirmation\x18\x04 \x01(\bR\x12awaitsConfirmation\"\xef\x01\n" +
 	"\fMergeCommand\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.cutwater.MergeCommand.StepR\x04step\x12-\n" +
-	"\x06intent\x18\x02 \x01(\v2\x15.cutwater.MergeIntentR\x06intent\"T\n" +
+	"\x06intent\x18\x02 \x01(\v2\x15.cutwater.MergeIntentR\x06intent\x12)\n" +
+	"\x10upgrades_columns\x18\x03 \x01(\bR\x0fupgradesColumns\"T\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +

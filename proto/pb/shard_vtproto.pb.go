@@ -61,6 +61,8 @@ func (m *ObservedColumn) CloneVT() *ObservedColumn {
 	r.ThrottlesWrites = m.ThrottlesWrites
 	r.RegistrationTimestamp = m.RegistrationTimestamp
 	r.RemovalTimestamp = m.RemovalTimestamp
+	r.LastCallTimestamp = m.LastCallTimestamp
+	r.ReplacesConflicts = m.ReplacesConflicts
 	if rhs := m.TablePrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -880,6 +882,7 @@ func (m *MergeCommand) CloneVT() *MergeCommand {
 	r := new(MergeCommand)
 	r.Step = m.Step
 	r.Intent = m.Intent.CloneVT()
+	r.UpgradesColumns = m.UpgradesColumns
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1078,6 +1081,12 @@ func (this *ObservedColumn) EqualVT(that *ObservedColumn) bool {
 		return false
 	}
 	if this.RemovalTimestamp != that.RemovalTimestamp {
+		return false
+	}
+	if this.LastCallTimestamp != that.LastCallTimestamp {
+		return false
+	}
+	if this.ReplacesConflicts != that.ReplacesConflicts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2299,6 +2308,9 @@ func (this *MergeCommand) EqualVT(that *MergeCommand) bool {
 	if !this.Intent.EqualVT(that.Intent) {
 		return false
 	}
+	if this.UpgradesColumns != that.UpgradesColumns {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2565,6 +2577,21 @@ func (m *ObservedColumn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacesConflicts {
+		i--
+		if m.ReplacesConflicts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.LastCallTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCallTimestamp))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.RemovalTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalTimestamp))
@@ -4470,6 +4497,16 @@ func (m *MergeCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UpgradesColumns {
+		i--
+		if m.UpgradesColumns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Intent != nil {
 		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4825,6 +4862,12 @@ func (m *ObservedColumn) SizeVT() (n int) {
 	}
 	if m.RemovalTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalTimestamp))
+	}
+	if m.LastCallTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCallTimestamp))
+	}
+	if m.ReplacesConflicts {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5616,6 +5659,9 @@ func (m *MergeCommand) SizeVT() (n int) {
 		l = m.Intent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UpgradesColumns {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6213,6 +6259,45 @@ func (m *ObservedColumn) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCallTimestamp", wireType)
+			}
+			m.LastCallTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCallTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesConflicts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesConflicts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10855,6 +10940,26 @@ func (m *MergeCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpgradesColumns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UpgradesColumns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12008,6 +12113,45 @@ func (m *ObservedColumn) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCallTimestamp", wireType)
+			}
+			m.LastCallTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCallTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesConflicts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesConflicts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16599,6 +16743,26 @@ func (m *MergeCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpgradesColumns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UpgradesColumns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

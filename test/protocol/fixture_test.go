@@ -309,6 +309,11 @@ func (f *fixture) getSum(row string) int64 {
 func (f *fixture) startWorker(c *client.Client, o observer.Observer) {
 	f.t.Helper()
 	require.NoError(f.t, observer.Register(f.ctx, f.client, o))
+	f.runWorker(c, o)
+}
+
+// runWorker runs an observer until the test ends.
+func (f *fixture) runWorker(c *client.Client, o observer.Observer) {
 	result := make(chan error, 1)
 	go func() { result <- observer.Run(f.ctx, c, observer.Options{Logger: slog.New(slog.DiscardHandler)}, o) }()
 	f.t.Cleanup(func() { require.NoError(f.t, <-result) })

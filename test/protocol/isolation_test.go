@@ -182,19 +182,29 @@ func TestWorkerIgnoresRowsOfAnotherTable(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		f.splitAt("m:")
-		duplicate := client.Subscription{Observer: subscription.Observer, Table: "a_long_table_name", Column: column}
-		for _, prefix := range []string{"t:", duplicate.Table + ":"} {
-			observed := &pb.ObservedColumn{Observer: subscription.Observer, TablePrefix: []byte(prefix), Column: []byte(column)}
-			f.callRow(prefix, &pb.Request{Body: &pb.Request_Observe{Observe: observed}})
+		var foreignRow atomic.Pointer[string]
+		duplicate := observer.Observer{Name: subscription.Observer, Table: "a_long_table_name", Column: column}
+		duplicate.Observe = func(_ context.Context, _ client.ReadWriter, rows []string) error {
+			if index := slices.IndexFunc(rows, func(row string) bool { return !strings.HasPrefix(row, "own") }); index >= 0 {
+				foreignRow.Store(&rows[index])
+			}
+			return nil
 		}
-		require.ErrorContains(t, f.client.Subscribe(f.ctx, duplicate), "already registered")
+		f.registerAsVersion4("t:", "t:", 0)
+		f.registerAsVersion4(duplicate.Table+":", duplicate.Table+":", 0)
+		require.ErrorContains(t, observer.Register(f.ctx, f.client, duplicate), "already registered")
 		f.setCells("x", "t:a", "t:"+strings.Repeat("b", 40))
-		commitTimestamp := f.setCells("x", duplicate.Table+":own")
 		f.waitForAllStable()
-		claim, err := f.client.ClaimRows(f.ctx, client.StoreID(f.findShard("t:a").Membership.Members[0].NodeId), duplicate, 10)
-		require.NoError(t, err)
-		require.Equal(t, []client.NotifiedRow{{Row: "own", Timestamp: commitTimestamp}}, claim.Rows)
-		f.reportResult(claim, client.RowResult{Row: "own", ProcessedThrough: commitTimestamp})
+		// The worker runs until its registration is refused, which these failures postpone.
+		f.runWorker(f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+			if request.GetObserve() != nil || request.GetInspect() != nil {
+				return refuseRequest(request)
+			}
+			return nil
+		})), duplicate)
+		f.setCells("x", duplicate.Table+":own")
+		f.waitForObserver(duplicate)
+		require.Nil(t, foreignRow.Load())
 		require.Equal(t, 2, f.getObserverProgress().Backlog)
 	})
 }

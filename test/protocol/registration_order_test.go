@@ -164,3 +164,55 @@ func TestLateRegistrationRequestsHaveNoEffect(t *testing.T) {
 		require.Equal(t, 1, f.getObserverProgress().Backlog)
 	})
 }
+
+// The requests of a removal that has timed out arrive after the next registration has returned.
+func TestOvertakenRemovalHasNoEffect(t *testing.T) {
+	for name, firstRow := range map[string]string{"it had reached no shard": "", "it had reached another shard": "s:"} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.splitAt("t:")
+				f.subscribe()
+				removal := &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: &pb.RemoveObserverCommand{Observer: subscription.Observer, Timestamp: f.allocateTimestamp()}}}
+				if firstRow != "" {
+					f.callRow(firstRow, removal.CloneVT())
+				}
+				f.subscribe()
+				f.setCells("x", "t:a")
+				f.restartStores()
+				f.callRow("s:", removal.CloneVT())
+				f.callRow("t:", removal.CloneVT())
+				f.mergeAt("s:", "t:")
+				f.waitForAllStable()
+				require.Equal(t, 1, f.getObserverProgress().Backlog)
+			})
+		})
+	}
+}
+
+// Two first calls have each reached one shard.
+func TestEarliestOfConflictingRegistrationsTakesPrecedence(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("t:l")
+		other := subscription
+		other.Column = "other"
+		require.Error(t, f.newPartitionedClient("t:l").Subscribe(f.ctx, subscription))
+		f.callRow("t:m", &pb.Request{Body: &pb.Request_Observe{Observe: &pb.ObservedColumn{
+			Observer: other.Observer, TablePrefix: []byte("t:"), Column: []byte(other.Column), RegistrationTimestamp: f.allocateTimestamp(),
+		}}})
+		_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+			transaction.Set(client.Key{Table: "t", Row: "z", Column: other.Column}, nil)
+			return nil
+		})
+		require.NoError(t, err)
+		f.waitForAllStable()
+
+		require.ErrorContains(t, f.client.Subscribe(f.ctx, other), "already registered")
+		f.startWorker(f.client, newRunCounter())
+		require.Len(t, f.listSubscriptions(), 1)
+		f.setCells("x", "t:a", "t:m")
+		f.waitForObserver(newRunCounter())
+		f.requireRunCounts(2, 1)
+	})
+}

@@ -277,13 +277,15 @@ func TestUnregisterEndsBackpressureAndKeepsOtherObservers(t *testing.T) {
 		// The first of these shards has no row of the table, and inherits its observers.
 		f.splitAt("t:")
 
+		expected := subscription
+		expected.RegistrationTimestamp = f.listSubscriptions()[1].RegistrationTimestamp
 		require.NoError(t, observer.Unregister(f.ctx, f.client, abandoned))
 		f.setCells("x", "t:o")
 		for _, changeLeader := range []func(){func() {}, func() { f.rotateLeader("t:m") }, func() { f.mergeAt("s:", "t:") }, f.restartStores} {
 			changeLeader()
 			subscriptions, err := f.client.ListSubscriptions(f.ctx)
 			require.NoError(t, err)
-			require.Equal(t, []client.Subscription{subscription}, subscriptions)
+			require.Equal(t, []client.Subscription{expected}, subscriptions)
 			require.Len(t, collectResults(t, f.client.ScanNotifications(f.ctx, client.Range{Table: "t"})), 2)
 		}
 		_, err = observer.GetProgress(f.ctx, f.client, abandoned)

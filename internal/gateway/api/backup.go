@@ -55,6 +55,9 @@ type BackupResponse struct {
 	Cursors []string `json:"cursors"`
 	// Observers was read after Snapshot was allocated.
 	Observers []Observer `json:"observers"`
+	// LastRemovalTimestamp is the latest removal of any of Observers that was registered again
+	// without a backfill, or zero.
+	LastRemovalTimestamp client.Timestamp `json:"last_removal_timestamp,omitempty"`
 }
 
 // Observer is a client.Subscription.
@@ -68,13 +71,15 @@ type Observer struct {
 	BackfillTimestamp client.Timestamp `json:"backfill_timestamp,omitempty"`
 	BackfillColumn    string           `json:"backfill_column_base64,omitempty"`
 	IsBackfilling     bool             `json:"backfilling,omitempty"`
+	// RegistrationTimestamp is set only without a backfill.
+	RegistrationTimestamp client.Timestamp `json:"registration_timestamp,omitempty"`
 }
 
 // NewObserver returns the encoding of subscription.
 func NewObserver(subscription client.Subscription) Observer {
 	observer := Observer{
 		Name: subscription.Observer, Table: subscription.Table, Column: base64.StdEncoding.EncodeToString([]byte(subscription.Column)),
-		BackfillTimestamp: subscription.BackfillTimestamp, IsBackfilling: subscription.IsBackfilling,
+		BackfillTimestamp: subscription.BackfillTimestamp, IsBackfilling: subscription.IsBackfilling, RegistrationTimestamp: subscription.RegistrationTimestamp,
 		BackfillColumn: base64.StdEncoding.EncodeToString([]byte(subscription.BackfillColumn)),
 	}
 	if !utf8.ValidString(observer.Name) {
@@ -91,6 +96,7 @@ func (o Observer) DecodeSubscription() (client.Subscription, error) {
 	subscription := client.Subscription{
 		Observer: cmp.Or(string(name), o.Name), Table: o.Table, Column: string(column),
 		BackfillTimestamp: o.BackfillTimestamp, BackfillColumn: string(backfillColumn), IsBackfilling: o.IsBackfilling,
+		RegistrationTimestamp: o.RegistrationTimestamp,
 	}
 	if err := cmp.Or(nameErr, columnErr, backfillErr); err != nil {
 		return subscription, fmt.Errorf("the name or a column of observer %.100q is not in base64: %w", o.Name, err)

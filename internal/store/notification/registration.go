@@ -13,12 +13,18 @@ import (
 //
 //   - A removal ends the registrations with an earlier timestamp.
 //   - Those that remain are one registration, with the earliest of their timestamps.
+//   - A shard ignores the request of a removal that a later registration has overtaken.
+//     That call has seen each shard that the removal had reached, and told the others.
 //
 // So a merge, a salvage, a backup and a client all derive the same from the same shards.
 // A column without a registration timestamp is from data directory version 4. Commands
 // with only such columns have that version's effect, since replicas may replay them.
 //
 // No function of this file modifies its arguments.
+
+// UnknownRegistrationTimestamp is that of a registration without a backfill whose release
+// stored none. It is below each ack.
+const UnknownRegistrationTimestamp = 1
 
 // Registrations is what one shard knows of the observers, or several shards together.
 type Registrations struct {
@@ -44,8 +50,18 @@ func joinRegistrationTimestamps(first, second *pb.ObservedColumn) uint64 {
 	if first.GetRegistrationTimestamp() == 0 && second.GetRegistrationTimestamp() == 0 {
 		return 0
 	}
-	firstTimestamp, secondTimestamp := GetRegistrationTimestamp(first), GetRegistrationTimestamp(second)
-	return min(cmp.Or(firstTimestamp, secondTimestamp), cmp.Or(secondTimestamp, firstTimestamp))
+	return getEarliestTimestamp(first, second)
+}
+
+// getEarliestTimestamp returns the least registration timestamp of the columns that are not nil, or zero.
+func getEarliestTimestamp(columns ...*pb.ObservedColumn) (earliest uint64) {
+	for _, column := range columns {
+		if column != nil {
+			timestamp := cmp.Or(GetRegistrationTimestamp(column), UnknownRegistrationTimestamp)
+			earliest = min(cmp.Or(earliest, timestamp), timestamp)
+		}
+	}
+	return earliest
 }
 
 func (r Registrations) findRemoval(observer string) (index int, exists bool) {
@@ -64,6 +80,13 @@ func (r Registrations) GetRemovalTimestamp(observer string) uint64 {
 func (r Registrations) IsRemoved(column *pb.ObservedColumn) bool {
 	timestamp := r.GetRemovalTimestamp(column.Observer)
 	return timestamp != 0 && GetRegistrationTimestamp(column) <= timestamp
+}
+
+// IsSuperseded reports whether a call that is later than removal has registered its observer.
+func (r Registrations) IsSuperseded(removal *pb.RemoveObserverCommand) bool {
+	return removal.Timestamp != 0 && slices.ContainsFunc(r.Columns, func(column *pb.ObservedColumn) bool {
+		return column.Observer == removal.Observer && column.LastCallTimestamp > removal.Timestamp
+	})
 }
 
 // Remove returns r after removals.
@@ -92,12 +115,17 @@ func (r Registrations) Register(requested *pb.ObservedColumn) Registrations {
 	if r.IsRemoved(requested) {
 		return r
 	}
+	r = r.RemoveConflicts(requested)
 	existing, column := findSubscription(r.Columns, requested), requested.CloneVT()
 	if existing != nil && (existing.BackfillTimestamp != 0 || requested.BackfillTimestamp == 0) {
 		column = existing.CloneVT()
 	}
 	column.RegistrationTimestamp = joinRegistrationTimestamps(existing, requested)
-	column.ThrottlesWrites, column.RemovalTimestamp = requested.ThrottlesWrites, 0
+	column.ThrottlesWrites, column.LastCallTimestamp = requested.ThrottlesWrites, requested.LastCallTimestamp
+	if existing.GetLastCallTimestamp() > requested.LastCallTimestamp {
+		column.ThrottlesWrites, column.LastCallTimestamp = existing.ThrottlesWrites, existing.LastCallTimestamp
+	}
+	column.RemovalTimestamp, column.ReplacesConflicts = 0, false
 	r.Columns = putColumn(r.Columns, column)
 	return r
 }
@@ -106,10 +134,10 @@ func (r Registrations) Register(requested *pb.ObservedColumn) Registrations {
 // follows another column.
 func (r Registrations) CheckRegistration(requested *pb.ObservedColumn) (isChange bool, err error) {
 	next := r.Register(requested)
-	if existing := FindColumn(next.Columns, requested.Observer); existing != nil && !isSameSubscription(existing, requested) {
-		return false, pb.NewFailure(pb.Failure_INVALID, "observer %q is already registered for column %q of %q", requested.Observer, existing.Column, existing.TablePrefix)
+	if conflict := next.FindConflict(requested); conflict != nil {
+		return false, newConflictFailure(conflict)
 	}
-	return !findSubscription(next.Columns, requested).EqualVT(findSubscription(r.Columns, requested)) ||
+	return len(next.Columns) != len(r.Columns) || !findSubscription(next.Columns, requested).EqualVT(findSubscription(r.Columns, requested)) ||
 		next.GetRemovalTimestamp(requested.Observer) != r.GetRemovalTimestamp(requested.Observer), nil
 }
 
@@ -123,6 +151,7 @@ func (r Registrations) Join(other Registrations) Registrations {
 		combined := &pb.ObservedColumn{
 			Observer: column.Observer, TablePrefix: column.TablePrefix, Column: column.Column,
 			RegistrationTimestamp: joinRegistrationTimestamps(first, second), ThrottlesWrites: first.GetThrottlesWrites() || second.GetThrottlesWrites(),
+			LastCallTimestamp: max(first.GetLastCallTimestamp(), second.GetLastCallTimestamp()),
 		}
 		for _, own := range [...]*pb.ObservedColumn{first, second} {
 			if own.GetBackfillTimestamp() > combined.BackfillTimestamp {
@@ -172,13 +201,16 @@ func putColumn(columns []*pb.ObservedColumn, column *pb.ObservedColumn) []*pb.Ob
 }
 
 // MergeRegistrations returns those of two shards that merge. A backfill continues
-// from the first row that either has not notified.
-func MergeRegistrations(left, right *pb.ShardState) Registrations {
+// from the first row that either has not notified. upgradesColumns is that of pb.MergeCommand.
+func MergeRegistrations(left, right *pb.ShardState, upgradesColumns bool) Registrations {
 	merged := GetRegistrations(left).Join(GetRegistrations(right))
 	for _, column := range merged.Columns {
 		column.ThrottlesWrites = false
 		for _, side := range [...]*pb.ShardState{right, left} {
 			own := findSubscription(slices.DeleteFunc(slices.Clone(side.ObservedColumns), merged.IsRemoved), column)
+			if upgradesColumns && own != nil && own.BackfillTimestamp != column.BackfillTimestamp {
+				column.RegistrationTimestamp = getEarliestTimestamp(column, own)
+			}
 			// Without a registration timestamp, the setting of a side outside the table may be stale.
 			column.ThrottlesWrites = column.ThrottlesWrites || (own.GetThrottlesWrites() && (own.RegistrationTimestamp != 0 || HasTableRows(side.Shard, column)))
 			// The registration has not reached a side that has no backfill timestamp.
