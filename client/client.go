@@ -119,6 +119,7 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 		if err != nil {
 			return 0, err
 		}
+		transaction.firstStartTimestamp = firstStart
 		if err := update(transaction); err != nil {
 			return 0, err
 		}
@@ -145,7 +146,7 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 }
 
 // awaitRetry waits in the queue of the transactions that lost a conflict on key. With
-// reservesCell, new read locks on key yield to the next attempt.
+// reservesCell, the read locks of younger transactions on key yield to the next attempt.
 func (c *Client) awaitRetry(ctx context.Context, key Key, firstStart Timestamp, attemptDuration time.Duration, reservesCell bool) error {
 	request := &pb.AwaitRetryRequest{
 		Column: []byte(key.Column), FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(attemptDuration.Microseconds()), ReservesCell: reservesCell,

@@ -34,6 +34,7 @@ type commit struct {
 	*encodedRows
 	client                          *Client
 	startTimestamp, commitTimestamp uint64
+	firstStartTimestamp             uint64
 	primaryRow                      []byte
 	freesSpace                      bool
 	// ownsBuffer is cleared by whoever is to release the write buffer.
@@ -93,7 +94,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 	}
 	call.Build = func(low, high int) *pb.Request {
 		request := &pb.PrewriteRequest{
-			StartTimestamp: c.startTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
+			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
 			UsesDiskReserve: usesDiskReserve(ctx), DrainedObservers: getDrainedObservers(ctx), FreesSpace: c.freesSpace,
 		}
 		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}

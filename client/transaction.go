@@ -43,6 +43,8 @@ type Transaction struct {
 	isFinished bool
 	// hasSetValue records a call of Set. A Copy does not count, although it may write a value.
 	hasSetValue bool
+	// firstStartTimestamp is that of the first attempt, if this is a retry of Update.
+	firstStartTimestamp Timestamp
 }
 
 // Begin starts a transaction on a snapshot with everything committed before the call.
@@ -114,6 +116,7 @@ func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 		return t.StartTimestamp(), nil
 	}
 	c := &commit{client: t.client, encodedRows: encoded, primaryRow: bytes.Clone(encoded.rows[encoded.primaryIndex]), startTimestamp: uint64(t.StartTimestamp())}
+	c.firstStartTimestamp = uint64(t.firstStartTimestamp)
 	// An observer uses the reserve for any run, but frees space only with one that sets no value.
 	c.freesSpace = !t.hasSetValue || (usesDiskReserve(ctx) && len(getDrainedObservers(ctx)) == 0)
 	c.ownsBuffer.Store(true)

@@ -28,5 +28,5 @@ func (l *leader) newPrewrite(c call, request *pb.PrewriteRequest) (concurrency.O
 		return nil, err
 	}
 	l.sampleWrites(lock)
-	return concurrency.NewPrewrite(lock), nil
+	return concurrency.NewPrewrite(lock, request.FirstStartTimestamp), nil
 }

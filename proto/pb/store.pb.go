@@ -1785,9 +1785,11 @@ type PrewriteRequest struct {
 	// The backlog limits of these observers do not apply, since the transaction drains them.
 	DrainedObservers []string `protobuf:"bytes,15,rep,name=drained_observers,json=drainedObservers,proto3" json:"drained_observers,omitempty"`
 	// The whole transaction deletes data, rather than finishing other accepted work.
-	FreesSpace    bool `protobuf:"varint,160,opt,name=frees_space,json=freesSpace,proto3" json:"frees_space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreesSpace bool `protobuf:"varint,160,opt,name=frees_space,json=freesSpace,proto3" json:"frees_space,omitempty"`
+	// As in AwaitRetryRequest, or zero in a first attempt.
+	FirstStartTimestamp uint64 `protobuf:"varint,16,opt,name=first_start_timestamp,json=firstStartTimestamp,proto3" json:"first_start_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1860,6 +1862,13 @@ func (x *PrewriteRequest) GetFreesSpace() bool {
 		return x.FreesSpace
 	}
 	return false
+}
+
+func (x *PrewriteRequest) GetFirstStartTimestamp() uint64 {
+	if x != nil {
+		return x.FirstStartTimestamp
+	}
+	return 0
 }
 
 // ConditionalWriteRequest commits, without a transaction, each value whose version number
@@ -2874,7 +2883,7 @@ type AwaitRetryRequest struct {
 	FirstStartTimestamp uint64 `protobuf:"varint,2,opt,name=first_start_timestamp,json=firstStartTimestamp,proto3" json:"first_start_timestamp,omitempty"`
 	// How long the last attempt took.
 	AttemptMicroseconds uint64 `protobuf:"varint,3,opt,name=attempt_microseconds,json=attemptMicroseconds,proto3" json:"attempt_microseconds,omitempty"`
-	// The transaction writes the cell, and keeps losing on it. New read locks then yield to it.
+	// The transaction writes the cell, and keeps losing on it. Younger read locks then yield to it.
 	ReservesCell  bool `protobuf:"varint,4,opt,name=reserves_cell,json=reservesCell,proto3" json:"reserves_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4205,7 +4214,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
-	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xea\x01\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\x9e\x02\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
@@ -4214,7 +4223,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\x12+\n" +
 	"\x11drained_observers\x18\x0f \x03(\tR\x10drainedObservers\x12 \n" +
 	"\vfrees_space\x18\xa0\x01 \x01(\bR\n" +
-	"freesSpace\"\xe7\x01\n" +
+	"freesSpace\x122\n" +
+	"\x15first_start_timestamp\x18\x10 \x01(\x04R\x13firstStartTimestamp\"\xe7\x01\n" +
 	"\x17ConditionalWriteRequest\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
 	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +

@@ -649,6 +649,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.StartTimestamp = m.StartTimestamp
 	r.UsesDiskReserve = m.UsesDiskReserve
 	r.FreesSpace = m.FreesSpace
+	r.FirstStartTimestamp = m.FirstStartTimestamp
 	if rhs := m.PrimaryRow; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2828,6 +2829,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FirstStartTimestamp != that.FirstStartTimestamp {
+		return false
 	}
 	if this.FreesSpace != that.FreesSpace {
 		return false
@@ -5541,6 +5545,13 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.FirstStartTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstStartTimestamp))
+		i--
+		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x80
 	}
@@ -8340,6 +8351,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstStartTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstStartTimestamp))
 	}
 	if m.FreesSpace {
 		n += 3
@@ -12948,6 +12962,25 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DrainedObservers = append(m.DrainedObservers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstStartTimestamp", wireType)
+			}
+			m.FirstStartTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstStartTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreesSpace", wireType)
@@ -21428,6 +21461,25 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DrainedObservers = append(m.DrainedObservers, stringValue)
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstStartTimestamp", wireType)
+			}
+			m.FirstStartTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstStartTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreesSpace", wireType)

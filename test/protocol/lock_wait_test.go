@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // The fixture's resolvers cannot reach the primary, so each run waits for the lock until its timeout.
@@ -70,5 +71,55 @@ func TestReadLocksDoNotStarveUpdate(t *testing.T) {
 		startTime := time.Now()
 		require.NoError(t, lockForRead(ctx))
 		require.Less(t, time.Since(startTime), 100*time.Millisecond, "the commit ends the reservation")
+	})
+}
+
+// The first two attempts lose on the written cell, so the third has reserved it.
+func TestUpdateDoesNotYieldToItsOwnReservation(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		attemptCount := 0
+		_, err := f.client.Update(ctx, func(transaction client.ReadWriter) error {
+			if attemptCount++; attemptCount <= 2 {
+				f.setCells("other", "t:a")
+			}
+			transaction.LockForRead(parseKey("t:a"))
+			transaction.Set(parseKey("t:a"), nil)
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, 3, attemptCount)
+	})
+}
+
+// Two writers that each had a read lock on the cell of the other could otherwise both yield.
+func TestReadLockYieldsOnlyToReservationOfOlderWriter(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		lockForRead := func(transaction client.ReadWriter) {
+			transaction.LockForRead(parseKey("t:reserved"))
+			transaction.Set(parseKey("t:a"), nil)
+		}
+		attemptCount := 0
+		_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+			if attemptCount++; attemptCount == 1 {
+				f.setCells("other", "t:a")
+				f.callRow("t:reserved", &pb.Request{Body: &pb.Request_AwaitRetry{AwaitRetry: &pb.AwaitRetryRequest{
+					Column: []byte(column), FirstStartTimestamp: f.allocateTimestamp(), AttemptMicroseconds: 5e6, ReservesCell: true,
+				}}})
+			}
+			lockForRead(transaction)
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, 2, attemptCount)
+
+		younger, err := f.client.Begin(f.ctx)
+		require.NoError(t, err)
+		lockForRead(younger)
+		_, err = younger.Commit(f.ctx)
+		require.ErrorContains(t, err, "has reserved the cell")
 	})
 }

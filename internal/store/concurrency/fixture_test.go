@@ -103,7 +103,7 @@ func (f *fixture) prewrite(startTimestamp uint64, primaryRow string, rows ...str
 	for _, row := range rows {
 		batch = batch.Append(nil, []byte(row[1:]), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: operations[row[0]], Column: []byte(testColumn)}))
 	}
-	return &request{fixture: f, operation: NewPrewrite(mvcc.NewLock(&pb.LockRecord{StartTimestamp: startTimestamp, PrimaryRow: []byte(primaryRow), Rows: batch}))}
+	return &request{fixture: f, operation: NewPrewrite(mvcc.NewLock(&pb.LockRecord{StartTimestamp: startTimestamp, PrimaryRow: []byte(primaryRow), Rows: batch}), 0)}
 }
 
 func (f *fixture) decide(startTimestamp uint64, primaryRow string, action pb.DecideRequest_Action) *request {

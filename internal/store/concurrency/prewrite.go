@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -18,6 +19,8 @@ const laterCommitReason = "another transaction committed after it started"
 type prewrite struct {
 	primaryAccess
 	requested *Lock
+	// firstStartTimestamp is the start timestamp of the transaction's first attempt.
+	firstStartTimestamp uint64
 	// admitted has the rows of requested that the transaction did not hold. Once it is
 	// set, it is in the index.
 	admitted *Lock
@@ -30,9 +33,12 @@ type prewrite struct {
 // NewPrewrite returns the operation that locks the rows of record, which are either the
 // primary row alone or secondary rows. Rows that the transaction holds already stay as
 // they are, so the request can be repeated, whole or in parts. NewPrewrite hashes every
-// cell, and needs no manager.
-func NewPrewrite(record *mvcc.Lock) Operation {
-	return &prewrite{primaryAccess: primaryAccess{primaryRow: record.PrimaryRow, startTimestamp: record.StartTimestamp}, requested: newLock(record)}
+// cell, and needs no manager. firstStartTimestamp is zero unless the transaction is a retry.
+func NewPrewrite(record *mvcc.Lock, firstStartTimestamp uint64) Operation {
+	return &prewrite{
+		primaryAccess: primaryAccess{primaryRow: record.PrimaryRow, startTimestamp: record.StartTimestamp},
+		requested:     newLock(record), firstStartTimestamp: cmp.Or(firstStartTimestamp, record.StartTimestamp),
+	}
 }
 
 func (p *prewrite) Advance(m *Manager, inputs Inputs) Step {
@@ -103,8 +109,9 @@ func (p *prewrite) admit(m *Manager, inputs Inputs) Step {
 		slices.ContainsFunc(lock.readCells, func(cell cellHash) bool { return isCommitted(cell, false) }) {
 		return newFailureStep(newConflict(laterCommitReason, lock, isCommitted))
 	}
-	if slices.ContainsFunc(lock.readCells, m.isReserved) {
-		return newFailureStep(newConflict("a writer that retries has reserved the cell", lock, func(cell cellHash, isWrite bool) bool { return !isWrite && m.isReserved(cell) }))
+	isReserved := func(cell cellHash) bool { return m.isReserved(cell, p.firstStartTimestamp) }
+	if slices.ContainsFunc(lock.readCells, isReserved) {
+		return newFailureStep(newConflict("a writer that retries has reserved the cell", lock, func(cell cellHash, isWrite bool) bool { return !isWrite && isReserved(cell) }))
 	}
 	if holder := m.locks.findHolder(lock.lockedCells); holder != nil {
 		return p.yieldToHolder(m, holder)

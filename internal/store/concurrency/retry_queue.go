@@ -38,6 +38,9 @@ type retryQueue struct {
 	// reservedUntil is when new read locks on the cell stop conflicting with a writer that
 	// retries. Each that committed during its attempt would abort it.
 	reservedUntil time.Time
+	// reservedBy is the first start timestamp of that writer. Only younger transactions yield
+	// to it, so no reservation delays the oldest transaction, nor its own writer.
+	reservedBy uint64
 }
 
 func (q *retryQueue) getDoubledCount() int { return max(2*q.admittedCount, 1) }
@@ -60,11 +63,9 @@ func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now ti
 		q = &retryQueue{deadline: now.Add(maxAdmissionTimeout)}
 		m.retryQueues[cell] = q
 	}
-	if request.ReservesCell {
+	if request.ReservesCell && !m.isReserved(cell, request.FirstStartTimestamp) {
 		duration := min(2*time.Duration(request.AttemptMicroseconds)*time.Microsecond+reservationMargin, maxReservation)
-		if end := now.Add(duration); end.After(q.reservedUntil) {
-			q.reservedUntil = end
-		}
+		q.reservedUntil, q.reservedBy = now.Add(duration), request.FirstStartTimestamp
 	}
 	retry := &Retry{request: request, queue: q, admitted: make(chan struct{})}
 	index, _ := slices.BinarySearchFunc(q.retries, retry, func(first, second *Retry) int {
@@ -104,10 +105,10 @@ func (m *Manager) ExpireAdmissions(now time.Time) (hasQueues bool) {
 	return len(m.retryQueues) > 0
 }
 
-// isReserved reports whether a read lock on cell must yield to a writer that retries.
-func (m *Manager) isReserved(cell cellHash) bool {
+// isReserved reports whether a writer that first started before firstStartTimestamp has reserved cell.
+func (m *Manager) isReserved(cell cellHash, firstStartTimestamp uint64) bool {
 	q := m.retryQueues[cell]
-	return q != nil && !q.reservedUntil.IsZero()
+	return q != nil && !q.reservedUntil.IsZero() && q.reservedBy < firstStartTimestamp
 }
 
 func (m *Manager) hasUndecidedLock(cell cellHash) bool {
