@@ -73,8 +73,7 @@ linters:
     #   linkindex, combine
     #   observer
     #   client
-    #   internal/salvage
-    #   internal/coordinator, internal/store
+    #   internal/salvage, internal/coordinator, internal/store
     #   internal/routing, internal/node, internal/security
     #   internal/mvcc, internal/multiraft, internal/link
     #   internal/rpc
@@ -176,35 +175,11 @@ linters:
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
-        salvage:
-          files: ["${config-path}/internal/salvage/**", "!$test"]
-          list-mode: lax
-          allow:
-            - github.com/cutwater/cutwater/internal/coordinator
-            - github.com/cutwater/cutwater/internal/store
-            - github.com/cutwater/cutwater/internal/security
-            - github.com/cutwater/cutwater/internal/routing
-            - github.com/cutwater/cutwater/internal/node
-            - github.com/cutwater/cutwater/internal/mvcc
-            - github.com/cutwater/cutwater/internal/multiraft
-            - github.com/cutwater/cutwater/internal/link
-            - github.com/cutwater/cutwater/internal/rpc
-            - github.com/cutwater/cutwater/internal/queue
-            - github.com/cutwater/cutwater/internal/reduce
-            - github.com/cutwater/cutwater/internal/pacing
-            - github.com/cutwater/cutwater/internal/invariants
-            - github.com/cutwater/cutwater/internal/shardmap
-            - github.com/cutwater/cutwater/internal/lsm
-            - github.com/cutwater/cutwater/internal/monitor
-            - github.com/cutwater/cutwater/internal/memory
-            - github.com/cutwater/cutwater/internal/diskspace
-            - github.com/cutwater/cutwater/proto
-          deny:
-            - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
         coordinator-store:
-          files: ["${config-path}/internal/coordinator/**", "${config-path}/internal/store/**", "!$test"]
+          files: ["${config-path}/internal/coordinator/**", "${config-path}/internal/store/**", "${config-path}/internal/salvage/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/cutwater/cutwater/internal/salvage
             - github.com/cutwater/cutwater/internal/coordinator
             - github.com/cutwater/cutwater/internal/store
             - github.com/cutwater/cutwater/internal/security

@@ -4,7 +4,7 @@
 
 **Cause.** The acceptance only started a history. The shard map named replicas that the copy never had, after a split or a move. The store took its older replicas for stale ones, and `recover-shards` counted every voter on a store that is not lost.
 
-**Fix.** A store that accepts a loss compares its replicas with the shard map. While a shard needs its vote and is newer than its replica, it recovers and destroys nothing, and asks for `recover-shards`. That command counts such a store as a voter only where its replica is current. Doing so for every store was rejected: a follower also lacks a replica until it applies a split.
+**Fix.** A store that accepts a loss makes the plan of `recover-shards`. Until that is empty, it recovers and destroys nothing, and asks for that command. The plan counts such a store as a voter only where its replica is current. Doing so for every store was rejected: a follower also lacks a replica until it applies a split.
 
 **Test.** `TestAcceptedLossOfLayoutChangeIsRecovered`.
 

@@ -127,6 +127,7 @@ func (g *Group) answerRecoveryQueries() {
 		}
 		delete(g.pendingQueries, replicaID)
 		reply := &pb.RecoveryReply{Nonce: query.nonce, IsRecovered: g.recovery.IsCaughtUp(), Membership: g.membership, WonTerm: g.wonTerm}
+		reply.HasLostWrites = !reply.IsRecovered && g.host.config.CheckLostWrites != nil && g.host.config.CheckLostWrites() != nil
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == replicaID && g.leadership != nil {
 				reply.MatchIndex = progress.Match

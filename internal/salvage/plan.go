@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -32,11 +33,26 @@ func (r *replica) isNewerThan(other *replica) bool {
 	return cmp.Or(cmp.Compare(r.LastTerm, other.LastTerm), cmp.Compare(r.LastIndex, other.LastIndex), cmp.Compare(r.State.AppliedIndex, other.State.AppliedIndex)) > 0
 }
 
-// hasCurrentReplica reports whether a store has the first row of p in a replica that is as new as p.shard.
-func (p *piece) hasCurrentReplica(replicas []*replica, nodeID uint64) bool {
+// hasCurrentReplica reports whether a store has the first row of p in a replica that is as new as
+// p.shard, and that has missed none of registrations.
+func (p *piece) hasCurrentReplica(replicas []*replica, nodeID uint64, registrations notification.Registrations) bool {
 	return slices.ContainsFunc(replicas, func(r *replica) bool {
-		return r.nodeID == nodeID && r.State.Shard.ContainsRow(p.start) && !p.shard.Supersedes(r.State.Shard)
+		return r.nodeID == nodeID && r.State.Shard.ContainsRow(p.start) && !p.shard.Supersedes(r.State.Shard) && !r.hasMissedRegistration(registrations)
 	})
+}
+
+// hasMissedRegistration reports whether r notifies other observers than it would with all, a join.
+func (r *replica) hasMissedRegistration(all notification.Registrations) bool {
+	return slices.ContainsFunc(r.State.ObservedColumns, all.IsRemoved) || slices.ContainsFunc(all.Columns, func(column *pb.ObservedColumn) bool {
+		return notification.HasTableRows(r.State.Shard, column) && notification.FindColumn(r.State.ObservedColumns, column.Observer) == nil
+	})
+}
+
+func joinRegistrations(replicas []*replica) (registrations notification.Registrations) {
+	for _, r := range replicas {
+		registrations = registrations.Join(notification.GetRegistrations(r.State))
+	}
+	return registrations
 }
 
 // planPieces returns the ranges without a quorum, in order. The shard map and the replicas
@@ -76,10 +92,10 @@ func planPieces(shardMap []*pb.ShardDescriptor, replicas []*replica, isLost func
 			}
 		}
 	}
-	last := &piece{}
+	last, registrations := &piece{}, joinRegistrations(replicas)
 	for _, interval := range intervals {
 		isAvailable := func(nodeID uint64) bool {
-			return !isLost(nodeID) && (!slices.Contains(rolledBackNodeIDs, nodeID) || interval.hasCurrentReplica(replicas, nodeID))
+			return !isLost(nodeID) && (!slices.Contains(rolledBackNodeIDs, nodeID) || interval.hasCurrentReplica(replicas, nodeID, registrations))
 		}
 		switch {
 		case interval.shard.GetMembership().HasQuorum(isAvailable):

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -129,10 +128,9 @@ func (s *survey) commitLogs(ctx context.Context) (isApplied bool, err error) {
 // newTemplate returns what the new shards inherit from the cluster, and their epoch.
 func (s *survey) newTemplate() (template *pb.SalvageRequest, epoch uint64) {
 	template = &pb.SalvageRequest{}
-	var registrations notification.Registrations
+	registrations := joinRegistrations(s.replicas)
 	for _, r := range s.replicas {
 		template.SafePoint, epoch = max(template.SafePoint, r.State.SafePoint), max(epoch, r.State.Shard.Epoch)
-		registrations = registrations.Join(notification.GetRegistrations(r.State))
 	}
 	for _, p := range s.pieces {
 		epoch = max(epoch, p.shard.GetEpoch())

@@ -3,18 +3,23 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // This file has what a store does about lost writes that no peer can give back.
 
-const acceptedLossPollInterval = 200 * time.Millisecond
+const (
+	acceptedLossPollInterval = 500 * time.Millisecond
+	salvagePlanTimeout       = 5 * time.Second
+)
 
 // listVotedShards returns the shards of the coordinators' map in which this store is a voter.
 func (s *store) listVotedShards() ([]*pb.ShardDescriptor, error) {
@@ -77,8 +82,8 @@ func (s *store) waitForAcceptedLoss() error {
 }
 
 // resolveAcceptedLoss starts the new history, once package salvage has replaced each shard that
-// needs a replica that this directory lacks. An outdated replica would lead with a former range
-// or membership, and a stale one may be the last copy of rows that are now in another shard.
+// needs a replica that a rolled-back store lacks. An outdated replica would lead with a former range,
+// membership or list of observers, and a stale one may be the last copy of rows that are now in another shard.
 func (s *store) resolveAcceptedLoss() {
 	if !s.isAcceptingLoss() {
 		return
@@ -98,23 +103,23 @@ func (s *store) resolveAcceptedLoss() {
 	}
 }
 
+// waitForSalvage returns once every store answers, and no shard is left to recover.
 func (s *store) waitForSalvage() error {
-	for hasWarned := false; ; hasWarned = true {
-		shards, err := s.listVotedShards()
-		replicas := s.listReplicas()
-		shards = slices.DeleteFunc(shards, func(shard *pb.ShardDescriptor) bool {
-			return shard.Membership.HasQuorum(s.isSurvivingPeer) || slices.ContainsFunc(replicas, func(r *replica) bool {
-				return r.getShard().ContainsRow(shard.Start) && !shard.Supersedes(r.getShard())
-			})
-		})
-		if err != nil || len(shards) == 0 {
-			return err
+	for lastReason := ""; ; {
+		ctx, cancel := context.WithTimeout(s.ctx, salvagePlanTimeout)
+		ranges, err := salvage.Plan(ctx, s.router)
+		cancel()
+		if errors.Is(err, salvage.ErrQuorumIntact) {
+			return nil
+		} else if err == nil {
+			err = fmt.Errorf("%d ranges have no current replicas; run: cutwater recover-shards --accept-data-loss", len(ranges))
 		}
-		if !hasWarned {
-			s.Logger.Warn("the lost writes include splits, merges or moves; the store serves once you run: cutwater recover-shards --accept-data-loss", "shard_count", len(shards))
+		if stopCause := rpc.Sleep(s.ctx, acceptedLossPollInterval); stopCause != nil {
+			return stopCause
 		}
-		if err := rpc.Sleep(s.ctx, acceptedLossPollInterval); err != nil {
-			return err
+		if reason := err.Error(); reason != lastReason {
+			lastReason = reason
+			s.Logger.Warn("the store does not serve yet after its accepted loss", "reason", reason)
 		}
 	}
 }

@@ -663,7 +663,9 @@ type RecoveryReply struct {
 	MatchTerm  uint64 `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
 	MatchIndex uint64 `protobuf:"varint,9,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	// The last term that the peer has led since it started, or zero.
-	WonTerm       uint64 `protobuf:"varint,40,opt,name=won_term,json=wonTerm,proto3" json:"won_term,omitempty"`
+	WonTerm uint64 `protobuf:"varint,40,opt,name=won_term,json=wonTerm,proto3" json:"won_term,omitempty"`
+	// The peer's disk is known to lack synced writes, and its replica has not caught up.
+	HasLostWrites bool `protobuf:"varint,41,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +768,13 @@ func (x *RecoveryReply) GetWonTerm() uint64 {
 		return x.WonTerm
 	}
 	return 0
+}
+
+func (x *RecoveryReply) GetHasLostWrites() bool {
+	if x != nil {
+		return x.HasLostWrites
+	}
+	return false
 }
 
 type SnapshotHeader struct {
@@ -1104,7 +1113,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"%\n" +
 	"\rRecoveryQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xc6\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xee\x02\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tis_absent\x18\x02 \x01(\bR\bisAbsent\x12!\n" +
@@ -1120,7 +1129,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"match_term\x18\b \x01(\x04R\tmatchTerm\x12\x1f\n" +
 	"\vmatch_index\x18\t \x01(\x04R\n" +
 	"matchIndex\x12\x19\n" +
-	"\bwon_term\x18( \x01(\x04R\awonTerm\"\xd3\x02\n" +
+	"\bwon_term\x18( \x01(\x04R\awonTerm\x12&\n" +
+	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\"\xd3\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +

@@ -242,6 +242,7 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.MatchTerm = m.MatchTerm
 	r.MatchIndex = m.MatchIndex
 	r.WonTerm = m.WonTerm
+	r.HasLostWrites = m.HasLostWrites
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -662,6 +663,9 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 		return false
 	}
 	if this.WonTerm != that.WonTerm {
+		return false
+	}
+	if this.HasLostWrites != that.HasLostWrites {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1371,6 +1375,18 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostWrites {
+		i--
+		if m.HasLostWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.WonTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WonTerm))
 		i--
@@ -1924,6 +1940,9 @@ func (m *RecoveryReply) SizeVT() (n int) {
 	}
 	if m.WonTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WonTerm))
+	}
+	if m.HasLostWrites {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3593,6 +3612,26 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5723,6 +5762,26 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,14 +2,17 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
+	"github.com/cutwater/cutwater/observer"
 )
 
 // requireRefusal starts store on a copy of disk.
@@ -115,16 +118,120 @@ func TestAcceptedLossOfLayoutChangeIsRecovered(t *testing.T) {
 				f.advanceTime(time.Second)
 				store.Stop()
 				f.requireRefusal(store, oldDisk)
-				require.NoError(t, store.Disk.Rename(lostWritesPath, lostWritesPath+".accepted"))
-				store.Start()
-				// A replica without a leader asks after 2 s whether it is stale.
-				f.advanceTime(5 * time.Second)
-				f.connectClients()
-				_, err := salvage.Run(f.ctx, f.router)
-				require.NoError(t, err)
+				f.acceptLoss(store)
+				f.recoverAfterAcceptedLoss()
 				require.Equal(t, []string{"kept", "kept"}, []string{f.getCell(leftRow), f.getCell(rightRow)})
 				require.Greater(t, f.getHistoryStart(), historyStart)
 			})
 		})
 	}
+}
+
+// copyStoppedStores restarts all stores, and returns their disks from between the two runs.
+func (f *fixture) copyStoppedStores() (disks []*vfs.MemFS) {
+	for _, store := range f.StoreNodes {
+		store.Kill()
+		disks = append(disks, store.CopyDisk())
+	}
+	for _, store := range f.StoreNodes {
+		store.Start()
+	}
+	return disks
+}
+
+func (f *fixture) acceptLoss(store *clustertest.Node) {
+	f.t.Helper()
+	store.Stop()
+	require.NoError(f.t, store.Disk.Rename(lostWritesPath, lostWritesPath+".accepted"))
+	store.Start()
+}
+
+// recoverAfterAcceptedLoss first gives the stores the time to destroy stale replicas.
+func (f *fixture) recoverAfterAcceptedLoss() {
+	f.t.Helper()
+	f.advanceTime(5 * time.Second)
+	f.connectClients()
+	_, err := salvage.Run(f.ctx, f.router)
+	require.NoError(f.t, err)
+}
+
+// Failure: each takes the replies of the two others for a recovery.
+func TestStoresThatAllLostWritesServeOnlyInNewHistory(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.setCell(leftRow, "kept")
+		f.workload.verifyReplicas()
+		disks, historyStart := f.copyStoppedStores(), f.getHistoryStart()
+		f.setCell(leftRow, "lost")
+		f.workload.verifyReplicas()
+		for _, store := range f.StoreNodes {
+			store.Kill()
+		}
+		for index, store := range f.StoreNodes {
+			restartWithDisk(store, disks[index])
+		}
+		f.advanceTime(10 * time.Second)
+		index := slices.IndexFunc(f.StoreNodes, (*clustertest.Node).HasExited)
+		require.GreaterOrEqual(t, index, 0)
+		for _, store := range f.StoreNodes {
+			if store.HasExited() {
+				require.ErrorContains(t, store.WaitForExit(), "lacks writes")
+			}
+			store.Stop()
+		}
+		for _, store := range f.StoreNodes {
+			f.acceptLoss(store)
+		}
+		require.Equal(t, "kept", f.getCell(leftRow))
+		require.Greater(t, f.getHistoryStart(), historyStart)
+	})
+}
+
+// Failure: the first store needs no recovery of its own, and destroys the replica that had moved.
+func TestAcceptedLossKeepsReplicaThatMovedToAnotherCopy(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		f.getStoreID(f.AddStore())
+		f.splitShard(rightRow)
+		f.setCell(rightRow, "kept")
+		f.advanceTime(time.Second)
+		disks := f.copyStoppedStores()
+		f.moveReplica(rightRow, f.StoreNodes[0], f.StoreNodes[1])
+		f.advanceTime(time.Second)
+		for index, store := range f.StoreNodes {
+			store.Stop()
+			f.requireRefusal(store, disks[index])
+		}
+		for _, store := range f.StoreNodes {
+			f.acceptLoss(store)
+			f.advanceTime(5 * time.Second)
+		}
+		f.recoverAfterAcceptedLoss()
+		require.Equal(t, "kept", f.getCell(rightRow))
+	})
+}
+
+func TestAcceptedLossKeepsObserverThatAnotherStoreKnows(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		f.splitShard(rightRow)
+		f.moveReplica(leftRow, store, f.AddStore())
+		f.advanceTime(time.Second)
+		oldDisk := f.copyStoppedStores()[0]
+		late := observer.Observer{Name: "late", Table: "z", Column: "c"}
+		require.NoError(t, observer.Register(f.ctx, f.client, late))
+		store.Stop()
+		f.requireRefusal(store, oldDisk)
+		f.acceptLoss(store)
+		f.recoverAfterAcceptedLoss()
+		_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+			transaction.Set(client.Key{Table: late.Table, Row: "row", Column: late.Column}, nil)
+			return nil
+		})
+		require.NoError(t, err)
+		progress, err := observer.GetProgress(f.ctx, f.client, late)
+		require.NoError(t, err)
+		require.Equal(t, 1, progress.Backlog)
+	})
 }

@@ -91,7 +91,7 @@ type Output struct {
 	// holds, and which the log lacks. It proves a rollback.
 	ForgottenIndex uint64
 	// Failure is the error of Config.CheckLostWrites, if this disk and the lost ones were a
-	// quorum. The replica has not recovered.
+	// quorum, or if every voter has lost writes. The replica has not recovered.
 	Failure error
 }
 
@@ -261,7 +261,8 @@ func (t *Tracker) updateRound(nonce uint64, update func(*round)) Output {
 }
 
 func (t *Tracker) finishRound() Output {
-	if t.config.CheckLostWrites != nil && !t.IsRecovered() && t.round.hasQuorumOfLostVoters(t.config.ReplicaID, t.config.IsLost) {
+	if t.config.CheckLostWrites != nil && !t.IsRecovered() &&
+		(t.round.hasQuorumOfLostVoters(t.config.ReplicaID, t.config.IsLost) || !t.round.hasIntactPeer(t.config.ReplicaID)) {
 		if err := t.config.CheckLostWrites(); err != nil {
 			return Output{Failure: err}
 		}

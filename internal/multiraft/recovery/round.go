@@ -75,6 +75,14 @@ func (r *round) hasQuorumOfLostVoters(self uint64, isLost func(nodeID uint64) bo
 	return !own.IsLearner && !r.hasLastWinner() && len(lostNodeIDs)+1 > r.membership.CountVoters()/2
 }
 
+// hasIntactPeer reports whether another voter has replied, and knows of no lost writes of its own.
+func (r *round) hasIntactPeer(self uint64) bool {
+	return slices.ContainsFunc(r.membership.Members, func(member *pb.Member) bool {
+		reply := r.replies[member.ReplicaId]
+		return !member.IsLearner && member.ReplicaId != self && reply != nil && !reply.HasLostWrites
+	})
+}
+
 func (r *round) hasLastWinner() bool { return r.registeredTerm != 0 && r.wonTerm >= r.registeredTerm }
 
 // isComplete reports whether the replies cover every quorum that self was in. That holds
