@@ -13,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // requireRefusal starts store on a copy of disk.
@@ -233,5 +234,24 @@ func TestAcceptedLossKeepsObserverThatAnotherStoreKnows(t *testing.T) {
 		progress, err := observer.GetProgress(f.ctx, f.client, late)
 		require.NoError(t, err)
 		require.Equal(t, 1, progress.Backlog)
+	})
+}
+
+// The first store is no voter any more, so it is not refused, and accepts nothing.
+func TestCopyOfDrainedStoreKeepsReplicaThatMovedToAnotherCopy(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		drained, other := f.StoreNodes[0], f.AddStore()
+		f.getStoreID(other)
+		f.setCell(leftRow, "kept")
+		disks := f.copyStoppedStores()
+		f.moveReplica(leftRow, drained, other)
+		f.advanceTime(time.Second)
+		other.Stop()
+		f.requireRefusal(other, disks[1])
+		restartWithDisk(drained, disks[0])
+		f.advanceTime(5 * time.Second)
+		shard := f.getLocalShard(drained, leftRow)
+		knownbug.ExpectFailure(t, "copy-of-drained-store-deletes-last-replica", func(t require.TestingT) { require.NotNil(t, shard) })
 	})
 }
