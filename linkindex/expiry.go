@@ -11,7 +11,11 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/observer"
 )
+
+// deletionPollInterval is the delay between reads of a step's unindexed rows on a full disk.
+const deletionPollInterval = 250 * time.Millisecond
 
 // Expiry is one step of a scan for pages that were last fetched or seen before NotSeenSince.
 type Expiry struct {
@@ -36,6 +40,9 @@ type ExpiryResult struct {
 	LastURL string
 	// Timestamp is the snapshot of the scan.
 	Timestamp client.Timestamp
+	// VisibleTimestamp is a snapshot that reflects the step's deletions, including those of
+	// earlier attempts. It is zero if there are none, and in a dry run.
+	VisibleTimestamp client.Timestamp
 
 	// deletions has the tombstones that an earlier attempt may have written.
 	deletions []storedDeletion
@@ -81,14 +88,15 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 	if len(result.ExpiredURLs) > 0 {
 		through = commitTimestamp
 	}
+	deletedURLs := slices.Clone(result.ExpiredURLs)
 	for _, deletion := range result.deletions {
-		through = max(through, deletion.timestamp)
+		through, deletedURLs = max(through, deletion.timestamp), append(deletedURLs, deletion.url)
 	}
 	if expiry.Since != 0 {
 		err = x.addEarlierExpiries(ctx, &result, expiry.Since)
 	}
 	if err == nil && through != 0 {
-		err = x.waitUntilDeleted(ctx, result.ExpiredURLs, through)
+		result.VisibleTimestamp, err = x.waitUntilDeleted(ctx, deletedURLs, result.ExpiredURLs, through)
 	}
 	result.deletions = nil
 	return result, err
@@ -130,31 +138,63 @@ func (x *Index) addEarlierExpiries(ctx context.Context, result *ExpiryResult, si
 	return nil
 }
 
-// waitUntilDeleted returns once the changes up to through are indexed, which include the deletions of urls.
-func (x *Index) waitUntilDeleted(ctx context.Context, urls []string, through client.Timestamp) error {
-	progress, err := x.waitUntilProcessed(ctx, through)
-	if err != nil || progress.Processed >= through {
-		return err
+// waitUntilDeleted returns a snapshot that reflects the deletions of deletedURLs, which were committed
+// at or below through. It fails if one of expiredURLs is quarantined, and skips other quarantined pages.
+func (x *Index) waitUntilDeleted(ctx context.Context, deletedURLs, expiredURLs []string, through client.Timestamp) (visible client.Timestamp, err error) {
+	var progress client.Progress
+	var lastReadTime time.Time
+	pendingURLs := deletedURLs
+	var quarantinedRows []string
+	err = pollUntil(ctx, sweepPollInterval, func() (_ bool, err error) {
+		if progress, err = observer.GetProgress(ctx, x.cluster, x.Observer()); err != nil {
+			return false, err
+		}
+		// An exhausted disk indexes deletions, but not the earlier pages that hold the watermark back.
+		isProcessed := progress.ProcessedExceptQuarantined >= through
+		if !isProcessed && (!slices.ContainsFunc(progress.BlockedRows, isBlockedByFullDisk) || time.Since(lastReadTime) < deletionPollInterval) {
+			return false, nil
+		}
+		cells, err := x.readVersionHeaders(ctx, pendingURLs)
+		if err != nil {
+			return false, err
+		}
+		var unindexedURLs []string
+		for index, url := range pendingURLs {
+			source, indexed := cells[2*index], cells[2*index+1]
+			// The transaction that updates the views also writes the indexed cell.
+			visible = max(visible, indexed.Timestamp)
+			if bytes.Equal(source.Value, indexed.Value) {
+				continue
+			}
+			unindexedURLs = append(unindexedURLs, url)
+			if isProcessed && progress.Processed < through && source.Timestamp <= through && slices.Contains(expiredURLs, url) {
+				quarantinedRows = append(quarantinedRows, source.Row)
+			}
+		}
+		pendingURLs, lastReadTime = unindexedURLs, time.Now()
+		return isProcessed || len(pendingURLs) == 0, nil
+	})
+	if len(quarantinedRows) > 0 {
+		err = newQuarantineError(quarantinedRows, progress)
 	}
+	return visible, err
+}
+
+func isBlockedByFullDisk(row client.BlockedRow) bool {
+	return strings.Contains(row.Cause, client.ErrDiskFull.Error())
+}
+
+// readVersionHeaders returns the headers of the source and indexed cells of each of urls, at a fresh snapshot.
+func (x *Index) readVersionHeaders(ctx context.Context, urls []string) ([]client.Cell, error) {
 	keys, err := buildURLKeys(pageTable, urls, sourceColumn, indexedColumn)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	snapshot, err := x.cluster.NewSnapshot(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	cells, err := snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
-	var quarantinedRows []string
-	for pair := range slices.Chunk(cells, 2) {
-		if source, indexed := pair[0], pair[1]; source.Timestamp <= through && !bytes.Equal(source.Value, indexed.Value) {
-			quarantinedRows = append(quarantinedRows, source.Row)
-		}
-	}
-	if len(quarantinedRows) > 0 {
-		return newQuarantineError(quarantinedRows, progress)
-	}
-	return err
+	return snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
 }
 
 func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, rows client.Range) (result ExpiryResult, err error) {

@@ -32,8 +32,9 @@ func (s *service) handleExpire(ctx context.Context, incoming *request) (any, err
 		return nil, err
 	}
 	result, err := s.index.ExpirePages(ctx, expiry)
-	if err == nil && !expiry.IsDryRun {
-		_, err = s.raiseFloorToPresent(ctx)
+	if err == nil {
+		// A higher floor could make default queries wait for the lock of a dead writer.
+		s.floor.raise(result.VisibleTimestamp)
 	}
 	return api.ExpireResponse{Scanned: result.ScannedCount, Expired: append([]string{}, result.ExpiredURLs...), NextAfter: result.LastURL, Timestamp: result.Timestamp}, err
 }

@@ -26,7 +26,10 @@ type service struct {
 
 	// floor is the lowest timestamp that a default query may read at.
 	floor monotonicTimestamp
-	// processed is a watermark whose visible timestamp is at or below floor.
+	// visible is the greatest snapshot of a wait, and at or below floor. Unlike floor it has been
+	// stable in all shards, so a restarted gateway does not read below it.
+	visible monotonicTimestamp
+	// processed is a watermark whose changes are reflected at visible.
 	processed monotonicTimestamp
 
 	limits           ingestLimits

@@ -45,9 +45,9 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 	if err := s.waitUntilIndexed(ctx, cmp.Or(through, now)); err != nil {
 		return nil, err
 	}
-	// Loading processed first keeps floor at or above its visible timestamp.
+	// Loading processed first ensures that visible reflects its changes.
 	processed := s.processed.load()
-	return api.WaitResponse{Processed: processed, Snapshot: s.describeSnapshot(s.floor.load())}, nil
+	return api.WaitResponse{Processed: processed, Snapshot: s.describeSnapshot(s.visible.load())}, nil
 }
 
 // waitUntilIndexed returns once every snapshot at or above s.floor reflects all
@@ -66,6 +66,7 @@ func (s *service) waitUntilIndexed(ctx context.Context, through client.Timestamp
 		return fmt.Errorf("wait until the changes through timestamp %s are indexed: %w", through, err)
 	}
 	s.floor.raise(watermark.Visible)
+	s.visible.raise(watermark.Visible)
 	s.processed.raise(watermark.Processed)
 	return nil
 }

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+// lockedKey is in a shard without pages, so its lock does not stop indexing.
+var lockedKey = client.Key{Table: "a", Row: "a", Column: "c"}
+
+func runFloorTest(t *testing.T, test func(context.Context, *testing.T, *clustertest.Cluster, *service)) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		clusterClient, _ := openTestIndex(t, cluster)
+		startWorker(t, cluster)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		test(ctx, t, cluster, startService(ctx, t, clusterClient))
+	})
+}
+
+// readLockedKey returns the snapshot of a default query of lockedKey.
+func readLockedKey(ctx context.Context, s *service) (client.Timestamp, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	snapshot, err := s.readViews(ctx, api.ReadOptions{}, func(reader client.Reader) error {
+		_, err := reader.Get(ctx, lockedKey)
+		return err
+	})
+	return snapshot.Timestamp, err
+}
+
+func blockDomain(ctx context.Context, t *testing.T, s *service) {
+	_, err := s.handleBlock(ctx, &request{parameters: url.Values{"domain": {"spam.com"}}})
+	require.NoError(t, err)
+}
+
+func TestRestartedGatewayReadsAtOrAboveSnapshotOfWait(t *testing.T) {
+	runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
+		response, err := s.handleWait(ctx, &request{})
+		require.NoError(t, err)
+		holdUndecidedLock(ctx, t, cluster, lockedKey)
+		blockDomain(ctx, t, s)
+		response, err = s.handleWait(ctx, &request{parameters: url.Values{"through": {response.(api.WaitResponse).Processed.String()}}})
+		require.NoError(t, err)
+
+		timestamp, err := readLockedKey(ctx, startService(ctx, t, cluster.NewClient()))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, timestamp, response.(api.WaitResponse).Snapshot.Timestamp)
+	})
+}
+
+func TestExpiryRaisesFloorOnlyToItsDeletions(t *testing.T) {
+	runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
+		expirePages := func() []string {
+			response, err := s.handleExpire(ctx, &request{parameters: url.Values{"not_seen_since": {"1990-01-01T00:00:00Z"}}})
+			require.NoError(t, err)
+			return response.(api.ExpireResponse).Expired
+		}
+		version, err := linkindex.NewVersion(&crawl.Change{URL: "http://a.com/", FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: []crawl.Link{{URL: targetURL}}})
+		require.NoError(t, err)
+		_, err = s.index.WritePages(ctx, []linkindex.Version{version})
+		require.NoError(t, err)
+		_, err = s.handleWait(ctx, &request{})
+		require.NoError(t, err)
+
+		// The gateway's step is the retry of one whose response was lost.
+		result, err := s.index.ExpirePages(ctx, linkindex.Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10})
+		require.NoError(t, err)
+		require.Len(t, result.ExpiredURLs, 1)
+		holdUndecidedLock(ctx, t, cluster, lockedKey)
+		time.Sleep(time.Second)
+		require.Empty(t, expirePages())
+		_, err = readLockedKey(ctx, s)
+		require.NoError(t, err)
+
+		snapshot, err := s.cluster.NewSnapshotAt(ctx, s.floor.load())
+		require.NoError(t, err)
+		counts, err := linkindex.CountInlinks(ctx, snapshot, []string{targetURL})
+		require.NoError(t, err)
+		require.Equal(t, []int64{0}, counts)
+	})
+}
+
+func TestDefaultQueryWaitsForNoLockThatIsOlderThanBlock(t *testing.T) {
+	runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
+		holdUndecidedLock(ctx, t, cluster, lockedKey)
+		blockDomain(ctx, t, s)
+		_, err := readLockedKey(ctx, s)
+		knownbug.ExpectFailure(t, "query-after-block-waits-for-older-lock", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}

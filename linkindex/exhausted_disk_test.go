@@ -1,0 +1,59 @@
+package linkindex
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+// runExhaustedDiskTest indexes sourceA, and leaves sourceB in a backlog that the disk refuses to index.
+func runExhaustedDiskTest(t *testing.T, test func(context.Context, *testing.T, *fixture)) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		nodes := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		f := openFixture(t, nodes)
+		stopWorker := f.startWorker()
+		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam))
+		stopWorker()
+		f.writeChanges(parseChange(t, sourceB, 9, linksToSpam))
+		// The reserve is 128 MiB.
+		nodes.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 40 << 20, TotalBytes: 1 << 40})
+		time.Sleep(5 * time.Second)
+		f.startWorker()
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		require.NoError(t, pollUntil(ctx, time.Second, func() (bool, error) {
+			progress, err := observer.GetProgress(ctx, f.cluster, f.index.Observer())
+			return progress.BlockedCount == 1, err
+		}))
+		test(ctx, t, f)
+	})
+}
+
+func TestExpiryFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
+	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture) {
+		// The second step finds only the tombstone of the first.
+		for _, expectedURLs := range [][]string{{sourceA}, nil} {
+			result, err := f.index.ExpirePages(ctx, Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10})
+			require.NoError(t, err)
+			require.Equal(t, expectedURLs, result.ExpiredURLs)
+			snapshot, err := f.cluster.NewSnapshotAt(ctx, result.VisibleTimestamp)
+			require.NoError(t, err)
+			require.Empty(t, requireRows(t, ScanInlinks(ctx, snapshot)))
+		}
+	})
+}
+
+func TestBlockFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
+	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture) {
+		err := f.index.AddBlock(ctx, Block{Kind: BlockURL, Pattern: sourceA})
+		knownbug.ExpectFailure(t, "block-waits-on-exhausted-disk", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
