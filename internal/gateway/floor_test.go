@@ -58,7 +58,7 @@ func TestRestartedGatewayReadsAtOrAboveSnapshotOfWait(t *testing.T) {
 
 		timestamp, err := readLockedKey(ctx, startService(ctx, t, cluster.NewClient()))
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, timestamp, response.(api.WaitResponse).Snapshot.Timestamp)
+		require.GreaterOrEqual(t, timestamp, response.(api.WaitResponse).Timestamp)
 	})
 }
 
