@@ -6,8 +6,8 @@
 
 **Cause:** only some refusals discarded the rest of the body.
 
-**Fix:** the handler discards it once, before every error response.
+**Fix:** the handler discards it once, for every error response. [A second fix](bug-gateway-refusal-resets-chunked-or-slow-upload.md) extended that to chunked and slow bodies.
 
 **Test:** `TestRefusalReachesClientThatSendsItsWholeBodyFirst`.
 
-**Cost:** a refusal can wait up to 5 s for the rest of a body.
+**Cost:** see the second fix.

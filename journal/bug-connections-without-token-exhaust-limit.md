@@ -10,4 +10,4 @@
 
 **Test:** `TestConnectionsWithoutTokenYieldToNewOnes`.
 
-**Cost:** during such a flood a new client must send its token before 8,192 further connections arrive.
+**Cost:** during such a flood a new client has [2 s](bug-gateway-connection-limit-resets-waiting-clients.md) to send its token.

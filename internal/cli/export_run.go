@@ -19,8 +19,12 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
+// exportCheckpointVersion excludes the segments of releases that omitted last_seen_at.
+const exportCheckpointVersion = 1
+
 // exportCheckpoint is the progress of an export, in its staging directory.
 type exportCheckpoint struct {
+	Version int
 	Options api.ExportOptions
 	IndexID client.Timestamp
 	Plan    *api.ExportPlan
@@ -54,7 +58,8 @@ func (r *exportRun) getCheckpointPath() string {
 func (r *exportRun) loadCheckpoint(ctx context.Context) (bool, error) {
 	var saved exportCheckpoint
 	content, err := os.ReadFile(r.getCheckpointPath())
-	if err != nil || json.Unmarshal(content, &saved) != nil || saved.Options != r.options || saved.Plan == nil || len(saved.Files) != len(saved.Plan.Files) {
+	if err != nil || json.Unmarshal(content, &saved) != nil || saved.Version != exportCheckpointVersion ||
+		saved.Options != r.options || saved.Plan == nil || len(saved.Files) != len(saved.Plan.Files) {
 		return false, nil
 	}
 	for index, file := range saved.Plan.Files {
@@ -77,7 +82,7 @@ func (r *exportRun) planFiles(ctx context.Context) error {
 		return err
 	}
 	return r.updateCheckpoint(func() {
-		r.checkpoint = exportCheckpoint{r.options, plan.IndexID, plan, make([]exportedPrefix, len(plan.Files))}
+		r.checkpoint = exportCheckpoint{exportCheckpointVersion, r.options, plan.IndexID, plan, make([]exportedPrefix, len(plan.Files))}
 	})
 }
 

@@ -111,6 +111,10 @@ func TestRefusalReachesClientThatSendsItsWholeBodyFirst(t *testing.T) {
 		connection.sendRequest("POST "+target, "", bytes.Repeat([]byte(" "), 24<<20))
 		require.Contains(t, []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge}, connection.readStatusCode())
 	}
+	chunked, content := gateway.dialRaw(), bytes.Repeat([]byte(" "), 24<<20)
+	_, err := fmt.Fprintf(chunked, "POST /v1/ingest?unknown=1 HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(content), content)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusBadRequest, chunked.readStatusCode())
 }
 
 // Failure: idle connections without a token occupy the whole limit.

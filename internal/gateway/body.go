@@ -14,24 +14,30 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/transfer"
 )
 
-const (
-	// maxDiscardedBodyBytes and discardTimeout bound the reading of a refused body.
-	maxDiscardedBodyBytes = 64 << 20
-	discardTimeout        = 5 * time.Second
-)
+// discardIdleTimeout ends the reading of a refused body whose client has stopped sending.
+const discardIdleTimeout = 5 * time.Second
 
 var errBodyClosed = errors.New("request body is closed")
 
-// discardBody reads the body of a refused request without parsing it. A client
-// that sends its whole body before it reads would otherwise see a connection
-// reset instead of the status and Retry-After.
-func discardBody(incoming *request) {
-	if incoming.ContentLength <= 0 || incoming.ContentLength > maxDiscardedBodyBytes || incoming.Header.Get("Expect") != "" {
+// writeRefusal sends failure, and then reads the rest of the body for up to rejectedStreamTimeout.
+// A client that sends its whole body before it reads would otherwise see a connection reset
+// instead of the status and Retry-After.
+func (r *request) writeRefusal(failure *api.Error) {
+	controller := http.NewResponseController(r.writer)
+	// A client that expects 100 Continue may never send its body.
+	isDiscarding := r.ContentLength != 0 && r.Header.Get("Expect") == "" && controller.EnableFullDuplex() == nil
+	if isDiscarding {
+		// What stays unread must not be taken for the next request.
+		r.writer.Header().Set("Connection", "close")
+	}
+	writeError(r.writer, failure)
+	if !isDiscarding || controller.Flush() != nil {
 		return
 	}
-	if incoming.setReadDeadline(time.Now().Add(discardTimeout)) == nil {
-		// After an error the server closes the connection.
-		_, _ = io.Copy(io.Discard, incoming.Body)
+	for startTime := time.Now(); time.Since(startTime) < rejectedStreamTimeout && r.setReadDeadline(time.Now().Add(discardIdleTimeout)) == nil; {
+		if _, err := io.CopyN(io.Discard, r.Body, 32<<10); err != nil {
+			return
+		}
 	}
 }
 

@@ -52,8 +52,7 @@ func newHandler(current *currentService, policy accessPolicy, metrics requestMet
 				if failure.Code == api.CodeInternal {
 					logger.Error("request failed", "path", incoming.URL.Path, "error", failure.Message)
 				}
-				discardBody(parsed)
-				writeError(writer, failure)
+				parsed.writeRefusal(failure)
 			case response != nil:
 				writeJSON(writer, http.StatusOK, response)
 			}

@@ -1,28 +1,41 @@
 package salvage
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // checkNoRestoreIsIncomplete refuses a cluster that would serve part of a backup. A restore
-// starts a history at its timestamp once it has imported every chunk.
+// starts a history at its timestamp once it has imported every chunk, and then opens the shards.
 func (s *survey) checkNoRestoreIsIncomplete(ctx context.Context) error {
 	for _, r := range s.replicas {
 		restore := r.State.Restore
-		if restore.GetPhase() != pb.RestoreState_IMPORTING || restore.Timestamp <= s.router.GetHistoryStart() {
+		if restore.GetPhase() != pb.RestoreState_IMPORTING {
 			continue
 		}
-		// The response carries the start of the current history.
-		if _, err := s.router.AllocateTimestamp(ctx); err != nil {
-			return err
-		}
 		if restore.Timestamp > s.router.GetHistoryStart() {
+			// The response carries the start of the current history.
+			if _, err := s.router.AllocateTimestamp(ctx); err != nil {
+				return err
+			}
+		}
+		if restore.Timestamp > s.router.GetHistoryStart() || s.staysImporting(r.State.Shard.Start) {
 			return fmt.Errorf("the cluster lost a quorum during the restore of backup %q, and has no other data; "+
 				"restore it again into empty data directories; nothing was changed", restore.BackupId)
 		}
 	}
 	return nil
+}
+
+// staysImporting reports whether no replica of row has ended the restore, and the recovery
+// does not replace its shard. In the recovery's history, nothing could open that shard.
+func (s *survey) staysImporting(row []byte) bool {
+	isRecovered := slices.ContainsFunc(s.pieces, func(p *piece) bool { return bytes.Compare(p.start, row) <= 0 && bytes.Compare(row, p.end) < 0 })
+	return !isRecovered && !slices.ContainsFunc(s.replicas, func(r *replica) bool {
+		return r.State.Shard.ContainsRow(row) && r.State.Restore.GetPhase() != pb.RestoreState_IMPORTING
+	})
 }

@@ -6,7 +6,11 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"time"
 )
+
+// minReplacedAge lets a connection complete its TLS handshake and send its first request.
+const minReplacedAge = 2 * time.Second
 
 // NewLimitListener returns a listener with at most maxCount open connections. At that limit
 // a new connection replaces the oldest one for which ProtectConnection was not called, so
@@ -33,29 +37,48 @@ func (l *limitListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(l.slots) == cap(l.slots) {
-		l.closeOldestUnprotected()
-	}
-	select {
-	case l.slots <- struct{}{}:
-	case <-l.closed:
+	if !l.acquireSlot() {
 		_ = accepted.Close()
 		return nil, net.ErrClosed
 	}
-	connection := &limitedConnection{Conn: accepted, listener: l}
+	connection := &limitedConnection{Conn: accepted, listener: l, acceptTime: time.Now()}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	connection.element = l.unprotected.PushBack(connection)
 	return connection, nil
 }
 
-func (l *limitListener) closeOldestUnprotected() {
-	l.mutex.Lock()
-	oldest := l.unprotected.Front()
-	l.mutex.Unlock()
-	if oldest != nil {
-		_ = oldest.Value.(*limitedConnection).Close()
+// acquireSlot returns false if the listener is closed first.
+func (l *limitListener) acquireSlot() bool {
+	for {
+		var retry <-chan time.Time
+		if len(l.slots) == cap(l.slots) {
+			retry = time.After(l.closeOldestUnprotected())
+		}
+		select {
+		case l.slots <- struct{}{}:
+			return true
+		case <-l.closed:
+			return false
+		case <-retry:
+		}
 	}
+}
+
+// closeOldestUnprotected spares a connection that is younger than minReplacedAge. It returns
+// the time after which another call may close one.
+func (l *limitListener) closeOldestUnprotected() time.Duration {
+	l.mutex.Lock()
+	element := l.unprotected.Front()
+	l.mutex.Unlock()
+	if element != nil {
+		oldest := element.Value.(*limitedConnection)
+		if age := time.Since(oldest.acceptTime); age < minReplacedAge {
+			return minReplacedAge - age
+		}
+		_ = oldest.Close()
+	}
+	return minReplacedAge
 }
 
 func (l *limitListener) Close() error {
@@ -67,6 +90,7 @@ type limitedConnection struct {
 	net.Conn
 	listener    *limitListener
 	element     *list.Element
+	acceptTime  time.Time
 	releaseOnce sync.Once
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -62,6 +63,30 @@ func TestSalvageRefusesAnIncompleteRestore(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
 		f.isolateSurvivor()
+		for _, store := range f.StoreNodes[:2] {
+			f.markCrashed(store.Name)
+			restartWithDisk(store, vfs.NewCrashableMem())
+		}
+		f.waitUntil("the salvage is refused", func() bool {
+			_, err := salvage.Run(f.ctx, f.router)
+			require.Error(t, err)
+			return strings.Contains(err.Error(), "lost a quorum during the restore")
+		})
+	})
+}
+
+// Failure: the salvage succeeds, and a shard that kept its quorum stays closed for good.
+func TestSalvageRefusesARestoreThatHasOpenedNoIntactShard(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitShard(boundaryRow)
+		f.moveReplica(rightRow, f.StoreNodes[0], f.AddStore())
+		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		// FinishRestore does this before it opens the shards.
+		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: f.allocateTimestamp()})
+		require.NoError(t, err)
+		_, err = f.client.CompareReplicas(f.ctx)
+		require.NoError(t, err)
 		for _, store := range f.StoreNodes[:2] {
 			f.markCrashed(store.Name)
 			restartWithDisk(store, vfs.NewCrashableMem())

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+// Failure: --resume publishes the segments of an earlier release, which lack last_seen_at.
+func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
+	t.Parallel()
+	system, _ := startSpreadIndex(t)
+	gateway, err := api.NewClient(system.endpoint)
+	require.NoError(t, err)
+	defer gateway.Close()
+	run := &exportRun{connection: &connection{gateway: gateway}, stagingDirectory: t.TempDir(), options: api.ExportOptions{Format: api.FormatJSONLines}}
+	require.NoError(t, run.planFiles(t.Context()))
+	isResumed, err := run.loadCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.True(t, isResumed)
+
+	content, err := os.ReadFile(run.getCheckpointPath())
+	require.NoError(t, err)
+	var fields map[string]json.RawMessage
+	require.NoError(t, json.Unmarshal(content, &fields))
+	delete(fields, "Version")
+	content, err = json.Marshal(fields)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(run.getCheckpointPath(), content, 0o600))
+	isResumed, err = run.loadCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.False(t, isResumed)
+}
