@@ -80,7 +80,11 @@ func (r *run) checkLinkCut(roles [2]role, mode cutMode) (err error) {
 }
 
 // checkLinkBusy returns errLinkIdle if first is a worker without stores, or second a store without leaders.
-func checkLinkBusy(status *client.Status, first, second string) error {
+// Stores and coordinators use their links in any case.
+func checkLinkBusy(status *client.Status, firstRole role, first, second string) error {
+	if firstRole == roleStore || firstRole == roleCoordinator {
+		return nil
+	}
 	isStandby := slices.ContainsFunc(status.Workers, func(w client.WorkerStatus) bool {
 		return w.Name == first && w.Observer == linkindex.ObserverName && w.StoreCount == 0
 	})
@@ -114,7 +118,7 @@ func (r *run) cutBusiestLink(roles [2]role, mode cutMode) error {
 	err = r.waitForProgress("report the link", func(ctx context.Context) error {
 		status, err := r.client.GetStatus(ctx)
 		if err == nil && !slices.ContainsFunc(status.LinkFaults, func(f client.LinkFault) bool { return f.From == first && (f.To == second || f.To == address) }) {
-			if idleError = checkLinkBusy(status, first, second); idleError == nil {
+			if idleError = checkLinkBusy(status, roles[0], first, second); idleError == nil {
 				return fmt.Errorf("expected a link fault from %s to %s, actual %+v", first, second, status.LinkFaults)
 			}
 		}
