@@ -92,6 +92,8 @@ func (t *pinTable) recordDisk(nodeID uint64, disk *pb.DiskStatus, timestamp uint
 	case disk.GetLevel() == pb.DiskStatus_OK:
 		delete(t.marks, nodeID)
 		return
+	case disk.IsOverheadUnknown:
+		return
 	case !isMarked || disk.AvailableBytes > mark.availableBytes:
 	case mark.measureLoss(disk) >= disk.ReserveBytes/pinCostDivisor:
 		t.yieldedBelow = max(t.yieldedBelow, mark.timestamp)

@@ -24,3 +24,20 @@ func TestPinDoesNotYieldToOutputOfRunningCompaction(t *testing.T) {
 		require.Equal(t, step.expectedFence, fence, "step %d", index)
 	}
 }
+
+func TestPinDoesNotYieldToFilesThatRestartedStoreHasYetToDelete(t *testing.T) {
+	t.Parallel()
+	const pinned, retained = 5, 100
+	table, now := newPinTable(), time.Time{}
+	require.NoError(t, table.update(&pb.PinRequest{PinId: 1, Timestamp: pinned}, now))
+	for index, step := range []struct {
+		availableBytes    int64
+		isOverheadUnknown bool
+		expectedFence     uint64
+	}{{700, false, pinned}, {300, true, pinned}, {700, false, pinned}, {600, false, retained}} {
+		disk := &pb.DiskStatus{Level: pb.DiskStatus_LOW, AvailableBytes: step.availableBytes, IsOverheadUnknown: step.isOverheadUnknown, ReserveBytes: 100 * pinCostDivisor}
+		table.recordDisk(1, disk, uint64(10*(index+1)))
+		fence, _ := table.raiseFence(retained, now)
+		require.Equal(t, step.expectedFence, fence, "step %d", index)
+	}
+}

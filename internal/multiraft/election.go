@@ -23,6 +23,9 @@ const (
 // tickElection is the tick of a replica that has caught up.
 func (g *Group) tickElection() {
 	status := g.node.BasicStatus()
+	if status.Lead != raft.None {
+		g.lateRegistrationCount = 0
+	}
 	if status.RaftState == raft.StateFollower && status.Lead != raft.None {
 		g.campaignTicks = 0
 		if g.probe.CountLeaderSilence() < leaderTimeoutTicks {

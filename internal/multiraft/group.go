@@ -100,6 +100,9 @@ type Group struct {
 	heldVoteRequests                           []*pb.RaftMessage
 	// registrationTicks is how long a candidate has waited for the present registration.
 	registrationTicks int
+	// lateRegistrationCount counts the registrations that have ended after their timeout since
+	// the replica last knew a leader.
+	lateRegistrationCount int
 }
 
 func (h *Host) getReplicaID(groupID uint64, membership *pb.Membership) raftlog.ID {

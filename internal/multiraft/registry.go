@@ -65,11 +65,21 @@ func (g *Group) holdVoteRequest(message *pb.RaftMessage) bool {
 // vote from one that can.
 const maxRegistrationTicks = 6 * electionTicks
 
+// maxRegistrationDoublings limits the backoff of maxRegistrationTicks.
+const maxRegistrationDoublings = 3
+
+// isRegistrationLate doubles the timeout for each late registration, or a registry that is
+// slower than maxRegistrationTicks would let no candidate win. A registry that does not answer
+// doubles nothing.
+func (g *Group) isRegistrationLate() bool {
+	return g.registrationTicks >= maxRegistrationTicks<<min(g.lateRegistrationCount, maxRegistrationDoublings)
+}
+
 // isAwaitingRegistration reports whether the replica is a candidate whose vote requests have
 // not left. It then neither times out nor answers pre-votes: if a registration takes longer
 // than an election timeout, each term would otherwise be replaced before it is registered.
 func (g *Group) isAwaitingRegistration() bool {
-	return len(g.heldVoteRequests) > 0 && g.registrationTicks < maxRegistrationTicks && g.node.BasicStatus().RaftState == raft.StateCandidate
+	return len(g.heldVoteRequests) > 0 && !g.isRegistrationLate() && g.node.BasicStatus().RaftState == raft.StateCandidate
 }
 
 // registerTerm reports whether the TermRegistry has term. Otherwise it starts the registration.
@@ -88,6 +98,9 @@ func (g *Group) registerTerm(term uint64) (isRegistered bool) {
 }
 
 func (g *Group) releaseVoteRequests() {
+	if g.isRegistrationLate() {
+		g.lateRegistrationCount++
+	}
 	held := g.heldVoteRequests
 	g.heldVoteRequests, g.registrationTicks = nil, 0
 	for _, message := range held {

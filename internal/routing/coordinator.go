@@ -110,6 +110,9 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 			response, err = method(client, WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
 			return err
 		})
+		if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {
+			r.links.ReportStall(rpc.GetAddress(connection))
+		}
 		if historyError := r.learnHistory(findHistory(response, err)); historyError != nil {
 			response, err = *new(Response), historyError
 		}

@@ -53,7 +53,7 @@ func (s *store) getDiskStatus() *pb.DiskStatus {
 		Level: s.getDiskLevel(memtableBytes), StoreName: s.Name, AvailableBytes: availableBytes, OverheadBytes: overheadBytes, ReserveBytes: s.Disk.GetReserveBytes(),
 		SpareBytes: s.Disk.GetSpareBytes(diskspace.Growth) - memtableBytes,
 		DataBytes:  s.Disk.GetFileTotals(engineDirectoryName).ByteCount, LogBytes: s.GetLogBytes(),
-		RunFileCount: s.Disk.GetFileTotals(engineDirectoryName, runDirectoryName).FileCount,
+		RunFileCount: s.Disk.GetFileTotals(engineDirectoryName, runDirectoryName).FileCount, IsOverheadUnknown: s.directory == nil,
 	}
 }
 

@@ -280,6 +280,7 @@ func (m *DiskStatus) CloneVT() *DiskStatus {
 	r.LogBytes = m.LogBytes
 	r.RunFileCount = m.RunFileCount
 	r.OverheadBytes = m.OverheadBytes
+	r.IsOverheadUnknown = m.IsOverheadUnknown
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1469,6 +1470,9 @@ func (this *DiskStatus) EqualVT(that *DiskStatus) bool {
 		return false
 	}
 	if this.OverheadBytes != that.OverheadBytes {
+		return false
+	}
+	if this.IsOverheadUnknown != that.IsOverheadUnknown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3411,6 +3415,18 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOverheadUnknown {
+		i--
+		if m.IsOverheadUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.OverheadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverheadBytes))
@@ -5914,6 +5930,9 @@ func (m *DiskStatus) SizeVT() (n int) {
 	}
 	if m.OverheadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverheadBytes))
+	}
+	if m.IsOverheadUnknown {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8527,6 +8546,26 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverheadUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverheadUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15998,6 +16037,26 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverheadUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverheadUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const pathMTUBytes = 1500
@@ -85,4 +88,26 @@ func TestLinkThatLosesLargePacketsIsRerouted(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: only a stream to a store reports its stall, so the link to a coordinator stays direct.
+func TestCoordinatorLinkThatLosesLargePacketsIsRerouted(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 1, StoreCount: 2, ReplicaCount: 1})
+		time.Sleep(2 * time.Second)
+		host, coordinatorAddress := f.network.NewHost("limited-client"), f.cluster.Coordinators()[0]
+		router := f.newRouter(link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := host.Dial(ctx, address)
+			if err != nil || address != coordinatorAddress {
+				return connection, err
+			}
+			return &smallPacketConnection{Conn: connection, limitsUpload: true}, nil
+		}))
+		// The router learns of the stores, which can forward its connections.
+		require.NoError(t, router.Refresh(f.ctx, []byte("t:a")))
+		ctx, cancel := context.WithTimeout(f.ctx, 15*time.Second)
+		defer cancel()
+		_, err := routing.CallCoordinator(ctx, router, pb.CoordinatorClient.PinSnapshot, &pb.PinRequest{PinId: 1, Holder: strings.Repeat("x", 2*pathMTUBytes)})
+		require.NoError(t, err)
+	})
 }

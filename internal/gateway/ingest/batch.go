@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -16,7 +17,8 @@ import (
 // That is far above a write's latency, and below the time of a failover.
 const blockedPageAge = time.Second
 
-// minUploadBytesPerSecond extends the timeout of a batch by the transfer of its largest page.
+// minUploadBytesPerSecond extends the timeout of a batch by the transfer of its largest page,
+// and bounds its wait behind earlier pages.
 const minUploadBytesPerSecond = 512 << 10
 
 // batch is the pages of one SubmitPages call. The batcher's mutex guards it.
@@ -26,7 +28,9 @@ type batch struct {
 	// own pages in memory.
 	pages     []*pendingPage
 	startTime time.Time
-	hasCommit bool
+	// backlogBytes is the size of the batcher's pages without an outcome at startTime.
+	backlogBytes int64
+	hasCommit    bool
 }
 
 func (b *batch) writePages(isPaced bool) {
@@ -43,6 +47,7 @@ func (b *batch) writePages(isPaced bool) {
 		timeout = max(timeout, config.WriteTimeout+time.Duration(page.byteCount/minUploadBytesPerSecond)*time.Second)
 	}
 	defer time.AfterFunc(timeout, func() {
+		b.waitWhileBacklogDrains(ctx)
 		cancel(fmt.Errorf("%w: no answer within %s", client.ErrUnavailable, timeout))
 	}).Stop()
 	defer b.batcher.runAfter(blockedPageAge, func() {
@@ -52,6 +57,22 @@ func (b *batch) writePages(isPaced bool) {
 		}
 	}).Stop()
 	config.SubmitPages(ctx, versions, func(results []linkindex.PageResult) { b.handleResults(results, context.Cause(ctx)) })
+}
+
+// waitWhileBacklogDrains postpones the timeout while other late pages commit. Behind a slow
+// link, the last pages of a large request would otherwise time out in every attempt.
+func (b *batch) waitWhileBacklogDrains(ctx context.Context) {
+	batcher := b.batcher
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(b.backlogBytes/minUploadBytesPerSecond)*time.Second)
+	defer cancel()
+	for {
+		batcher.mutex.Lock()
+		delay := time.Until(batcher.lastLateCommit.Add(batcher.config.WriteTimeout))
+		batcher.mutex.Unlock()
+		if delay <= 0 || rpc.Sleep(ctx, delay) != nil {
+			return
+		}
+	}
 }
 
 // blockPages charges the unanswered pages to blockedBytes, so that the pages of other
@@ -79,6 +100,8 @@ func (b *batch) handleResults(results []linkindex.PageResult, cause error) {
 	batcher := b.batcher
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
+	now := time.Now()
+	isLate := now.Sub(b.startTime) >= blockedPageAge
 	var refused []*pendingPage
 	for _, result := range results {
 		page := b.pages[result.Index]
@@ -91,6 +114,9 @@ func (b *batch) handleResults(results []linkindex.PageResult, cause error) {
 			if call, isInterrupted := strings.CutSuffix(result.Err.Error(), ": "+cause.Error()); isInterrupted {
 				result.Err = fmt.Errorf("%w: %s", cause, call)
 			}
+		}
+		if result.Err == nil && isLate {
+			batcher.lastLateCommit = now
 		}
 		if result.Err == nil && !b.hasCommit {
 			b.hasCommit = true
@@ -105,7 +131,7 @@ func (b *batch) handleResults(results []linkindex.PageResult, cause error) {
 			}
 		})
 	}
-	if now := time.Now(); now.Sub(b.startTime) < blockedPageAge {
+	if !isLate {
 		batcher.lastPromptAnswer = now
 	}
 	if batcher.pacer.isAwaitingAnswer && batcher.pacer.lastSend.Equal(b.startTime) {

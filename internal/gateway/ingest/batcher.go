@@ -35,7 +35,8 @@ type Limits struct {
 	// MaxBlockedBytes separately bounds the pages whose shards have not answered within
 	// blockedPageAge. If it is zero, they keep their share of the queue.
 	MaxBlockedBytes int64
-	// WriteTimeout bounds a page's wait for its shard. A large page has longer.
+	// WriteTimeout bounds a page's wait for its shard. A large page has longer, as has one
+	// behind a backlog that drains slowly.
 	WriteTimeout time.Duration
 	// RetryTimeout bounds the retries of a refused page, from its first attempt.
 	RetryTimeout time.Duration
@@ -70,6 +71,8 @@ type Batcher struct {
 	queuedBytes, blockedBytes int64
 	// lastPromptAnswer is when a shard last answered within blockedPageAge.
 	lastPromptAnswer time.Time
+	// lastLateCommit is when a page last committed after blockedPageAge.
+	lastLateCommit time.Time
 	// overloadedCount counts the pages without an outcome that a store has refused as
 	// overloaded, the last of them with lastOverload.
 	overloadedCount int
@@ -166,7 +169,7 @@ func (b *Batcher) sendIfDue() {
 		b.timer.Reset(sendTime.Sub(now))
 		return
 	}
-	next := &batch{batcher: b, pages: b.unsent, startTime: now}
+	next := &batch{batcher: b, pages: b.unsent, startTime: now, backlogBytes: b.queuedBytes + b.blockedBytes}
 	b.unsent, b.unsentBytes, b.pacer.schedule = nil, 0, b.config.GetSchedule()
 	isPaced = isPaced && !isEarly
 	if b.pacer.recordSend(now, len(next.pages), isPaced); cause == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -151,6 +152,42 @@ func TestLargePageHasTimeForItsUpload(t *testing.T) {
 		_, err = submission.WaitForPages(t.Context())
 		require.NoError(t, err)
 	})
+}
+
+// Each page is small, but their upload together takes three times WriteTimeout.
+func TestPagesWaitBehindBacklogOnlyWhileItDrains(t *testing.T) {
+	const pageCount, uploadDuration = 60, 500 * time.Millisecond
+	for _, uploadCount := range []int64{pageCount, pageCount / 2} {
+		runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+			var startedCount atomic.Int64
+			f.setFault(func(ctx context.Context) error {
+				if position := startedCount.Add(1); position <= uploadCount {
+					return rpc.Sleep(ctx, time.Duration(position)*uploadDuration)
+				}
+				return blockUntilDone(ctx)
+			})
+			f.config.Expansion.windowBytes = 1 << 30
+			f.config.Expansion.getProcessed = func(context.Context) (client.Timestamp, error) { return math.MaxUint64, nil }
+			submission, startTime := f.NewSubmission(), time.Now()
+			for pageIndex := range pageCount {
+				change := &crawl.Change{URL: fmt.Sprintf("http://a.org/%d", pageIndex), FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive}
+				for linkIndex := range 500 {
+					change.Links = append(change.Links, crawl.Link{URL: fmt.Sprintf("http://b.org/%05d/%s", linkIndex, strings.Repeat("x", 1000))})
+				}
+				version, err := linkindex.NewVersion(change)
+				require.NoError(t, err)
+				require.NoError(t, submission.SubmitPage(t.Context(), version))
+			}
+			_, err := submission.WaitForPages(t.Context())
+			require.Equal(t, uploadCount, f.getStatus().Committed)
+			if uploadCount == pageCount {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, client.ErrUnavailable)
+				require.Less(t, time.Since(startTime), time.Duration(uploadCount)*uploadDuration+largeLimits.WriteTimeout+time.Second)
+			}
+		})
+	}
 }
 
 func TestPagesOutlastShortRefusals(t *testing.T) {
