@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // measureRunFiles returns the size of the files in the run directory.
@@ -23,10 +25,11 @@ func (f *fixture) measureRunFiles() (byteCount int64) {
 	return byteCount
 }
 
-// Each flush file spans all partitions, so no collection frees one by itself.
-func TestGarbageOfSharedFilesIsFreedOnFullDisk(t *testing.T) {
+// writeGarbageToSharedFiles returns the live versions, and a bound on their files once the
+// garbage is freed. Each flush file spans all partitions, so no collection frees one by itself.
+func (f *fixture) writeGarbageToSharedFiles(t *testing.T) (expectedVersions []string, maxFileBytes int64) {
+	t.Helper()
 	const fileCount, rowsPerFile, valueBytes = 4, 40, 16 << 10
-	f := startFixture(t)
 	f.splitBytes = 256 << 10
 	f.cyclePower()
 	value := newIncompressibleValue(valueBytes)
@@ -40,7 +43,6 @@ func TestGarbageOfSharedFilesIsFreedOnFullDisk(t *testing.T) {
 	f.finishStorageJobs()
 	require.Greater(t, f.getReplica("a").tree.GetStatus().PartitionCount, 4)
 
-	var expectedVersions []string
 	for rowIndex := range rowsPerFile {
 		for fileIndex := range fileCount {
 			if row := formatRow(rowIndex, fileIndex); (rowIndex+fileIndex)%5 < 2 {
@@ -52,12 +54,30 @@ func TestGarbageOfSharedFilesIsFreedOnFullDisk(t *testing.T) {
 	}
 	f.advanceSafePoint("a")
 	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	return expectedVersions, int64(len(expectedVersions)) * valueBytes * 11 / 10
+}
+
+func TestGarbageOfSharedFilesIsFreedOnFullDisk(t *testing.T) {
+	f := startFixture(t)
+	expectedVersions, maxFileBytes := f.writeGarbageToSharedFiles(t)
 	f.setAvailableBytes(30 << 20)
 	f.tasks.Go(f.runStorageJobs)
-	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < int64(len(expectedVersions))*valueBytes*11/10 })
+	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
 
 	f.cyclePower()
 	require.Subset(t, f.listVersions("a"), expectedVersions)
+}
+
+// The flushes of deletions can leave an eighth of the reserve of 128 MiB. The live part of each
+// file has under 1 MiB.
+func TestGarbageIsFreedBelowSixthOfReserve(t *testing.T) {
+	f := startFixture(t)
+	_, maxFileBytes := f.writeGarbageToSharedFiles(t)
+	f.setAvailableBytes(17 << 20)
+	f.tasks.Go(f.runStorageJobs)
+	knownbug.ExpectFailure(t, "garbage-stays-below-sixth-of-reserve", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return f.measureRunFiles() < maxFileBytes }, 3*time.Second, 10*time.Millisecond)
+	})
 }
 
 func TestOutputOfRunningCompactionIsOverhead(t *testing.T) {

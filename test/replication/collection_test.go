@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestSafePointAdvancesAlthoughEachTermIsShorterThanRetention(t *testing.T) {
@@ -61,36 +62,49 @@ func TestPinBelowSafePointOfShardIsRefused(t *testing.T) {
 	})
 }
 
-// The disks of both followers fill after the leader has admitted a write.
+// commitWhileFollowersFill leaves availableBytes on the disks of both followers, after the
+// leader has admitted the write of value, which must exceed 4 KiB.
+func (f *fixture) commitWhileFollowersFill(value string, availableBytes uint64) error {
+	leader := f.StoreNodes[0]
+	f.workload.verifyReplicas()
+	f.transferLeader(leftRow, leader)
+	f.getCell(leftRow)
+	hasLargeEntry := func(m message) bool {
+		return m.hasCommand(func(command *pb.Command) bool { return command.SizeVT() > 4<<10 })
+	}
+	resumeEntries := f.addFilter(hasLargeEntry)
+	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+	defer cancel()
+	result := startCall(func() error {
+		transaction, err := f.client.Begin(ctx)
+		if err == nil {
+			transaction.Set(client.Key{Table: tableName, Row: leftRow, Column: plainColumn}, []byte(value))
+			_, err = transaction.Commit(ctx)
+		}
+		return err
+	})
+	f.waitForMessages("the leader sends the entry", 1, hasLargeEntry)
+	for _, follower := range f.StoreNodes[1:] {
+		follower.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1 << 40})
+	}
+	time.Sleep(1100 * time.Millisecond)
+	resumeEntries()
+	return <-result
+}
+
 func TestFullFollowersCommitEntryThatQuorumNeeds(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		leader := f.StoreNodes[0]
-		f.workload.verifyReplicas()
-		f.transferLeader(leftRow, leader)
-		f.getCell(leftRow)
-		hasLargeEntry := func(m message) bool {
-			return m.hasCommand(func(command *pb.Command) bool { return command.SizeVT() > 4<<10 })
-		}
-		resumeEntries := f.addFilter(hasLargeEntry)
-		value := string(make([]byte, 8<<10))
-		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
-		defer cancel()
-		result := startCall(func() error {
-			transaction, err := f.client.Begin(ctx)
-			if err == nil {
-				transaction.Set(client.Key{Table: tableName, Row: leftRow, Column: plainColumn}, []byte(value))
-				_, err = transaction.Commit(ctx)
-			}
-			return err
-		})
-		f.waitForMessages("the leader sends the entry", 1, hasLargeEntry)
-		for _, follower := range f.StoreNodes[1:] {
-			follower.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 12 << 20, TotalBytes: 1 << 40})
-		}
-		time.Sleep(1100 * time.Millisecond)
-		resumeEntries()
-		require.NoError(t, <-result)
+		f, value := startFixture(t, clustertest.Options{}), string(make([]byte, 8<<10))
+		require.NoError(t, f.commitWhileFollowersFill(value, 12<<20))
 		require.Equal(t, value, f.getCell(leftRow))
+	})
+}
+
+// The simulated disk gains no space from the deletion of its ballast. That stands for earlier
+// admitted entries that have taken this space. A backup waits behind the uncommitted entry.
+func TestFullFollowersCommitAdmittedEntriesBeyondHalfTheBallast(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		err := startFixture(t, clustertest.Options{}).commitWhileFollowersFill(string(make([]byte, 8<<10)), 7<<20)
+		knownbug.ExpectFailure(t, "admitted-entries-exceed-ballast", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
