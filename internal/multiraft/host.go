@@ -262,7 +262,7 @@ func (h *Host) answerForAbsentReplica(message *pb.RaftMessage) *pb.RaftMessage {
 		return nil
 	}
 	if query := message.RecoveryQuery; query != nil {
-		return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: query.Nonce, IsAbsent: true}}
+		return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: query.Nonce, IsAbsent: true, HasLostWrites: h.hasLostWrites()}}
 	}
 	switch messageType := raftpb.MessageType(message.Type); {
 	case messageType == raftpb.MsgPreVote:

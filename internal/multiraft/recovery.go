@@ -45,6 +45,10 @@ func (h *Host) CountWaitingReplicas() map[uint64]int {
 	return replicaCounts
 }
 
+func (h *Host) hasLostWrites() bool {
+	return h.config.CheckLostWrites != nil && h.config.CheckLostWrites() != nil
+}
+
 func (g *Group) getLogState() raftlog.State {
 	state, _ := g.host.config.Log.GetState(g.id)
 	return state
@@ -127,7 +131,7 @@ func (g *Group) answerRecoveryQueries() {
 		}
 		delete(g.pendingQueries, replicaID)
 		reply := &pb.RecoveryReply{Nonce: query.nonce, IsRecovered: g.recovery.IsCaughtUp(), Membership: g.membership, WonTerm: g.wonTerm}
-		reply.HasLostWrites = !reply.IsRecovered && g.host.config.CheckLostWrites != nil && g.host.config.CheckLostWrites() != nil
+		reply.HasLostWrites = !reply.IsRecovered && g.host.hasLostWrites()
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == replicaID && g.leadership != nil {
 				reply.MatchIndex = progress.Match

@@ -651,7 +651,7 @@ func (x *RecoveryQuery) GetNonce() uint64 {
 type RecoveryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The node has never hosted the replica. No later field is set.
+	// The node has never hosted the replica. No later field is set, except has_lost_writes.
 	IsAbsent bool `protobuf:"varint,2,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
 	// The peer's own state is known not to be rolled back.
 	IsRecovered bool        `protobuf:"varint,3,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`

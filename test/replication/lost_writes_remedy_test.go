@@ -140,6 +140,20 @@ func (f *fixture) copyStoppedStores() (disks []*vfs.MemFS) {
 	return disks
 }
 
+// requireSomeStoreRefused stops the others, which may wait for the reply of one that has exited.
+func (f *fixture) requireSomeStoreRefused() {
+	f.t.Helper()
+	f.advanceTime(10 * time.Second)
+	index := slices.IndexFunc(f.StoreNodes, (*clustertest.Node).HasExited)
+	require.GreaterOrEqual(f.t, index, 0)
+	for _, store := range f.StoreNodes {
+		if store.HasExited() {
+			require.ErrorContains(f.t, store.WaitForExit(), "lacks writes")
+		}
+		store.Stop()
+	}
+}
+
 func (f *fixture) acceptLoss(store *clustertest.Node) {
 	f.t.Helper()
 	store.Stop()
@@ -171,15 +185,7 @@ func TestStoresThatAllLostWritesServeOnlyInNewHistory(t *testing.T) {
 		for index, store := range f.StoreNodes {
 			restartWithDisk(store, disks[index])
 		}
-		f.advanceTime(10 * time.Second)
-		index := slices.IndexFunc(f.StoreNodes, (*clustertest.Node).HasExited)
-		require.GreaterOrEqual(t, index, 0)
-		for _, store := range f.StoreNodes {
-			if store.HasExited() {
-				require.ErrorContains(t, store.WaitForExit(), "lacks writes")
-			}
-			store.Stop()
-		}
+		f.requireSomeStoreRefused()
 		for _, store := range f.StoreNodes {
 			f.acceptLoss(store)
 		}
@@ -253,5 +259,27 @@ func TestCopyOfDrainedStoreKeepsReplicaThatMovedToAnotherCopy(t *testing.T) {
 		f.advanceTime(5 * time.Second)
 		shard := f.getLocalShard(drained, leftRow)
 		knownbug.ExpectFailure(t, "copy-of-drained-store-deletes-last-replica", func(t require.TestingT) { require.NotNil(t, shard) })
+	})
+}
+
+// Failure: the copy of the newest voter has no replica, and its reply does not say that it has lost writes.
+func TestCopyWithoutReplicaIsNoIntactPeer(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.getStoreID(f.AddStore())
+		f.workload.verifyReplicas()
+		f.advanceTime(time.Second)
+		disks := f.copyStoppedStores()
+		f.transferLeader(leftRow, f.StoreNodes[0])
+		f.moveReplica(leftRow, f.StoreNodes[2], f.StoreNodes[3])
+		f.setCell(leftRow, "lost")
+		f.advanceTime(time.Second)
+		for _, store := range f.StoreNodes {
+			store.Kill()
+		}
+		for index, store := range f.StoreNodes {
+			restartWithDisk(store, disks[index])
+		}
+		f.requireSomeStoreRefused()
 	})
 }
