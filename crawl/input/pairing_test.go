@@ -172,3 +172,37 @@ func TestPageAtStartOfRotatedWgetFileIsRead(t *testing.T) {
 		require.Equal(t, []string{testCase.expected}, listResponseOutcomes(readAll(t, []byte(text))), name)
 	}
 }
+
+func TestOrderOfPairsFollowsTheStream(t *testing.T) {
+	// A word is a method, or "-" for a response, and a path. "=" adds the record ID, and ">" names it.
+	for description, expected := range map[string]string{
+		"-/a= GET/a> GET/b -/b POST/b -/b GET/c -/c POST/c -/c": "live live non_get live non_get",
+		"-/a GET/a -/a POST/a -/a GET/b -/b POST/b -/b":         "live non_get non_get live non_get",
+		"-/a GET/a GET/b -/b HEAD/c -/c GET/c -/c":              "live live non_get live",
+		// These streams still write responses first, and have requests without a response.
+		"-/a GET/a GET/b -/b POST/b GET/c -/c POST/c": "live non_get non_get",
+		"-/a GET/a -/b GET/c -/c GET/b POST/c":        "live live non_get",
+		"-/a= GET/a> GET/b -/b= GET/b POST/b>":        "live non_get",
+	} {
+		var text strings.Builder
+		for word := range strings.FieldsSeq(description) {
+			method, suffix, _ := strings.Cut(word, "/")
+			path, fields := suffix[:1], ""
+			if name := map[string]string{"=": "WARC-Record-ID", ">": "WARC-Concurrent-To"}[suffix[1:]]; name != "" {
+				fields = name + ": <urn:" + path + ">\r\n"
+			}
+			text.WriteString(strings.Replace(formatExchangeRecord(strings.Trim(method, "-"), "01T00:00:00", fields), ".com/0", ".com/"+path, 1))
+		}
+		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readAll(t, []byte(text.String()))), description)
+	}
+}
+
+func TestSlowResponseKeepsItsRequestWhenWindowFills(t *testing.T) {
+	const date = "01T00:00:00"
+	otherPair := strings.ReplaceAll(formatExchangeRecord("GET", date, "")+formatExchangeRecord("", date, ""), ".com/0", ".com/1")
+	distance := strings.Repeat("WARC/1.1\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n", warc.PairingWindowRecords)
+	for method, expected := range map[string]string{"GET": "live", "POST": "non_get"} {
+		text := formatExchangeRecord(method, date, "") + otherPair + formatExchangeRecord("", "01T00:01:10", "") + distance
+		require.Equal(t, []string{"live", expected}, listResponseOutcomes(readAll(t, []byte(text))), method)
+	}
+}

@@ -137,8 +137,10 @@ type Pairer[Item any] struct {
 	// lastEntry is that of the latest exchange.
 	lastEntry  *pairingEntry[Item]
 	isFinished bool
-	// The order of the latest pair. Neither is set before the first.
+	// The order of the latest pair. Neither is set before the first, or once records contradict it.
 	isRequestFirst, isResponseFirst bool
+	// isOrderFromIDs reports that the latest pair was matched through an ID.
+	isOrderFromIDs bool
 }
 
 type pairingEntry[Item any] struct {
@@ -154,6 +156,8 @@ type pairingEntry[Item any] struct {
 	// a fetch that failed. hasCloseCandidate reports that its date does not suggest that.
 	candidateKind     RequestKind
 	hasCloseCandidate bool
+	// precedingKind is that of the exchange before a response, if that is a request for its URI.
+	precedingKind RequestKind
 	// isMatched is set by a match that is final, and isNamed by one through an ID.
 	isMatched, isNamed bool
 	// isAdjacent reports that the other half of a final match is the next or previous record.
@@ -189,10 +193,30 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 		if last := p.lastEntry; last != nil && last.exchange.isWgetPage && !last.requestKind.IsKnown() && exchange.requestKind == RequestPage {
 			last.candidateKind, last.hasCloseCandidate, last.isHeld = max(last.candidateKind, RequestPage), true, false
 		}
+		previous := p.lastEntry
 		p.hasRequests, p.lastEntry = p.hasRequests || exchange.isRequest, entry
 		p.indexEntry(entry)
+		if previous != nil {
+			p.checkOrder(previous, entry)
+		}
 	}
 	p.byteCount += itemBytes + entry.exchange.countBytes()
+}
+
+// checkOrder clears isResponseFirst if a response has a request for its URI before it, and an
+// unmatched request for another URI after it. previous and entry are consecutive exchanges.
+func (p *Pairer[Item]) checkOrder(previous, entry *pairingEntry[Item]) {
+	isSameURI := previous.exchange.targetURI == entry.exchange.targetURI
+	if !entry.exchange.isRequest {
+		if isSameURI {
+			entry.precedingKind = previous.exchange.requestKind
+		}
+		return
+	}
+	hasIDs := len(previous.exchange.concurrentIDs)+len(entry.exchange.concurrentIDs) > 0
+	if p.isResponseFirst && !isSameURI && !hasIDs && !entry.followsResponse && previous.precedingKind.IsKnown() && !previous.requestKind.IsKnown() {
+		p.isResponseFirst, previous.candidateKind = false, max(previous.candidateKind, previous.precedingKind)
+	}
 }
 
 func (p *Pairer[Item]) indexEntry(entry *pairingEntry[Item]) {
@@ -218,7 +242,7 @@ func (p *Pairer[Item]) matchByID(entry *pairingEntry[Item]) bool {
 		case other == nil || entry.isNamed && (!entry.exchange.isRequest || key.targetURI == ""):
 		case !other.isNamed:
 			p.pairEntries(other, entry, true)
-			other.isNamed, entry.isNamed = true, true
+			other.isNamed, entry.isNamed, p.isOrderFromIDs = true, true, true
 		case other.exchange.isRequest && !entry.requestKind.IsKnown() && key.targetURI != "":
 			// Either the request has two responses, or the next request has the same ID.
 			entry.requestKind = other.exchange.requestKind
@@ -251,6 +275,12 @@ func (p *Pairer[Item]) matchByURI(entry *pairingEntry[Item]) bool {
 		}
 		// A record that is named may yet follow. pywb names one that it has discarded.
 		isFinal := len(exchange.concurrentIDs)+len(other.exchange.concurrentIDs) == 0
+		if isFinal && p.isResponseFirst && p.isOrderFromIDs && other.hasCloseCandidate && other.precedingKind.IsKnown() {
+			// The writer of the latest pair would have named the response, so its order does not
+			// apply. The response stays held back, in case a later request does name it.
+			p.isResponseFirst, other.requestKind = false, max(other.candidateKind, other.precedingKind)
+			return false
+		}
 		p.pairEntries(other, entry, isFinal)
 		if other.hasCloseCandidate {
 			// Either request may be the right one, and this one may belong to the next response.
@@ -271,7 +301,7 @@ func (p *Pairer[Item]) pairEntries(earlier, later *pairingEntry[Item], isFinal b
 		request.followsResponse = true
 		request.isLate = response.isAssumedGET && response.exchange.ClassifyResponse(request.exchange.requestKind) != ""
 	}
-	p.isRequestFirst, p.isResponseFirst = earlier.exchange.isRequest, later.exchange.isRequest
+	p.isRequestFirst, p.isResponseFirst, p.isOrderFromIDs = earlier.exchange.isRequest, later.exchange.isRequest, false
 	response.requestKind = request.exchange.requestKind
 	if isFinal {
 		response.isHeld, request.isMatched, request.isAdjacent = false, true, earlier.index+1 == later.index
@@ -309,6 +339,8 @@ func (p *Pairer[Item]) getRequestKind(entry *pairingEntry[Item]) RequestKind {
 		return RequestUnrecorded // A request in another file still takes precedence.
 	case len(entry.exchange.concurrentIDs) > 0:
 		return RequestMissing
+	case entry.candidateKind == RequestPage && p.isRequestFirst:
+		return RequestUnrecorded // The fetch was slow, since no later request has come.
 	case !p.isFinished || p.hasLostRequest:
 		return RequestOutOfReach
 	}
