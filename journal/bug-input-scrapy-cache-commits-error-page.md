@@ -4,7 +4,7 @@
 
 **Cause.** The pipeline kept the downloaded compressed body by request, and joined it with whatever response arrived. A cached response also had the present time, so an old copy could replace a later crawl.
 
-**Fix.** A cached response is sent with its own body and `Content-Length`, and with the date of its download unless a 304 has confirmed it.
+**Fix.** A cached response is sent with its own body, and with the date of its download unless a 304 has confirmed it.
 
 **Test.** `test_cached_response_replaces_no_page` in `test/clients/test_scrapy_pipeline.py`.
 

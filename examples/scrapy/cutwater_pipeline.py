@@ -33,6 +33,7 @@ REQUEST_TIMEOUT_SECONDS = 120
 # The default executor of asyncio has at most this many threads.
 MAX_CONNECTION_COUNT = 32
 FAILURE_REASON = "cutwater_failed"
+RESULT_FIELDS = {"committed", "skipped", "rejected", "rejections"}
 # These show that a request is not for a whole page. Others, such as Cookie, are not sent.
 FORWARDED_REQUEST_HEADERS = ("Sec-Fetch-Mode", "X-Requested-With", "X-PJAX", "HX-Request", "Turbo-Frame", "X-Up-Target")
 # Scrapy sets these on a response whose download ended early.
@@ -55,6 +56,10 @@ def retain_encoded_body(response: Response, request: Request) -> None:
 def record_revalidation(response: Response, request: Request) -> None:
     if response.status == 304:
         revalidated_requests.add(request)
+        # The cache copies the fields of a 304 to its response, whose body these must still describe.
+        if "cached_response" in request.meta:
+            for name in ("Content-Type", "Content-Encoding"):
+                response.headers.pop(name, None)
 
 
 def format_http_header(start_line: str, values_by_name: Mapping[bytes, list[bytes]]) -> bytes:
@@ -79,9 +84,9 @@ class FetchedPage:
         fetched_at = datetime.now(UTC)
         # Scrapy has already removed the chunk framing.
         headers.pop("Transfer-Encoding", None)
+        # The flags, which the cache stores too, tell whether the body has its full length.
+        headers.pop("Content-Length", None)
         if "cached" not in response.flags:
-            # The flags tell whether the body has its full length. The cache does not store them.
-            headers.pop("Content-Length", None)
             if request in encoded_body_by_request:
                 headers["Content-Encoding"], body = encoded_body_by_request[request]
         elif request not in revalidated_requests and "cache_timestamp" in request.meta:
@@ -197,7 +202,9 @@ class CutwaterPipeline:
             try:
                 response = self.connections.request("POST", self.ingest_url, body=record, redirect=False)
                 if response.status == 200:
-                    result: dict[str, Any] = response.json()
+                    result = response.json()
+                    if not isinstance(result, dict) or not RESULT_FIELDS.issubset(result):
+                        raise ValueError(f"{self.ingest_url}: HTTP 200 without an ingest result: {response.data[:500]!r}")
                     return result
                 is_retryable = response.status in RETRY_STATUSES
                 raise urllib3.exceptions.ResponseError(f"{self.ingest_url}: HTTP {response.status}: {response.data[:500]!r}")

@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import json
 import runpy
 import sys
 import tempfile
@@ -20,6 +21,7 @@ from test_crawlers import run_crawler
 EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "examples" / "scrapy"
 LINK_COUNT = 100
 DOCUMENT = "".join(f'<a href="/{index}">{hashlib.sha256(bytes([index])).hexdigest()}</a>' for index in range(LINK_COUNT)).encode()
+INGEST_RESULT = {"committed": 1, "skipped": 1, "rejected": 0, "rejections": []}
 SECOND_REQUESTS = {
     "/post": {"method": "POST"},
     "/head": {"method": "HEAD"},
@@ -62,7 +64,12 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         self.server.request_counts[self.path] += 1
-        if self.server.request_counts[self.path] == 1:
+        if self.path == "/short":
+            body = gzip.compress(b'<a href="/a"></a>', compresslevel=0)
+            self.send_body(body, {"Content-Encoding": "gzip", "Content-Length": len(body)})
+        elif self.path == "/revalidated" and "If-None-Match" in self.headers:
+            self.send_body(b"", {"Content-Type": "text/plain", "Content-Encoding": "identity"}, 304)
+        elif self.server.request_counts[self.path] == 1:
             self.send_body(gzip.compress(DOCUMENT), {"Content-Encoding": "gzip", "ETag": '"1"'})
         elif self.path == "/unavailable":
             self.send_body(gzip.compress(b"Service unavailable"), {"Content-Encoding": "gzip"}, 503)
@@ -77,7 +84,7 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         status = self.server.ingest_statuses.pop(0) if self.server.ingest_statuses else 200
-        self.send_body(b"{}", {"Content-Type": "application/json", "Retry-After": 1}, status)
+        self.send_body(json.dumps(self.server.ingest_result).encode(), {"Content-Type": "application/json", "Retry-After": 1}, status)
 
     def log_message(self, *arguments):
         pass
@@ -87,6 +94,7 @@ class PipelineTest(unittest.TestCase):
     def setUp(self):
         self.server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         self.server.request_counts, self.server.ingest_statuses = Counter(), []
+        self.server.ingest_result = INGEST_RESULT
         threading.Thread(target=self.server.serve_forever).start()
         self.addCleanup(self.server.shutdown)
         self.site_url = f"http://127.0.0.1:{self.server.server_port}"
@@ -134,6 +142,28 @@ class PipelineTest(unittest.TestCase):
         self.assertEqual(self.server.request_counts["/unavailable"], 2)
         self.assertEqual(versions, [(LINK_COUNT, versions[0][1])] * 3)
 
+    def crawl_with_cache(self, path: str, endpoint: str, policy: str) -> None:
+        (self.work_directory / "urls.txt").write_text(self.site_url + path)
+        arguments = ["-a", "url_file=urls.txt", "-s", "ROBOTSTXT_OBEY=False", "-s", "HTTPCACHE_ENABLED=True", "-s", "DEPTH_LIMIT=-1"]
+        arguments += ["-s", f"HTTPCACHE_DIR={self.work_directory}/cache", "-s", f"HTTPCACHE_POLICY=scrapy.extensions.httpcache.{policy}"]
+        self.run_spider(EXAMPLE_DIRECTORY / "site_spider.py", endpoint, arguments, 0)
+
+    def test_cached_response_is_committed_as_downloaded(self) -> None:
+        cluster = self.enterContext(run_cluster())
+        for path, policy, request_count, link_count in (("/short", "DummyPolicy", 1, 1), ("/revalidated", "RFC2616Policy", 2, LINK_COUNT)):
+            with self.subTest(path):
+                # The first crawl fills the cache, and its records do not reach the cluster.
+                self.crawl_with_cache(path, self.site_url, policy)
+                self.crawl_with_cache(path, cluster.endpoint, policy)
+                cluster.run_command("wait")
+                self.assertEqual(self.server.request_counts[path], request_count)
+                self.assertEqual(cluster.run_command("page", self.site_url + path).get("link_count"), link_count)
+
+    def test_json_of_another_service_fails_spider(self) -> None:
+        self.server.ingest_result = {"status": "ok"}
+        (self.work_directory / "urls.txt").write_text(self.site_url + "/short")
+        self.run_spider(EXAMPLE_DIRECTORY / "site_spider.py", self.site_url, ["-a", "url_file=urls.txt", "-s", "ROBOTSTXT_OBEY=False"], 1)
+
     def test_refusal_fails_spider_that_is_already_closing(self):
         self.server.ingest_statuses = [403] * (LINK_COUNT + 1)
         (self.work_directory / "urls.txt").write_text(self.site_url + "/")
@@ -143,7 +173,7 @@ class PipelineTest(unittest.TestCase):
     def test_errors_of_gateway_and_proxy_are_retried(self):
         self.server.ingest_statuses = [408, 429, 502, 503, 504]
         result, _ = self.post_in_virtual_time()
-        self.assertEqual((result, self.server.ingest_statuses), ({}, []))
+        self.assertEqual((result, self.server.ingest_statuses), (INGEST_RESULT, []))
 
     def test_retries_last_five_minutes_despite_retry_after(self):
         self.server.ingest_statuses = [503] * 1000
