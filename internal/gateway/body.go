@@ -126,6 +126,13 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// isAtEOF reports whether the whole body has been read, and Close has not been called.
+func (r *bodyReader) isAtEOF() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return errors.Is(r.err, io.EOF)
+}
+
 // Close interrupts a read in progress and waits for it. Later reads fail, so the
 // body is not used after the handler returns.
 func (r *bodyReader) Close() error {

@@ -143,6 +143,10 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 		return submitErr
 	})
 	if err == nil {
+		if incoming.ContentLength < 0 && !body.isAtEOF() {
+			// Otherwise net/http reads up to 256 KiB more before it sends the response.
+			incoming.writer.Header().Set("Connection", "close")
+		}
 		return response, blocked.flushVersions(ctx)
 	}
 	if errors.Is(err, input.ErrTemporaryFile) {
