@@ -29,6 +29,8 @@ func TestDeclarations(t *testing.T) {
 		{`"links":[],"metadata":7`, `"metadata":"7","links":[]`},
 		{`"links":[],"metadata":1e-05`, `"metadata":"1e-05","links":[]`},
 		{`"links":[],"metadata":"7.0"`, `"metadata":"7.0","links":[]`},
+		{`"links":[],"metadata":1.2345e2`, `"metadata":"1.2345e2","links":[]`},
+		{`"links":[],"metadata":1.23e2`, crawl.ReasonInvalidField},
 		{`"links":[],"metadata":7.0`, crawl.ReasonInvalidField},
 		{`"links":[],"metadata":1.234567890e+19`, crawl.ReasonInvalidField},
 		{`"links":[],"noindex":"yes"`, crawl.ReasonInvalidField},

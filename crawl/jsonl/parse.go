@@ -198,7 +198,7 @@ func (p *Parser) decodeField() error {
 	case fieldDeclaredCanonicalURL:
 		p.canonical, err = p.decodeString("declared_canonical_url")
 	case fieldMetadata:
-		if p.metadata, err = p.decodeOpaqueValue("metadata"); valueType == jx.Number && convertedIntegerPattern.MatchString(p.metadata) {
+		if p.metadata, err = p.decodeOpaqueValue("metadata"); valueType == jx.Number && isConvertedInteger(p.metadata) {
 			err = crawl.NewRejection(crawl.ReasonInvalidField,
 				`field "metadata" is %.40s, a whole number in floating point that may have lost digits; write it as a string, which pandas keeps with read_json(dtype=False)`, p.metadata)
 		}

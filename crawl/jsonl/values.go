@@ -2,7 +2,9 @@ package jsonl
 
 import (
 	"encoding/json"
+	"math"
 	"regexp"
+	"strconv"
 	"strings"
 	"unsafe"
 
@@ -12,6 +14,12 @@ import (
 // convertedIntegerPattern matches what pandas writes for a string of digits in a column
 // with missing values, such as 7.0 for "007" or 1.234567890e+19.
 var convertedIntegerPattern = regexp.MustCompile(`^-?\d+\.0$|[eE]\+?\d+$`)
+
+// isConvertedInteger reports whether a JSON number is whole and matches convertedIntegerPattern.
+func isConvertedInteger(number string) bool {
+	value, _ := strconv.ParseFloat(number, 64) // An overflow gives an infinity, which counts as whole.
+	return value == math.Trunc(value) && convertedIntegerPattern.MatchString(number)
+}
 
 // decodeBytes returns the content of a string, which may alias the line.
 func (p *Parser) decodeBytes(fieldName string) ([]byte, error) {

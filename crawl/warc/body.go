@@ -138,6 +138,16 @@ func visitChunks(body []byte, visit func(data []byte)) error {
 	return io.ErrUnexpectedEOF
 }
 
+// hasEmptyPayload reports whether the stored body is empty, apart from its chunk framing.
+func (r *response) hasEmptyPayload() bool {
+	if r.bodyLength == 0 || !slices.Contains(r.listCodings(), "chunked") {
+		return r.bodyLength == 0
+	}
+	byteCount := 0
+	err := visitChunks(r.body, func(data []byte) { byteCount += len(data) })
+	return err == nil && byteCount == 0
+}
+
 // decompressBody returns body unchanged if it is evidently not compressed.
 func decompressBody(body []byte, coding string, byteLimit int) ([]byte, error) {
 	if len(body) == 0 || isPlainText(body, coding) {
@@ -239,11 +249,21 @@ func (r *gzipBodyReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.Reader.Read(buffer)
 	r.decodedBytes += byteCount
 	rest := r.body[len(r.body)-r.unread.Len():]
-	if !errors.Is(err, io.EOF) || len(rest) == 0 || !strings.HasPrefix(gzipMagic, string(rest[:min(len(rest), len(gzipMagic))])) {
+	if !errors.Is(err, io.EOF) || !isGzipMemberStart(rest) {
 		return byteCount, err
 	}
 	r.memberOffset, r.earlierDecodedBytes = len(r.body)-len(rest), r.decodedBytes
 	err = r.Reset(r.unread)
 	r.Multistream(false)
 	return byteCount, convertEOF(err)
+}
+
+// isGzipMemberStart reports whether data starts with a member, even one that is cut or has one
+// wrong magic byte. The third byte of a member is its compression method.
+func isGzipMemberStart(data []byte) bool {
+	const deflateMethod = 8
+	if len(data) > len(gzipMagic) && data[len(gzipMagic)] == deflateMethod {
+		return data[0] == gzipMagic[0] || data[1] == gzipMagic[1]
+	}
+	return len(data) > 0 && strings.HasPrefix(gzipMagic, string(data[:min(len(data), len(gzipMagic))]))
 }

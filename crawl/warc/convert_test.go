@@ -164,6 +164,8 @@ func TestEveryMemberOfGzipBodyIsRead(t *testing.T) {
 		"junk after the last":  {field, first + second + "junk", bothLinks},
 		"last has no trailer":  {field, first + second[:len(second)-8], bothLinks},
 		"cut in second header": {field, first + second[:1], crawl.ReasonInvalidBody},
+		"wrong magic byte 0":   {field, first + "\x1E" + second[1:], crawl.ReasonInvalidBody},
+		"wrong magic byte 1":   {field, first + "\x1F\x0B" + second[2:], crawl.ReasonInvalidBody},
 		"cut in second member": {field, first + second[:15], crawl.ReasonInvalidBody},
 		"cut between members":  {fmt.Sprintf("%s\r\nContent-Length: %d", field, len(first+second)), first, SkipIncomplete},
 	} {

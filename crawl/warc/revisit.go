@@ -254,9 +254,10 @@ func ResolveRevisit(revisit, original *Record, isVoid bool) (resolved *Record, o
 			laterNames = append(laterNames, "Content-Type") // Binary data is no page under any type.
 		}
 		framing := response.header.selectFields("Content-Length", "Content-Encoding", "Transfer-Encoding")
-		if response.bodyLength == 0 && !response.isIncomplete() {
+		if response.hasEmptyPayload() && !response.isIncomplete() {
 			// A fetch that broke off before its body has the digest of every empty response.
 			framing = later.response.header.selectFields("Content-Length", "Content-Encoding")
+			response.body, response.bodyLength = nil, 0
 		}
 		response.status = later.response.status
 		response.header = slices.Concat(response.header.selectFields("Content-Type"), framing,
