@@ -206,3 +206,16 @@ func TestSlowResponseKeepsItsRequestWhenWindowFills(t *testing.T) {
 		require.Equal(t, []string{"live", expected}, listResponseOutcomes(readAll(t, []byte(text))), method)
 	}
 }
+
+func TestLeadingResponseIsNotPairedWithLaterFetch(t *testing.T) {
+	// The request of the first response is in the previous file.
+	var text strings.Builder
+	for _, method := range []string{"", "POST", "", "GET", ""} {
+		text.WriteString(formatExchangeRecord(method, "01T00:00:00", ""))
+	}
+	outcomes := listResponseOutcomes(readAll(t, []byte(text.String())))
+	require.Len(t, outcomes, 3)
+	knownbug.ExpectFailure(t, "leading-response-shifts-pairs", func(t require.TestingT) {
+		require.Equal(t, []string{"non_get", "live"}, outcomes[1:])
+	})
+}
