@@ -8,6 +8,4 @@
 
 **Test.** `TestRevisitOfCutFetchWithChunkedOriginalIsIncomplete` in `crawl/revisit`.
 
-**Cost.** None.
-
-**Not covered.** A revisit that is itself chunked states no length, so it cannot be told from that of an empty page, and counts as one.
+**Cost.** A revisit that is itself chunked does not show whether its last chunk arrived, so it is skipped even if its page is really empty.

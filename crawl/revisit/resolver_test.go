@@ -198,7 +198,8 @@ func TestRevisitOfCutFetchWithChunkedOriginalIsIncomplete(t *testing.T) {
 	const start = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n"
 	original := formatOriginal("", start+"Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n")
 	for fields, expected := range map[string]string{
-		"Content-Length: 5": "incomplete_fetch", "Content-Length: 500": "incomplete_fetch", "Transfer-Encoding: chunked": "live /new/ 01-03 ",
+		"Content-Length: 5": "incomplete_fetch", "Content-Length: 500": "incomplete_fetch",
+		"Transfer-Encoding: chunked": "incomplete_fetch", "Content-Length: 0": "live /new/ 01-03 ",
 	} {
 		require.Equal(t, expected, readRevisitOutcome(t, formatRevisit(digestField, start+fields+"\r\n\r\n"), original), fields)
 	}

@@ -256,7 +256,7 @@ func ResolveRevisit(revisit, original *Record, isVoid bool) (resolved *Record, o
 		framing := response.header.selectFields("Content-Length", "Content-Encoding", "Transfer-Encoding")
 		if response.hasEmptyPayload() && !response.isIncomplete() {
 			// A fetch that broke off before its body has the digest of every empty response.
-			framing = later.response.header.selectFields("Content-Length", "Content-Encoding")
+			framing = later.response.header.selectFields("Content-Length", "Content-Encoding", "Transfer-Encoding")
 			response.body, response.bodyLength = nil, 0
 		}
 		response.status = later.response.status
