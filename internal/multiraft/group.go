@@ -58,8 +58,10 @@ type Group struct {
 	// have been applied, or the group has stopped.
 	replayed     chan struct{}
 	leaderNodeID atomic.Uint64
-	hasKeptUp    atomic.Bool
-	progress     applyProgress
+	// endedTerm is the last term in which this replica has stopped leading.
+	endedTerm atomic.Uint64
+	hasKeptUp atomic.Bool
+	progress  applyProgress
 
 	// The event loop owns the remaining fields.
 	node           *raft.RawNode
@@ -215,6 +217,10 @@ func (g *Group) GetID() raftlog.ID { return g.id }
 
 // GetLeaderNodeID returns the leader, if this replica has heard from it lately, or zero.
 func (g *Group) GetLeaderNodeID() uint64 { return g.leaderNodeID.Load() }
+
+// HasEndedLeadership reports whether the replica's leadership of term is over. StateMachine.StepDown
+// follows only once the preceding entries are applied, which a hung disk can delay without limit.
+func (g *Group) HasEndedLeadership(term uint64) bool { return g.endedTerm.Load() >= term }
 
 // Stopping returns a channel that is closed when Stop is called.
 func (g *Group) Stopping() <-chan struct{} { return g.ctx.Done() }

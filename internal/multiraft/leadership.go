@@ -190,6 +190,7 @@ func (g *Group) endLeadership() {
 		return
 	}
 	g.leadership = nil
+	g.endedTerm.Store(l.term)
 	g.probe.StepDown()
 	for _, p := range append(l.appended, l.queued...) {
 		p.done(ErrNotLeader)

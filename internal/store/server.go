@@ -18,7 +18,7 @@ func (s *store) AllocateTimestamps(stream grpc.BidiStreamingServer[pb.TimestampR
 // findLeader returns the leader of the shard that holds all rows of request, or nil.
 func (s *store) findLeader(request *pb.Request) *leader {
 	if r := s.findReplica(request.Start); r != nil {
-		if l := r.leader.Load(); l != nil && l.shard.ContainsRow(request.Start) && bytes.Compare(request.End, l.shard.End) <= 0 {
+		if l := r.leader.Load(); l != nil && !r.group.HasEndedLeadership(l.term) && l.shard.ContainsRow(request.Start) && bytes.Compare(request.End, l.shard.End) <= 0 {
 			return l
 		}
 	}

@@ -34,7 +34,7 @@ func TestCoordinatorWithHungDiskHandsOverTheOracle(t *testing.T) {
 
 // Failure: the clock has passed each ceiling by the time that it is committed.
 func TestOracleServesWhileAllCoordinatorDisksAreSlow(t *testing.T) {
-	for _, delay := range []time.Duration{1100 * time.Millisecond, 2500 * time.Millisecond} {
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 2500 * time.Millisecond, 4 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
