@@ -27,6 +27,8 @@ func TestStatusNamesAPinUntilItYieldsToAFillingDisk(t *testing.T) {
 		_, err := snapshot.Get(t.Context(), client.Key{Table: "t", Row: "r", Column: "c"})
 		return err
 	}
+	// Only a pin from before the disk was first reported as low yields, and that time is approximate.
+	waitForStatus(`pinned +` + snapshot.Timestamp().String())
 	disk := system.cluster.StoreNodes[0].Disk
 	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 180 << 20, TotalBytes: 1 << 40})
 	waitForStatus(`pinned +` + snapshot.Timestamp().String() + ` .* by a report, in .*process \d+.*\ndisk low +store-1 has 180 MiB available, and a reserve of 128 MiB`)

@@ -74,14 +74,17 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 
 // findDeadVoter returns the voter to remove before the promotion of a move's learner, or nil.
 // As a surplus voter it would raise the quorum, and so make the newest disk indispensable.
-func (g *Group) findDeadVoter(move Move) *pb.Member {
+func (g *Group) findDeadVoter(move Move, caughtUp []uint64) *pb.Member {
 	if g.membership.CountVoters() < move.MinVoterCount {
 		return nil
 	}
+	liveVoters := slices.DeleteFunc(slices.Clone(caughtUp), func(replicaID uint64) bool { return !isVoter(g.membership.FindReplica(replicaID)) })
 	var deadVoter *pb.Member
 	for _, member := range g.membership.Members {
 		isFrom := member.NodeId == move.FromNodeID
-		isDead := (isFrom && move.IsFromDead) || g.host.config.Owner.IsLost(member.NodeId)
+		// A source that has returned cannot be removed while the others have no live quorum.
+		isNeeded := slices.Contains(liveVoters, member.ReplicaId) && len(liveVoters)-1 <= (g.membership.CountVoters()-1)/2
+		isDead := (isFrom && move.IsFromDead && !isNeeded) || g.host.config.Owner.IsLost(member.NodeId)
 		if isDead && !member.IsLearner && member.ReplicaId != g.id.Replica && (deadVoter == nil || isFrom) {
 			deadVoter = member
 		}
@@ -109,7 +112,7 @@ func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNod
 		next.NextReplicaId++
 		return newChange(raftpb.ConfChangeAddLearnerNode, added)
 	case slices.Contains(caughtUp, added.ReplicaId):
-		if deadVoter := g.findDeadVoter(move); deadVoter != nil {
+		if deadVoter := g.findDeadVoter(move, caughtUp); deadVoter != nil {
 			removedNodeID, minVoterCount = deadVoter.NodeId, minVoterCount-1
 			break
 		}

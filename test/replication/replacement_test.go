@@ -276,3 +276,24 @@ func TestDelayedHeartbeatDoesNotUndoDeclarationOfLoss(t *testing.T) {
 		f.waitUntil("the running store is no longer lost", func() bool { return !isLost() })
 	})
 }
+
+// Failure: the move waits for good to remove its source first. The source was dead when the move
+// began, but has returned, and the quorum needs it because another voter is gone.
+func TestMoveEndsIfItsDeadSourceReturnsAndAnotherVoterIsGone(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.transferLeader(leftRow, f.StoreNodes[0])
+		sourceID, targetID := f.getStoreID(f.StoreNodes[1]), f.getStoreID(f.AddStore())
+		f.StoreNodes[2].Stop()
+		f.advanceTime(3 * time.Second)
+		move := newMove(firstShardID, sourceID, targetID)
+		move.GetMove().IsFromDead, move.GetMove().MinVoterCount = true, 3
+		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+		defer cancel()
+		_, err := f.router.CallRow(ctx, encodeRow(leftRow), move)
+		require.NoError(t, err)
+		membership := f.getShard(leftRow).Membership
+		require.Nil(t, membership.FindNode(sourceID))
+		require.Equal(t, 3, membership.CountVoters())
+	})
+}

@@ -152,7 +152,7 @@ func (s *simulation) connectHarness(t *testing.T) {
 		ReplicaCount: replicaCount, MaxShardCount: s.MaxForcedShardCount, StoreNames: listNames(s.listProcesses(roleStore)), ReadFile: s.readNodeFile,
 	}
 	s.storage = &workload.Storage{Client: s.operator.Client, Recorder: recorder}
-	s.crawl = &workload.Crawl{Gateway: gateway, Recorder: recorder, Directory: s.directory, IntervalFactor: loadIntervalFactor}
+	s.crawl = &workload.Crawl{Gateway: gateway, Recorder: recorder, Directory: s.directory}
 	s.feed = &workload.FeedConsumer{Crawl: s.crawl, Retention: retention}
 }
 

@@ -49,8 +49,6 @@ type Crawl struct {
 	Directory string
 	// LastRefusal has the message of the last response with status 429.
 	LastRefusal atomic.Value
-	// IntervalFactor, unless zero, multiplies the interval between the batches of Run.
-	IntervalFactor int
 
 	batchCount        atomic.Int64
 	mutex             sync.Mutex
@@ -64,7 +62,7 @@ func (c *Crawl) Run(ctx, loadContext context.Context, seed uint64) {
 	for index := range ingestLoopCount {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))
 		group.Go(func() {
-			rpc.Repeat(loadContext, ingestInterval*time.Duration(max(c.IntervalFactor, 1)), func() { _ = c.ingestBatch(ctx, c.retryRequest, generateBatch(random, int(c.batchCount.Add(1)))) })
+			rpc.Repeat(loadContext, ingestInterval, func() { _ = c.ingestBatch(ctx, c.retryRequest, generateBatch(random, int(c.batchCount.Add(1)))) })
 		})
 	}
 	group.Go(func() { rpc.Repeat(loadContext, probeInterval, func() { _ = c.runProbe(ctx, c.retryRequest) }) })
