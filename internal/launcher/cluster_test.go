@@ -21,6 +21,7 @@ import (
 	"github.com/cutwater/cutwater/internal/cli"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/test/environment"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const (
@@ -239,6 +240,38 @@ func TestStartFailsIfAStartingClusterHasAPort(t *testing.T) {
 	}
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 	require.ErrorContains(t, err, "another local cluster uses it")
+}
+
+// The snapshot is of the running cluster, so the restart records show that it lacks writes.
+func TestClusterStartsAfterAllCoordinatorsLostWrites(t *testing.T) {
+	config, snapshotDirectory := newConfig(t, launcher.Config{}), t.TempDir()
+	cluster := startCluster(t, config)
+	coordinators := slices.DeleteFunc(cluster.ListProcesses(), func(process launcher.Process) bool { return process.Role != launcher.RoleCoordinator })
+	for _, process := range coordinators {
+		require.NoError(t, cluster.SignalProcess(process.Name, syscall.SIGSTOP))
+		// A write that was under way can still replace a file.
+		require.Eventually(t, func() bool {
+			path := filepath.Join(snapshotDirectory, process.Name)
+			return os.RemoveAll(path) == nil && os.CopyFS(path, os.DirFS(process.DataDirectory)) == nil
+		}, conditionTimeout, pollInterval)
+	}
+	for _, process := range coordinators {
+		require.NoError(t, cluster.SignalProcess(process.Name, syscall.SIGCONT))
+	}
+	addInlink(t, cluster.GetEndpoint(), 1)
+	// Each coordinator's log gets an entry at least every 5 s.
+	time.Sleep(6 * time.Second)
+	require.NoError(t, cluster.Stop())
+	for _, process := range coordinators {
+		require.NoError(t, os.RemoveAll(process.DataDirectory))
+		require.NoError(t, os.Rename(filepath.Join(snapshotDirectory, process.Name), process.DataDirectory))
+	}
+	config.StartTimeout = 8 * time.Second
+	reopened, err := launcher.Start(t.Context(), config)
+	if err == nil {
+		require.NoError(t, reopened.Stop())
+	}
+	knownbug.ExpectFailure(t, "up-cannot-accept-lost-writes", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestStartReportsWhyNodesFail(t *testing.T) {
