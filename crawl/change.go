@@ -60,6 +60,9 @@ type Change struct {
 
 	// The remaining fields are zero unless Kind is KindLive.
 
+	// OmitsLinks reports that the fetch had further links, which a block has hidden. Such a
+	// change loses the tie against the complete one.
+	OmitsLinks bool
 	// Noindex reports that the page asks search engines not to show it. Its links still count.
 	Noindex bool
 	// DeclaredCanonicalURL is the normalized target of the page's canonical link, or empty.

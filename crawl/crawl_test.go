@@ -111,6 +111,9 @@ func TestCompareVersionsOrder(t *testing.T) {
 		{FetchedAt: second, Kind: KindDeleted},
 		{FetchedAt: second, Kind: KindRedirect, RedirectTo: "a"},
 		{FetchedAt: second, Kind: KindRedirect, RedirectTo: "b"},
+		{FetchedAt: second, Kind: KindLive, OmitsLinks: true, Links: []Link{{"b", "", 0}}},
+		{FetchedAt: second, Kind: KindLive, OmitsLinks: true, Links: []Link{{"c", "", 0}}},
+		{FetchedAt: second, Kind: KindLive, OmitsLinks: true, Links: []Link{{"a", "", 0}, {"b", "", 0}}},
 		{FetchedAt: second, Kind: KindLive},
 		{FetchedAt: second, Kind: KindLive, Metadata: "z"},
 		{FetchedAt: second, Kind: KindLive, DeclaredCanonicalURL: "z"},
@@ -135,7 +138,7 @@ func TestCompareVersionsOrder(t *testing.T) {
 
 // A field added to Change must be added to CompareVersions.
 func TestCompareVersionsCoversEveryField(t *testing.T) {
-	require.Equal(t, 11, reflect.TypeFor[Change]().NumField())
+	require.Equal(t, 12, reflect.TypeFor[Change]().NumField())
 	links := rapid.SliceOfN(rapid.Make[Link](), 1, 2)
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := Change{Links: links.Draw(t, "a")}, Change{Links: links.Draw(t, "b")}

@@ -11,8 +11,9 @@ import (
 // two are identical. The order is part of the stored format.
 //
 // The first difference decides, and the greater value wins: FetchedAt at
-// nanosecond precision, Kind, RedirectTo, ContentHash, Links, Truncated, Noindex,
-// DeclaredCanonicalURL, Metadata, LastSeenAt, URL. True is greater, and strings compare bytewise.
+// nanosecond precision, Kind, RedirectTo, ContentHash, !OmitsLinks, the number of
+// links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL, Metadata,
+// LastSeenAt, URL. True is greater, and strings compare bytewise.
 // Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
 func CompareVersions(a, b *Change) int {
 	if order := cmp.Or(
@@ -21,8 +22,12 @@ func CompareVersions(a, b *Change) int {
 		cmp.Compare(a.Kind, b.Kind),
 		strings.Compare(a.RedirectTo, b.RedirectTo),
 		strings.Compare(a.ContentHash, b.ContentHash),
+		compareFlags(!a.OmitsLinks, !b.OmitsLinks),
 	); order != 0 {
 		return order
+	}
+	if a.OmitsLinks && len(a.Links) != len(b.Links) {
+		return cmp.Compare(len(a.Links), len(b.Links))
 	}
 	if order := slices.CompareFunc(a.Links, b.Links, compareLinks); order != 0 {
 		return order

@@ -24,6 +24,9 @@ func TestExportedPageDoesNotReplaceHiddenLinks(t *testing.T) {
 		laterBlock := Block{BlockDomain, "ok.com"}
 		require.NoError(t, f.index.AddBlock(t.Context(), laterBlock))
 		require.Equal(t, []bool{false}, f.writeChanges(exported...).IsWritten)
+		// The exports of earlier releases have no mark.
+		exported[0].OmitsLinks = false
+		require.Equal(t, []bool{false}, f.writeChanges(exported...).IsWritten)
 		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
 		require.Len(t, f.listVerifiedLinks(), 2)
 		require.Equal(t, []bool{true}, f.writeChanges(parseChange(t, referrerURL, 1, `"links":["https://zz.com/"]`)).IsWritten, "another version still wins the tie")
@@ -89,8 +92,31 @@ func TestExportFromDuringBlockKeepsLinksAfterUnblock(t *testing.T) {
 		exported := f.readViews(f.takeSnapshot()).pages
 		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
 		f.indexChanges(exported...)
-		links := f.listVerifiedLinks()
-		knownbug.ExpectFailure(t, "export-replay-after-unblock-drops-links", func(t require.TestingT) { require.Len(t, links, 3) })
+		require.Len(t, f.listVerifiedLinks(), 3)
+	})
+}
+
+func TestVersionWithMoreOfThePageLinksWinsOverExportedLine(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		original := parseChange(t, referrerURL, 1, linksToSpam)
+		omitFirstLinks := func(omittedCount int) *crawl.Change {
+			exported := original.Clone()
+			exported.Links, exported.OmitsLinks = exported.Links[omittedCount:], true
+			return &exported
+		}
+		f.indexChanges(omitFirstLinks(2))
+		require.Len(t, f.listVerifiedLinks(), 1)
+		f.indexChanges(omitFirstLinks(1))
+		// The rewrites of a block keep the mark.
+		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
+		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
+		require.Equal(t, []*crawl.Change{omitFirstLinks(1)}, f.readViews(f.takeSnapshot()).pages)
+		f.indexChanges(omitFirstLinks(2))
+		require.Len(t, f.listVerifiedLinks(), 2)
+		f.indexChanges(original)
+		require.Len(t, f.listVerifiedLinks(), 3)
+		require.Equal(t, []*crawl.Change{original}, f.readViews(f.takeSnapshot()).pages)
 	})
 }
 

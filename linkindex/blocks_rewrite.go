@@ -13,7 +13,8 @@ import (
 
 // A version that blocks have rewritten has rewrittenFlag, and its original fetch time.
 // It is a tombstone, or a live page whose encoding is followed by that of a page with the
-// hidden links. hiddenLinkTable lists the latter kind, for the sweep of RemoveBlock.
+// hidden links. hiddenLinkTable lists the latter kind, for the sweep of RemoveBlock. A version
+// that was ingested with OmitsLinks has that form too, even if it hides no link.
 
 func isRewritten(version client.Cell) bool {
 	return len(version.Value) >= fixedHeaderBytes && version.Value[1]&rewrittenFlag != 0
@@ -81,20 +82,17 @@ func (r *pageRewriter) rewritePage(version client.Cell) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	hidden := &crawl.Change{URL: url, FetchedAt: visible.FetchedAt, Kind: crawl.KindLive}
+	var hiddenLinks []crawl.Link
 	links := visible.Links
 	visible.Links = nil
 	for _, link := range links {
 		if r.matchesURL(link.URL) {
-			hidden.Links = append(hidden.Links, link)
+			hiddenLinks = append(hiddenLinks, link)
 		} else {
 			visible.Links = append(visible.Links, link)
 		}
 	}
-	if len(hidden.Links) == 0 {
-		return encodePage(visible), nil
-	}
-	return markRewritten(appendPage(encodePage(visible), hidden)), nil
+	return encodePageWithHiddenLinks(visible, hiddenLinks), nil
 }
 
 func markRewritten(value []byte) []byte {
@@ -106,7 +104,8 @@ func markRewritten(value []byte) []byte {
 func decodeOriginalPage(url string, value []byte) (*crawl.Change, error) {
 	var decoder pageDecoder
 	change, err := decoder.readPage(url, value)
-	if err == nil && len(decoder.hiddenLinks) > 0 {
+	if err == nil && change.OmitsLinks {
+		change.OmitsLinks = decoder.originalOmitsLinks
 		change.Links = append(change.Links, decoder.hiddenLinks...)
 		slices.SortFunc(change.Links, compareLinkTargets)
 	}
@@ -114,7 +113,8 @@ func decodeOriginalPage(url string, value []byte) (*crawl.Change, error) {
 }
 
 // omitsOnlyHiddenLinks reports whether the version incoming is stored without some of the links
-// that it hides, as an export shows it. Such a replay must not replace the only copy of those links.
+// that it hides, as an export without OmitsLinks shows it. Such a replay must not replace the
+// only copy of those links.
 func omitsOnlyHiddenLinks(url string, incoming, stored []byte) bool {
 	if !isRewritten(client.Cell{Value: stored}) || !bytes.Equal(incoming[fetchTimeOffset:fixedHeaderBytes], stored[fetchTimeOffset:fixedHeaderBytes]) {
 		return false
@@ -122,9 +122,10 @@ func omitsOnlyHiddenLinks(url string, incoming, stored []byte) bool {
 	var decoder pageDecoder
 	visible, storedError := decoder.readPage(url, stored)
 	change, incomingError := decodePage(url, incoming)
-	if storedError != nil || incomingError != nil {
+	if storedError != nil || incomingError != nil || decoder.originalOmitsLinks {
 		return false
 	}
+	visible.OmitsLinks = false
 	change.Links = slices.DeleteFunc(change.Links, func(link crawl.Link) bool {
 		index, isHidden := slices.BinarySearchFunc(decoder.hiddenLinks, link, compareLinkTargets)
 		return isHidden && decoder.hiddenLinks[index] == link

@@ -87,8 +87,8 @@ func validateChange(change *crawl.Change) error {
 		return fmt.Errorf("redirect target %.120q is not normalized", change.RedirectTo)
 	case change.Kind != crawl.KindRedirect && change.RedirectTo != "":
 		return errors.New("only a redirect may have a redirect target")
-	case change.Kind != crawl.KindLive && len(change.Links) > 0:
-		return errors.New("only a live page may have links")
+	case change.Kind != crawl.KindLive && (len(change.Links) > 0 || change.OmitsLinks):
+		return errors.New("only a live page may have links or omit some")
 	case len(change.ContentHash) > crawl.MaxContentHashBytes:
 		return fmt.Errorf("content hash has %d bytes, limit is %d", len(change.ContentHash), crawl.MaxContentHashBytes)
 	case change.Kind != crawl.KindLive && (change.Noindex || change.DeclaredCanonicalURL != "" || change.Metadata != ""):

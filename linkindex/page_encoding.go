@@ -29,7 +29,8 @@ import (
 //	string     rest of the target
 //	uvarint    anchor length << relBitCount | crawl.Rel
 //	bytes      anchor
-//	bytes    with rewrittenFlag, in a live page: an encoded page that has the hidden links
+//	bytes    with rewrittenFlag, in a live page: an encoded page that has the hidden links,
+//	         and truncatedFlag if the version was ingested with crawl.Change.OmitsLinks
 const (
 	pageFormat       = 1
 	truncatedFlag    = 0x80
@@ -50,10 +51,18 @@ var errInvalidPageEncoding = errors.New("invalid page encoding")
 var pageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // encodePage returns the stored form of change. Equal changes have equal encodings.
-func encodePage(change *crawl.Change) []byte {
+func encodePage(change *crawl.Change) []byte { return encodePageWithHiddenLinks(change, nil) }
+
+// encodePageWithHiddenLinks returns the stored form of a version that has both the links of
+// change and hiddenLinks.
+func encodePageWithHiddenLinks(change *crawl.Change, hiddenLinks []crawl.Link) []byte {
 	buffer, _ := pageBufferPool.Get().(*[]byte)
 	defer pageBufferPool.Put(buffer)
 	*buffer = appendPage((*buffer)[:0], change)
+	if change.OmitsLinks || len(hiddenLinks) > 0 {
+		hidden := &crawl.Change{URL: change.URL, FetchedAt: change.FetchedAt, Kind: crawl.KindLive, Links: hiddenLinks, Truncated: change.OmitsLinks}
+		*buffer = markRewritten(appendPage(*buffer, hidden))
+	}
 	return bytes.Clone(*buffer)
 }
 
@@ -121,6 +130,8 @@ type pageDecoder struct {
 
 	// hiddenLinks is set once readLink has passed the last link.
 	hiddenLinks []crawl.Link
+	// originalOmitsLinks is set with it, and reports that the version lacks further links.
+	originalOmitsLinks bool
 
 	url             string
 	unread          []byte
@@ -206,7 +217,7 @@ func (d *pageDecoder) readHiddenLinks() {
 	} else if hidden, err := decodePage(d.url, d.unread); err != nil {
 		d.setError("hidden links: %v", err)
 	} else {
-		d.hiddenLinks, d.unread = hidden.Links, nil
+		d.hiddenLinks, d.originalOmitsLinks, d.unread = hidden.Links, hidden.Truncated, nil
 	}
 }
 
@@ -245,6 +256,7 @@ func (d *pageDecoder) getChange(url string) *crawl.Change {
 		RedirectTo:  string(d.redirectTo),
 		ContentHash: string(d.contentHash),
 		Truncated:   d.flags&truncatedFlag != 0,
+		OmitsLinks:  d.hasHiddenLinks(),
 		Noindex:     d.flags&noindexFlag != 0,
 		Metadata:    string(d.metadata),
 	}

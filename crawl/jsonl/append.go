@@ -43,6 +43,9 @@ func AppendLine(buffer []byte, change *crawl.Change) []byte {
 		if change.Truncated {
 			writer.RawStr(`,"truncated":true`)
 		}
+		if change.OmitsLinks {
+			writer.RawStr(`,"omits_links":true`)
+		}
 	}
 	return append(writer.Buf, "}\n"...)
 }

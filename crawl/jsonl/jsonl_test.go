@@ -128,6 +128,7 @@ func TestAppendLineRoundTrips(t *testing.T) {
 			builder.Build(&change)
 			change.ContentHash = rapid.StringN(0, -1, crawl.MaxContentHashBytes).Draw(t, "hash")
 			change.Truncated = rapid.Bool().Draw(t, "truncated")
+			change.OmitsLinks = rapid.Bool().Draw(t, "omitsLinks")
 		}
 		requireRoundTrip(t, change)
 	})

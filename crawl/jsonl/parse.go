@@ -37,6 +37,7 @@ const (
 	fieldMetadata
 	fieldNotModified
 	fieldLastSeenAt
+	fieldOmitsLinks
 
 	// kindFields are the fields of which a line has exactly one.
 	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted | fieldNotModified
@@ -46,7 +47,7 @@ var fieldsByName = map[string]fieldSet{
 	"url": fieldURL, "fetched_at": fieldFetchedAt, "content_hash": fieldContentHash, "truncated": fieldTruncated,
 	"links": fieldLinks, "html": fieldHTML, "redirect_to": fieldRedirectTo, "deleted": fieldDeleted,
 	"noindex": fieldNoindex, "declared_canonical_url": fieldDeclaredCanonicalURL, "metadata": fieldMetadata,
-	"not_modified": fieldNotModified, "last_seen_at": fieldLastSeenAt,
+	"not_modified": fieldNotModified, "last_seen_at": fieldLastSeenAt, "omits_links": fieldOmitsLinks,
 }
 
 // Parser parses lines without copying their strings. The zero value is valid. A
@@ -204,6 +205,8 @@ func (p *Parser) decodeField() error {
 		}
 	case fieldTruncated:
 		isPresent, err = p.decodeBool("truncated")
+	case fieldOmitsLinks:
+		isPresent, err = p.decodeBool("omits_links")
 	}
 	if isPresent {
 		p.fields |= field
@@ -272,6 +275,7 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 	if change.Kind == crawl.KindLive {
 		change.ContentHash = cmp.Or(p.contentHash, change.ContentHash)
 		change.Truncated = change.Truncated || p.fields&fieldTruncated != 0
+		change.OmitsLinks = p.fields&fieldOmitsLinks != 0
 		change.Noindex, change.Metadata = change.Noindex || p.fields&fieldNoindex != 0, p.metadata
 		change.DeclaredCanonicalURL = cmp.Or(p.resolveCanonicalURL(), change.DeclaredCanonicalURL)
 	}

@@ -1089,6 +1089,7 @@ components:
         redirect_to: {type: string}
         deleted: {type: boolean}
         truncated: {type: boolean, description: Links past the limit per page were dropped.}
+        omits_links: {type: boolean, description: "A block hid further links, so this line loses a tie against the complete one."}
       oneOf:
         - required: [links]
         - required: [html]

@@ -28,12 +28,13 @@ COLUMN_TYPES_BY_TABLE = {
         "noindex": "BOOLEAN",
         "metadata": "VARCHAR",
         "last_seen_at": "TIMESTAMP WITH TIME ZONE",
+        "omits_links": "BOOLEAN",
     },
 }
 # JSON Lines omits these fields where Parquet has a default.
 PAGE_DEFAULTS = (
     "REPLACE (coalesce(deleted, false) AS deleted, coalesce(links, []) AS links, coalesce(truncated, false) AS truncated,"
-    " coalesce(noindex, false) AS noindex)"
+    " coalesce(noindex, false) AS noindex, coalesce(omits_links, false) AS omits_links)"
 )
 EDGE_CASE_CHANGES = [
     {"url": "https://a.example/empty", "fetched_at": "1969-12-31T23:59:59.999999Z", "links": []},
@@ -46,6 +47,7 @@ EDGE_CASE_CHANGES = [
         "content_hash": "hash 中",
         "declared_canonical_url": "/empty",
         "noindex": True,
+        "omits_links": True,
         "last_seen_at": "2021-01-01T00:00:00Z",
         "metadata": {"language": "中"},
         "links": [

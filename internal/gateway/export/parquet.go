@@ -151,6 +151,7 @@ type pageRecord struct {
 	Noindex              bool   `parquet:"noindex"`
 	Metadata             string `parquet:"metadata,optional"`
 	LastSeenAt           *int64 `parquet:"last_seen_at,optional,timestamp(microsecond)"`
+	OmitsLinks           bool   `parquet:"omits_links"`
 }
 
 type linkRecord struct {
@@ -163,7 +164,7 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 	record := pageRecord{
 		URL: page.URL, FetchedAt: page.FetchedAt.UnixMicro(), Deleted: page.Kind == crawl.KindDeleted, RedirectTo: page.RedirectTo,
 		ContentHash: page.ContentHash, Links: make([]linkRecord, len(page.Links)), Truncated: page.Truncated,
-		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata,
+		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata, OmitsLinks: page.OmitsLinks,
 	}
 	if !page.LastSeenAt.IsZero() {
 		record.LastSeenAt = new(page.LastSeenAt.UnixMicro())
