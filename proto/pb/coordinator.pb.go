@@ -129,6 +129,8 @@ type IdentifyResponse struct {
 	StoreClusterId uint64 `protobuf:"fixed64,121,opt,name=store_cluster_id,json=storeClusterId,proto3" json:"store_cluster_id,omitempty"`
 	// The node's list of coordinators.
 	PeerAddresses []string `protobuf:"bytes,130,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
+	// Unless empty, the log write or the apply that is overdue.
+	StallCause    string `protobuf:"bytes,170,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *IdentifyResponse) GetPeerAddresses() []string {
 		return x.PeerAddresses
 	}
 	return nil
+}
+
+func (x *IdentifyResponse) GetStallCause() string {
+	if x != nil {
+		return x.StallCause
+	}
+	return ""
 }
 
 // ProcessUsage has the totals of a process since it started.
@@ -442,9 +451,11 @@ type Barriers struct {
 	// The stores with StoreRecord.is_fenced, in ascending order.
 	FencedNodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
 	// The stores that are not lost, by ascending ID. They may hold rows that no other store knows of.
-	Stores        []*StoreRecord `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stores []*StoreRecord `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	// The newest that the store knows.
+	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Barriers) Reset() {
@@ -494,6 +505,13 @@ func (x *Barriers) GetFencedNodeIds() []uint64 {
 func (x *Barriers) GetStores() []*StoreRecord {
 	if x != nil {
 		return x.Stores
+	}
+	return nil
+}
+
+func (x *Barriers) GetCoordinatorGroup() *CoordinatorGroup {
+	if x != nil {
+		return x.CoordinatorGroup
 	}
 	return nil
 }
@@ -966,9 +984,11 @@ type HeartbeatRequest struct {
 	// This process was admitted by a group of an earlier generation.
 	HasFollowedFormerGroup bool `protobuf:"varint,121,opt,name=has_followed_former_group,json=hasFollowedFormerGroup,proto3" json:"has_followed_former_group,omitempty"`
 	// The greatest safe point of a shard that the store leads.
-	SafePoint     uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SafePoint uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	// The newest that the store knows. Coordinators that do not lead read it too.
+	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1127,6 +1147,13 @@ func (x *HeartbeatRequest) GetSafePoint() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetCoordinatorGroup() *CoordinatorGroup {
+	if x != nil {
+		return x.CoordinatorGroup
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1147,9 +1174,10 @@ type HeartbeatResponse struct {
 	UnavailableNodeIds []uint64 `protobuf:"fixed64,72,rep,packed,name=unavailable_node_ids,json=unavailableNodeIds,proto3" json:"unavailable_node_ids,omitempty"`
 	Generation         uint64   `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The value to which the store is to raise Barriers.timestamp_limit.
-	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	TimestampLimit   uint64            `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1257,6 +1285,13 @@ func (x *HeartbeatResponse) GetTimestampLimit() uint64 {
 		return x.TimestampLimit
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetCoordinatorGroup() *CoordinatorGroup {
+	if x != nil {
+		return x.CoordinatorGroup
+	}
+	return nil
 }
 
 // AssignmentRequest asks from which stores a worker is to claim the rows of one
@@ -2414,11 +2449,13 @@ func (x *WorkerStatus) GetRepeatedRowCount() uint64 {
 }
 
 type CoordinatorStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Usage         *ProcessUsage          `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	State   string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Usage   *ProcessUsage          `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	// As in IdentifyResponse.
+	StallCause    string `protobuf:"bytes,170,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2479,6 +2516,13 @@ func (x *CoordinatorStatus) GetUsage() *ProcessUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *CoordinatorStatus) GetStallCause() string {
+	if x != nil {
+		return x.StallCause
+	}
+	return ""
 }
 
 type StoreStatus struct {
@@ -3136,7 +3180,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xed\x02\n" +
+	"\x05Empty\"\x8f\x03\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -3149,7 +3193,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"is_rebuilt\x18) \x01(\bR\tisRebuilt\x12=\n" +
 	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12(\n" +
 	"\x10store_cluster_id\x18y \x01(\x06R\x0estoreClusterId\x12&\n" +
-	"\x0epeer_addresses\x18\x82\x01 \x03(\tR\rpeerAddresses\"\xd3\x02\n" +
+	"\x0epeer_addresses\x18\x82\x01 \x03(\tR\rpeerAddresses\x12 \n" +
+	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
+	"stallCause\"\xd3\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -3170,11 +3216,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_fenced\x18( \x01(\bR\bisFenced\x12-\n" +
-	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\"\x8a\x01\n" +
+	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\"\xd4\x01\n" +
 	"\bBarriers\x12'\n" +
 	"\x0ftimestamp_limit\x18\x01 \x01(\x04R\x0etimestampLimit\x12&\n" +
 	"\x0ffenced_node_ids\x18\x02 \x03(\x06R\rfencedNodeIds\x12-\n" +
-	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\"T\n" +
+	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\x12H\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"T\n" +
 	"\tDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\"n\n" +
@@ -3217,7 +3264,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +
 	"\x04FULL\x10\x02\x12\r\n" +
-	"\tEXHAUSTED\x10\x03\"\xc4\a\n" +
+	"\tEXHAUSTED\x10\x03\"\x8e\b\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -3240,13 +3287,14 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\bbarriers\x18x \x01(\v2\x12.cutwater.BarriersR\bbarriers\x129\n" +
 	"\x19has_followed_former_group\x18y \x01(\bR\x16hasFollowedFormerGroup\x12\x1e\n" +
 	"\n" +
-	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\x1a9\n" +
+	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\x12H\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf0\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xba\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -3263,7 +3311,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12'\n" +
-	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\"\xf7\x02\n" +
+	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xf7\x02\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -3357,13 +3406,15 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"storeCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12,\n" +
 	"\x05usage\x18\x05 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
-	"\x12repeated_row_count\x18\x06 \x01(\x04R\x10repeatedRowCount\"\x8a\x01\n" +
+	"\x12repeated_row_count\x18\x06 \x01(\x04R\x10repeatedRowCount\"\xac\x01\n" +
 	"\x11CoordinatorStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12,\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\"\xda\x02\n" +
+	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12 \n" +
+	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
+	"stallCause\"\xda\x02\n" +
 	"\vStoreStatus\x12+\n" +
 	"\x05store\x18\x01 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
@@ -3531,120 +3582,124 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	nil,                             // 46: cutwater.CoordinatorState.StoreIncarnationsEntry
 	(*CollectorState_Sample)(nil),   // 47: cutwater.CollectorState.Sample
 	nil,                             // 48: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*ShardLocation)(nil),           // 49: cutwater.ShardLocation
-	(*History)(nil),                 // 50: cutwater.History
-	(*ShardDescriptor)(nil),         // 51: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 52: cutwater.Membership
-	(*LinkFault)(nil),               // 53: cutwater.LinkFault
-	(*TimestampRequest)(nil),        // 54: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 55: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 56: cutwater.TimestampResponse
+	(*CoordinatorGroup)(nil),        // 49: cutwater.CoordinatorGroup
+	(*ShardLocation)(nil),           // 50: cutwater.ShardLocation
+	(*History)(nil),                 // 51: cutwater.History
+	(*ShardDescriptor)(nil),         // 52: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 53: cutwater.Membership
+	(*LinkFault)(nil),               // 54: cutwater.LinkFault
+	(*TimestampRequest)(nil),        // 55: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 56: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 57: cutwater.TimestampResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	30, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	4,  // 3: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	49, // 4: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	6,  // 5: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	50, // 6: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	51, // 7: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	0,  // 8: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	4,  // 9: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	10, // 10: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	40, // 11: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	41, // 12: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,  // 13: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	30, // 14: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	11, // 15: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,  // 16: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	6,  // 17: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	51, // 18: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	51, // 19: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	11, // 20: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
-	15, // 21: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,  // 22: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	6,  // 23: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	50, // 24: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	42, // 25: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	51, // 26: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	52, // 27: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	43, // 28: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	33, // 29: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	34, // 30: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	35, // 31: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	32, // 32: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	17, // 33: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	53, // 34: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	50, // 35: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,  // 36: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 37: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 38: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	44, // 39: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	11, // 40: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 41: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	10, // 42: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	52, // 43: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	6,  // 44: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	51, // 45: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	51, // 46: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	45, // 47: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	38, // 48: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	46, // 49: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	51, // 50: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	37, // 51: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	47, // 52: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,  // 53: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	51, // 54: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	51, // 55: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	48, // 56: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	38, // 57: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	27, // 58: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	51, // 59: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	37, // 60: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	1,  // 61: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	54, // 62: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	7,  // 63: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 64: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	12, // 65: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	14, // 66: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	17, // 67: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	18, // 68: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	19, // 69: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	20, // 70: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	22, // 71: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	21, // 72: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	24, // 73: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	25, // 74: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 75: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	55, // 76: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	27, // 77: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	27, // 78: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 79: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 80: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	56, // 81: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	8,  // 82: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	9,  // 83: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	13, // 84: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	16, // 85: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 86: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 87: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 88: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 89: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	23, // 90: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 91: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	24, // 92: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	25, // 93: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	26, // 94: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 95: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	28, // 96: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	28, // 97: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	31, // 98: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	80, // [80:99] is the sub-list for method output_type
-	61, // [61:80] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	49, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	4,  // 4: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	50, // 5: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	6,  // 6: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	51, // 7: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	52, // 8: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,  // 9: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	4,  // 10: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	10, // 11: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	40, // 12: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	41, // 13: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,  // 14: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	30, // 15: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	11, // 16: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,  // 17: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	49, // 18: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	6,  // 19: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	52, // 20: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	52, // 21: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	11, // 22: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
+	49, // 23: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	15, // 24: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,  // 25: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	6,  // 26: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	51, // 27: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	42, // 28: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	52, // 29: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	53, // 30: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	43, // 31: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	33, // 32: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	34, // 33: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	35, // 34: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	32, // 35: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	17, // 36: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	54, // 37: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	51, // 38: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,  // 39: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 40: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 41: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	44, // 42: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	11, // 43: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 44: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	10, // 45: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	53, // 46: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	6,  // 47: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	52, // 48: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	52, // 49: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	45, // 50: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	38, // 51: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	46, // 52: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	52, // 53: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	37, // 54: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	47, // 55: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,  // 56: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	52, // 57: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	52, // 58: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	48, // 59: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	38, // 60: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	27, // 61: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	52, // 62: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	37, // 63: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	1,  // 64: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	55, // 65: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	7,  // 66: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 67: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	12, // 68: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	14, // 69: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	17, // 70: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	18, // 71: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	19, // 72: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	20, // 73: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	22, // 74: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	21, // 75: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	24, // 76: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	25, // 77: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 78: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	56, // 79: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	27, // 80: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	27, // 81: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 82: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 83: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	57, // 84: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	8,  // 85: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	9,  // 86: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	13, // 87: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	16, // 88: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 89: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 90: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 91: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 92: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	23, // 93: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 94: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	24, // 95: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	25, // 96: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	26, // 97: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 98: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	28, // 99: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	28, // 100: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	31, // 101: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	83, // [83:102] is the sub-list for method output_type
+	64, // [64:83] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

@@ -304,7 +304,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type RequestBatch struct {
@@ -2532,8 +2532,10 @@ func (x *FinishClaimRequest) GetRows() []*NotifiedRow {
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ListsReplicas bool                   `protobuf:"varint,1,opt,name=lists_replicas,json=listsReplicas,proto3" json:"lists_replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by the coordinators' leader, for a store whose heartbeats do not reach it.
+	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeRequest) Reset() {
@@ -2573,6 +2575,75 @@ func (x *DescribeRequest) GetListsReplicas() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetCoordinatorGroup() *CoordinatorGroup {
+	if x != nil {
+		return x.CoordinatorGroup
+	}
+	return nil
+}
+
+// CoordinatorGroup names a committed membership of the coordinators.
+type CoordinatorGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are as in the NodeIdentity of the group's stores.
+	ClusterId         uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation        uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	MembershipVersion uint64 `protobuf:"varint,3,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CoordinatorGroup) Reset() {
+	*x = CoordinatorGroup{}
+	mi := &file_cutwater_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoordinatorGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoordinatorGroup) ProtoMessage() {}
+
+func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoordinatorGroup.ProtoReflect.Descriptor instead.
+func (*CoordinatorGroup) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CoordinatorGroup) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *CoordinatorGroup) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CoordinatorGroup) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
 type StoreDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both are as in NodeIdentity.
@@ -2585,13 +2656,17 @@ type StoreDescription struct {
 	StoreNodeIds  []uint64 `protobuf:"fixed64,122,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
 	// The store has lost writes, and will not catch up with a descriptor that is newer than its replica.
 	IsAcceptingLoss bool `protobuf:"varint,123,opt,name=is_accepting_loss,json=isAcceptingLoss,proto3" json:"is_accepting_loss,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The newest that the store knows.
+	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
+	// The store has not been rolled back since a group that knew all stores gave it store_node_ids.
+	IsStoreListProven bool `protobuf:"varint,171,opt,name=is_store_list_proven,json=isStoreListProven,proto3" json:"is_store_list_proven,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreDescription) Reset() {
 	*x = StoreDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2678,7 @@ func (x *StoreDescription) String() string {
 func (*StoreDescription) ProtoMessage() {}
 
 func (x *StoreDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2691,7 @@ func (x *StoreDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
 func (*StoreDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreDescription) GetClusterId() uint64 {
@@ -2668,6 +2743,20 @@ func (x *StoreDescription) GetIsAcceptingLoss() bool {
 	return false
 }
 
+func (x *StoreDescription) GetCoordinatorGroup() *CoordinatorGroup {
+	if x != nil {
+		return x.CoordinatorGroup
+	}
+	return nil
+}
+
+func (x *StoreDescription) GetIsStoreListProven() bool {
+	if x != nil {
+		return x.IsStoreListProven
+	}
+	return false
+}
+
 type ReplicaDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -2680,7 +2769,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2781,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2794,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaDescription) GetState() *ShardState {
@@ -2748,7 +2837,7 @@ type SalvageRequest struct {
 
 func (x *SalvageRequest) Reset() {
 	*x = SalvageRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2849,7 @@ func (x *SalvageRequest) String() string {
 func (*SalvageRequest) ProtoMessage() {}
 
 func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2862,7 @@ func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageRequest.ProtoReflect.Descriptor instead.
 func (*SalvageRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SalvageRequest) GetSource() *ShardDescriptor {
@@ -2832,7 +2921,7 @@ type HandOverClaimsRequest struct {
 
 func (x *HandOverClaimsRequest) Reset() {
 	*x = HandOverClaimsRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2933,7 @@ func (x *HandOverClaimsRequest) String() string {
 func (*HandOverClaimsRequest) ProtoMessage() {}
 
 func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2946,7 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
 func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HandOverClaimsRequest) GetShardStart() []byte {
@@ -2891,7 +2980,7 @@ type AwaitRetryRequest struct {
 
 func (x *AwaitRetryRequest) Reset() {
 	*x = AwaitRetryRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2992,7 @@ func (x *AwaitRetryRequest) String() string {
 func (*AwaitRetryRequest) ProtoMessage() {}
 
 func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3005,7 @@ func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AwaitRetryRequest) GetColumn() []byte {
@@ -2957,7 +3046,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3058,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3071,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -3016,7 +3105,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3117,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3130,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -3130,7 +3219,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3231,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3244,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -3201,7 +3290,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3302,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3315,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -3277,7 +3366,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3378,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3391,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -3374,7 +3463,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3475,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3488,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -3442,7 +3531,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3543,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3556,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SampleRequest) GetEpoch() uint64 {
@@ -3497,7 +3586,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3598,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3611,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SampleResponse) GetLoadRows() [][]byte {
@@ -3556,7 +3645,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3657,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3670,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -3601,7 +3690,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3702,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3715,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -3653,7 +3742,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3754,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3767,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -3726,7 +3815,7 @@ type AwaitMovesRequest struct {
 
 func (x *AwaitMovesRequest) Reset() {
 	*x = AwaitMovesRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3827,7 @@ func (x *AwaitMovesRequest) String() string {
 func (*AwaitMovesRequest) ProtoMessage() {}
 
 func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3840,7 @@ func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitMovesRequest.ProtoReflect.Descriptor instead.
 func (*AwaitMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 type TransferLeaderRequest struct {
@@ -3763,7 +3852,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3864,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3877,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -3812,7 +3901,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3913,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3926,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -3877,7 +3966,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3978,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3991,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -3937,7 +4026,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4038,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4051,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -3990,7 +4079,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4091,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4104,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -4036,7 +4125,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4137,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4150,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -4291,9 +4380,17 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x12FinishClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
-	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"8\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"\x82\x01\n" +
 	"\x0fDescribeRequest\x12%\n" +
-	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\"\x9e\x02\n" +
+	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\x12H\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\x80\x01\n" +
+	"\x10CoordinatorGroup\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12-\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\x9a\x03\n" +
 	"\x10StoreDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -4304,7 +4401,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\anode_id\x18x \x01(\x06R\x06nodeId\x12&\n" +
 	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\x12$\n" +
 	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\x12*\n" +
-	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\"|\n" +
+	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\x12H\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x120\n" +
+	"\x14is_store_list_proven\x18\xab\x01 \x01(\bR\x11isStoreListProven\"|\n" +
 	"\x12ReplicaDescription\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -4432,7 +4531,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
 	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
@@ -4461,46 +4560,47 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*RenewClaimRequest)(nil),             // 24: cutwater.RenewClaimRequest
 	(*FinishClaimRequest)(nil),            // 25: cutwater.FinishClaimRequest
 	(*DescribeRequest)(nil),               // 26: cutwater.DescribeRequest
-	(*StoreDescription)(nil),              // 27: cutwater.StoreDescription
-	(*ReplicaDescription)(nil),            // 28: cutwater.ReplicaDescription
-	(*SalvageRequest)(nil),                // 29: cutwater.SalvageRequest
-	(*HandOverClaimsRequest)(nil),         // 30: cutwater.HandOverClaimsRequest
-	(*AwaitRetryRequest)(nil),             // 31: cutwater.AwaitRetryRequest
-	(*ProgressRequest)(nil),               // 32: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),              // 33: cutwater.ProgressResponse
-	(*InspectRequest)(nil),                // 34: cutwater.InspectRequest
-	(*InspectResponse)(nil),               // 35: cutwater.InspectResponse
-	(*InspectedEntry)(nil),                // 36: cutwater.InspectedEntry
-	(*BlockedRow)(nil),                    // 37: cutwater.BlockedRow
-	(*SampleRequest)(nil),                 // 38: cutwater.SampleRequest
-	(*SampleResponse)(nil),                // 39: cutwater.SampleResponse
-	(*SplitRequest)(nil),                  // 40: cutwater.SplitRequest
-	(*MergeRequest)(nil),                  // 41: cutwater.MergeRequest
-	(*MoveRequest)(nil),                   // 42: cutwater.MoveRequest
-	(*AwaitMovesRequest)(nil),             // 43: cutwater.AwaitMovesRequest
-	(*TransferLeaderRequest)(nil),         // 44: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),                  // 45: cutwater.BackupCursor
-	(*BackupRequest)(nil),                 // 46: cutwater.BackupRequest
-	(*BackupResponse)(nil),                // 47: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),              // 48: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),             // 49: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),                // 50: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),              // 51: cutwater.SafePointCommand
-	(*MergeCommand)(nil),                  // 52: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),               // 53: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil),         // 54: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),                  // 55: cutwater.RestoreState
-	(*ImportCommand)(nil),                 // 56: cutwater.ImportCommand
-	(*BulkScanRequest)(nil),               // 57: cutwater.BulkScanRequest
-	(*CutRangeRequest)(nil),               // 58: cutwater.CutRangeRequest
-	(*MergeIntent)(nil),                   // 59: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),               // 60: cutwater.ShardDescriptor
-	(*BulkScanResponse)(nil),              // 61: cutwater.BulkScanResponse
-	(*CutRangeResponse)(nil),              // 62: cutwater.CutRangeResponse
-	(*ShardState)(nil),                    // 63: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 64: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 65: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 66: cutwater.TimestampResponse
+	(*CoordinatorGroup)(nil),              // 27: cutwater.CoordinatorGroup
+	(*StoreDescription)(nil),              // 28: cutwater.StoreDescription
+	(*ReplicaDescription)(nil),            // 29: cutwater.ReplicaDescription
+	(*SalvageRequest)(nil),                // 30: cutwater.SalvageRequest
+	(*HandOverClaimsRequest)(nil),         // 31: cutwater.HandOverClaimsRequest
+	(*AwaitRetryRequest)(nil),             // 32: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),               // 33: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),              // 34: cutwater.ProgressResponse
+	(*InspectRequest)(nil),                // 35: cutwater.InspectRequest
+	(*InspectResponse)(nil),               // 36: cutwater.InspectResponse
+	(*InspectedEntry)(nil),                // 37: cutwater.InspectedEntry
+	(*BlockedRow)(nil),                    // 38: cutwater.BlockedRow
+	(*SampleRequest)(nil),                 // 39: cutwater.SampleRequest
+	(*SampleResponse)(nil),                // 40: cutwater.SampleResponse
+	(*SplitRequest)(nil),                  // 41: cutwater.SplitRequest
+	(*MergeRequest)(nil),                  // 42: cutwater.MergeRequest
+	(*MoveRequest)(nil),                   // 43: cutwater.MoveRequest
+	(*AwaitMovesRequest)(nil),             // 44: cutwater.AwaitMovesRequest
+	(*TransferLeaderRequest)(nil),         // 45: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 46: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 47: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 48: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 49: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 50: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 51: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 52: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 53: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 54: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 55: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 56: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 57: cutwater.ImportCommand
+	(*BulkScanRequest)(nil),               // 58: cutwater.BulkScanRequest
+	(*CutRangeRequest)(nil),               // 59: cutwater.CutRangeRequest
+	(*MergeIntent)(nil),                   // 60: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),               // 61: cutwater.ShardDescriptor
+	(*BulkScanResponse)(nil),              // 62: cutwater.BulkScanResponse
+	(*CutRangeResponse)(nil),              // 63: cutwater.CutRangeResponse
+	(*ShardState)(nil),                    // 64: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 65: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 66: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 67: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -4511,52 +4611,52 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	18, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
 	20, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
 	25, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	32, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	50, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	51, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	40, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	41, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	52, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	42, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	44, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	53, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	31, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	54, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	34, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	46, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	48, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	55, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	56, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	57, // 24: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
-	58, // 25: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
-	38, // 26: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	43, // 27: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
+	33, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	51, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	52, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	41, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	42, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	53, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	43, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	45, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	54, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	32, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	55, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	35, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	47, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	49, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	56, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	57, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	58, // 24: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	59, // 25: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	39, // 26: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	44, // 27: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
 	21, // 28: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
 	24, // 29: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	59, // 30: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	53, // 31: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	30, // 32: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	60, // 30: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	54, // 31: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	31, // 32: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
 	26, // 33: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	60, // 34: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	29, // 35: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	61, // 34: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	30, // 35: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
 	9,  // 36: cutwater.Response.failure:type_name -> cutwater.Failure
 	14, // 37: cutwater.Response.read:type_name -> cutwater.ReadResponse
 	17, // 38: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
 	19, // 39: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	33, // 40: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	34, // 40: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
 	22, // 41: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	60, // 42: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	35, // 43: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	47, // 44: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	49, // 45: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	61, // 46: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
-	62, // 47: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
-	27, // 48: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	39, // 49: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	61, // 42: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	36, // 43: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	48, // 44: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	50, // 45: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	62, // 46: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
+	63, // 47: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
+	28, // 48: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	40, // 49: cutwater.Response.sample:type_name -> cutwater.SampleResponse
 	0,  // 50: cutwater.Failure.code:type_name -> cutwater.Failure.Code
 	10, // 51: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
 	11, // 52: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	60, // 53: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	61, // 53: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
 	11, // 54: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
 	12, // 55: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
 	11, // 56: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
@@ -4568,33 +4668,35 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	23, // 62: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
 	11, // 63: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
 	23, // 64: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	28, // 65: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	63, // 66: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	60, // 67: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	60, // 68: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	50, // 69: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	54, // 70: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	25, // 71: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	37, // 72: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 73: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	36, // 74: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	50, // 75: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	36, // 76: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	36, // 77: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	54, // 78: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	60, // 79: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	64, // 80: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	45, // 81: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	55, // 82: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 83: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	65, // 84: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 85: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	66, // 86: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	85, // [85:87] is the sub-list for method output_type
-	83, // [83:85] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	27, // 65: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	29, // 66: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	27, // 67: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	64, // 68: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	61, // 69: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	61, // 70: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	51, // 71: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	55, // 72: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	25, // 73: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	38, // 74: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 75: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	37, // 76: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	51, // 77: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	37, // 78: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	37, // 79: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	55, // 80: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	61, // 81: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	65, // 82: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	46, // 83: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	56, // 84: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 85: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	66, // 86: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 87: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	67, // 88: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	87, // [87:89] is the sub-list for method output_type
+	85, // [85:87] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -4647,7 +4749,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
