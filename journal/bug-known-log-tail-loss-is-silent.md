@@ -16,4 +16,4 @@ A log that merely differs from the record may have been continued on another mac
 
 **Cost.** The store stays down until an operator decides.
 
-**Limit.** If the machine also reboots before the next start, the record is gone, and the damage looks like a torn tail (`TestSoleReplicaDetectsLostTailAfterReboot`, a known bug). The disk is then one that a power loss before the fsync could have left. Telling them apart needs a second durable write, elsewhere, before each acknowledgement, and that is a second replica.
+A reboot erases the record; [a tail mark](bug-sole-replica-loses-log-tail-with-reboot.md) covers that case.

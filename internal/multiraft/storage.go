@@ -14,10 +14,16 @@ import (
 // entryOverheadBytes approximates what an entry costs beyond its data.
 const entryOverheadBytes = 64
 
+// maxTailMarkingVoterCount includes the two voters of a sole replica's move, whose last entry
+// removes one of them.
+const maxTailMarkingVoterCount = 2
+
 // logWrite is a request to the log writer. All its fields are optional.
 type logWrite struct {
 	update   *raftlog.Update
 	mustSync bool
+	// mustMarkTail is set for a synced update that no peer could restore.
+	mustMarkTail bool
 	// onDone runs on the event loop once this and all earlier writes have
 	// succeeded, unless group has stopped.
 	group  *Group
@@ -47,7 +53,7 @@ func (h *Host) writeAndWait(update *raftlog.Update) error {
 }
 
 func (g *Group) appendToLog(message *raftpb.Message, mustSync bool) {
-	write := logWrite{mustSync: mustSync}
+	write := logWrite{mustSync: mustSync, mustMarkTail: mustSync && g.membership.CountVoters() <= maxTailMarkingVoterCount}
 	if len(message.Entries) > 0 || message.Term != nil {
 		write.update = &raftlog.Update{ID: g.id, Entries: message.Entries}
 	}
@@ -73,17 +79,18 @@ func (h *Host) runLogWriter() {
 		case <-h.writes.Ready():
 		}
 		writes := h.writes.Take()
-		mustSync := false
+		mustSync, mustMarkTail := false, false
 		for _, write := range writes {
 			if write.update != nil {
 				updates, mustSync = append(updates, *write.update), mustSync || write.mustSync
+				mustMarkTail = mustMarkTail || write.mustMarkTail
 				for _, entry := range write.update.Entries {
 					bytesSinceCheckpoint += int64(len(entry.Data) + entryOverheadBytes)
 				}
 			}
 		}
 		if err == nil && len(updates) > 0 {
-			if err = h.writeUpdates(updates, mustSync); err != nil {
+			if err = h.writeUpdates(updates, mustSync, mustMarkTail); err != nil {
 				err = fmt.Errorf("write the Raft log: %w", err)
 				h.config.Owner.Fail(err)
 			}
@@ -101,10 +108,13 @@ func (h *Host) runLogWriter() {
 // slowWriteDuration is that of a log write that shows in the freshness of the views.
 const slowWriteDuration = 250 * time.Millisecond
 
-func (h *Host) writeUpdates(updates []raftlog.Update, mustSync bool) error {
+func (h *Host) writeUpdates(updates []raftlog.Update, mustSync, mustMarkTail bool) error {
 	startTime := time.Now()
 	h.writeStart.Store(&startTime)
 	err := h.config.Log.Write(updates, mustSync)
+	if err == nil && mustMarkTail {
+		err = h.config.Log.MarkTail()
+	}
 	duration := time.Since(startTime)
 	if mustSync {
 		h.syncDurations.Observe(duration.Seconds())

@@ -21,7 +21,7 @@ import (
 
 // FormatVersion is the version of everything in a data directory. docs/format.md says
 // how to change it.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // minFormatVersion is the oldest version that this release reads.
 const minFormatVersion = 3

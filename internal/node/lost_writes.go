@@ -11,7 +11,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 )
 
-// The restart record, or a store's last incarnation, can show that a log lacks synced writes. That
+// The restart record, a tail mark or the coordinators can show that a log lacks synced writes. That
 // evidence moves to a file of the data directory, and so outlives restarts and reboots, until
 // every replica has caught up from its peers or an operator accepts the loss.
 

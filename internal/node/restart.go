@@ -49,7 +49,11 @@ func (n *Node) OpenLog(kind restart.LogKind, path string) (*raftlog.Log, error) 
 		if !isChecked {
 			isChecked = true
 			// The evidence must be durable before the record replaces the tail.
-			if isLost, incarnation := n.RestartRecord.DetectLostWrites(kind, tail); isLost {
+			isLost, incarnation := true, uint64(0)
+			if !tail.IsTruncated {
+				isLost, incarnation = n.RestartRecord.DetectLostWrites(kind, tail)
+			}
+			if isLost {
 				if err := n.recordLostWrites(path, incarnation); err != nil {
 					return err
 				}

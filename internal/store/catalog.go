@@ -121,6 +121,10 @@ func (c *catalog) commit(edit *catalogEdit) error {
 	if err := c.log.Write(edit.updates, true); err != nil {
 		return err
 	}
+	// Log entries and run files are deleted on the strength of this edit.
+	if err := c.log.MarkTail(); err != nil {
+		return err
+	}
 	for _, shardID := range slices.AppendSeq(edit.removed, maps.Keys(edit.runs)) {
 		c.runs[shardID].Release()
 		delete(c.runs, shardID)

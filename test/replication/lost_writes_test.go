@@ -23,8 +23,13 @@ const lostWritesPath = "/data/LOST_WRITES"
 // returns the path of that file.
 func (f *fixture) zeroLogTail(store *clustertest.Node, value string) string {
 	f.t.Helper()
+	return f.zeroTail(store, logDirectory, value)
+}
+
+func (f *fixture) zeroTail(store *clustertest.Node, directory, value string) string {
+	f.t.Helper()
 	store.Kill()
-	paths := listFiles(f.t, store.Disk, logDirectory, ".log")
+	paths := listFiles(f.t, store.Disk, directory, ".log")
 	path := paths[len(paths)-1]
 	content := readFile(f.t, store.Disk, path)
 	offset := bytes.Index(content, []byte(value))
@@ -231,16 +236,36 @@ func TestSoleCoordinatorWithLostWritesExits(t *testing.T) {
 	})
 }
 
-// The reboot erases the restart record, and the damage then looks like a torn tail.
+// Failure: the reboot erases the restart record, and the damage then looks like a torn tail.
 func TestSoleReplicaDetectsLostTailAfterReboot(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{StoreCount: 1})
-		store := f.StoreNodes[0]
-		f.setCell(leftRow, "committed")
-		f.zeroLogTail(store, "committed")
-		restartWithDisk(store, store.Disk)
-		f.requireCommitOrOutage("sole-replica-loses-log-tail-with-reboot")
-	})
+	t.Parallel()
+	for name, damageLog := range map[string]func(*fixture) (damaged *clustertest.Node, path string){
+		"store": func(f *fixture) (*clustertest.Node, string) {
+			f.setCell(leftRow, "committed")
+			return f.StoreNodes[0], f.zeroLogTail(f.StoreNodes[0], "committed")
+		},
+		"catalog": func(f *fixture) (*clustertest.Node, string) {
+			f.splitShard("boundary")
+			return f.StoreNodes[0], f.zeroTail(f.StoreNodes[0], "/data/data/catalog/", "boundary")
+		},
+		"coordinator": func(f *fixture) (*clustertest.Node, string) {
+			store := f.AddStore()
+			f.getStoreID(store)
+			return f.CoordinatorNodes[0], f.zeroLogTail(f.CoordinatorNodes[0], store.Name)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: 1})
+				damaged, path := damageLog(f)
+				for range 2 {
+					damaged.Memory = vfs.NewMem()
+					damaged.Start()
+					require.ErrorContains(t, f.waitForExit(damaged), path+" lacks writes")
+				}
+			})
+		})
+	}
 }
 
 // Rebuilt coordinators have no registry, and the restored store is the first to reach them.

@@ -149,8 +149,10 @@ func (d *logDirectory) readControl() (control, error) {
 }
 
 // writeControl replaces the control record durably.
-func (d *logDirectory) writeControl(c control) error {
-	_, err := d.controlFile.WriteAt(c.encode(), 0)
+func (d *logDirectory) writeControl(c control) error { return d.writeControlAt(c.encode(), 0) }
+
+func (d *logDirectory) writeControlAt(data []byte, offset int64) error {
+	_, err := d.controlFile.WriteAt(data, offset)
 	if err == nil {
 		err = d.controlFile.SyncData()
 	}

@@ -66,7 +66,7 @@ type Log struct {
 //
 // Damaged or missing synced data gives an error that wraps ErrCorrupted. The
 // exception is damage after a crash that also destroys every later record and
-// sync marker of the last segment: nothing distinguishes it from a torn tail.
+// sync marker of the last segment: only MarkTail distinguishes it from a torn tail.
 func Open(fs vfs.FS, directory string, options ...Option) (*Log, error) {
 	return openWithLimits(fs, directory, limits{segmentBytes: 16 << 20, chunkBytes: 32 << 10, cacheBytes: 64 << 20}, options...)
 }

@@ -42,7 +42,11 @@ func (l *Log) recoverState() error {
 			l.spareSegments = append(l.spareSegments, number)
 		}
 	}
-	l.tail.syncedLength = length
+	markedLength, err := l.directory.readMarkedLength(c.lastSegment)
+	if err != nil {
+		return err
+	}
+	l.tail.syncedLength, l.tail.isTruncated = length, length < markedLength
 	if err := l.startSegment(c.lastSegment + 1); err != nil {
 		return err
 	}

@@ -12,6 +12,8 @@ type Tail struct {
 	// NextSalt, if not zero, is that of a segment that is about to become the last. A crash
 	// may leave either.
 	NextSalt uint64
+	// IsTruncated is set if Open has recovered less than MarkTail had recorded.
+	IsTruncated bool
 }
 
 // Continues reports whether t, which Open has recovered, has all that was durable at
@@ -35,7 +37,7 @@ func (l *Log) recordTail(nextSalt uint64) error {
 	if l.tailRecorder == nil {
 		return nil
 	}
-	tail := Tail{Length: uint64(l.tail.syncedLength), NextSalt: nextSalt}
+	tail := Tail{Length: uint64(l.tail.syncedLength), NextSalt: nextSalt, IsTruncated: l.tail.isTruncated}
 	if len(l.segments) > 0 {
 		tail.Salt = l.getLastSegment().salt
 	}

@@ -19,6 +19,8 @@ type tailState struct {
 	length, syncedLength uint32
 	// hasUnsyncedRecords ignores sync markers, whose loss is harmless.
 	hasUnsyncedRecords bool
+	// isTruncated is Tail.IsTruncated.
+	isTruncated bool
 }
 
 // Write applies updates in order. If sync is set, they and all earlier writes
