@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -66,6 +67,9 @@ type link struct {
 	isUnreachable atomic.Bool
 	// usesPaddedProbes is set during a repair that a stalled connection has begun.
 	usesPaddedProbes atomic.Bool
+	// delay is the time.Duration of the last slow probe while isMeasuringDelay is set, or zero.
+	delay            atomic.Int64
+	isMeasuringDelay atomic.Bool
 }
 
 func (l *link) recordRequest() {
@@ -157,6 +161,9 @@ func (l *link) waitUntil(timeout time.Duration, condition func() bool) bool {
 func (l *link) replacePath() {
 	previousAddress, wasUnreachable := l.path.Load().peerAddress, l.isUnreachable.Load()
 	peerAddress, err := l.table.findPath(l.address, previousAddress, wasUnreachable)
+	if errors.Is(err, context.DeadlineExceeded) {
+		l.startDelayMeasurement()
+	}
 	l.isUnreachable.Store(err != nil)
 	l.setPath(peerAddress)
 	l.silence.Store(0)
@@ -194,29 +201,37 @@ func (l *link) getFault() *pb.LinkFault {
 }
 
 // dial connects on the current path. A change of path ends the attempt or the connection.
+// So does a node that sends no byte within rpc.ConnectTimeout and the link's extension.
 func (l *link) dial(ctx context.Context) (net.Conn, error) {
 	current := l.path.Load()
-	ctx, cancel := context.WithCancel(ctx)
+	deadline := time.Now().Add(rpc.ConnectTimeout + l.table.GetTimeoutExtension(l.address))
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
 	opened, err := l.table.dialPath(ctx, current.peerAddress, l.address)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(current.ctx), err)
 	}
-	return &connection{Conn: opened, link: l, unregister: context.AfterFunc(current.ctx, func() { _ = opened.Close() })}, nil
+	closeOpened := func() { _ = opened.Close() }
+	return &connection{
+		Conn: opened, link: l, unregister: context.AfterFunc(current.ctx, closeOpened),
+		stopFirstByteTimer: sync.OnceValue(time.AfterFunc(time.Until(deadline), closeOpened).Stop),
+	}, nil
 }
 
 // connection takes every byte that it receives for an answer.
 type connection struct {
 	net.Conn
-	link       *link
-	unregister func() bool
+	link               *link
+	unregister         func() bool
+	stopFirstByteTimer func() bool
 }
 
 // Read implements net.Conn.
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if count > 0 {
+		c.stopFirstByteTimer()
 		c.link.recordAnswer()
 	} else if errors.Is(err, syscall.ETIMEDOUT) {
 		// The kernel has given up on data that this process sent.
@@ -228,5 +243,6 @@ func (c *connection) Read(buffer []byte) (int, error) {
 // Close implements net.Conn.
 func (c *connection) Close() error {
 	c.unregister()
+	c.stopFirstByteTimer()
 	return c.Conn.Close()
 }

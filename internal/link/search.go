@@ -24,7 +24,11 @@ const (
 )
 
 func (t *Table) probePath(ctx context.Context, peerAddress, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	return t.probePathWithin(ctx, peerAddress, address, probeTimeout)
+}
+
+func (t *Table) probePathWithin(ctx context.Context, peerAddress, address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connection, err := t.dialPath(ctx, peerAddress, address)
 	if err != nil {

@@ -58,6 +58,7 @@ func NewTable(ctx context.Context, options []grpc.DialOption) *Table {
 	t.directOptions = append([]grpc.DialOption{grpc.WithContextDialer(t.dialDirect)}, others...)
 	t.routedOptions = append([]grpc.DialOption{
 		grpc.WithContextDialer(t.dialRouted), grpc.WithChainUnaryInterceptor(t.interceptCall), grpc.WithChainStreamInterceptor(t.interceptStream),
+		rpc.WithConnectTimeout(routedConnectTimeout),
 	}, others...)
 	t.SetMembers(Members{})
 	go t.checkLinks()
@@ -81,7 +82,10 @@ func (t *Table) RecordAnswer(address string) { t.findLink(address).recordAnswer(
 
 // ReportStall notes that a connection to address has delivered nothing although an answer
 // was due, whatever other connections to it have delivered.
-func (t *Table) ReportStall(address string) { t.findLink(address).repairStall() }
+func (t *Table) ReportStall(address string) {
+	t.ReportTimeout(address)
+	t.findLink(address).repairStall()
+}
 
 // ListFaults returns the links that are rerouted or unreachable, by address.
 func (t *Table) ListFaults() (faults []*pb.LinkFault) {

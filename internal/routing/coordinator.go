@@ -106,7 +106,7 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 	}
 	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
 		client := pb.NewCoordinatorClient(connection)
-		err = attemptWhileLive(ctx, client, func(ctx context.Context) (err error) {
+		err = attemptWhileLive(ctx, client, r.getTimeoutExtension(connection), func(ctx context.Context) (err error) {
 			response, err = method(client, WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
 			return err
 		})

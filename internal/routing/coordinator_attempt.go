@@ -21,13 +21,14 @@ const (
 
 // attemptWhileLive runs call for coordinatorTimeout, and longer for as long as the coordinator
 // shows that it runs. With slow disks a commit outlasts that timeout, and so would each retry.
-// A leader that cannot commit loses its term, which fails the call.
-func attemptWhileLive(ctx context.Context, client pb.CoordinatorClient, call func(context.Context) error) error {
+// A leader that cannot commit loses its term, which fails the call. extension is that of
+// the link.
+func attemptWhileLive(ctx context.Context, client pb.CoordinatorClient, extension time.Duration, call func(context.Context) error) error {
 	attemptContext, cancel := context.WithTimeout(ctx, maxAttemptDuration)
 	defer cancel()
 	defer time.AfterFunc(coordinatorTimeout-livenessTimeout, func() {
 		defer cancel()
-		for isCoordinatorLive(attemptContext, client) {
+		for isCoordinatorLive(attemptContext, client, livenessTimeout+extension) {
 			if rpc.Sleep(attemptContext, coordinatorTimeout-livenessTimeout) != nil {
 				return
 			}
@@ -40,9 +41,9 @@ func attemptWhileLive(ctx context.Context, client pb.CoordinatorClient, call fun
 	return err
 }
 
-// isCoordinatorLive returns false only after livenessTimeout, or once ctx has ended.
-func isCoordinatorLive(ctx context.Context, client pb.CoordinatorClient) bool {
-	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+// isCoordinatorLive returns false only after timeout, or once ctx has ended.
+func isCoordinatorLive(ctx context.Context, client pb.CoordinatorClient, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err := client.Identify(ctx, &pb.Empty{})
 	if err != nil {

@@ -13,12 +13,14 @@ const identifyTimeout = coordinatorTimeout / 3
 // IdentifyCoordinators asks every coordinator once, in parallel. The result is nil for each
 // that does not answer.
 func (r *Router) IdentifyCoordinators(ctx context.Context) []*pb.IdentifyResponse {
-	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
-	defer cancel()
 	identities := make([]*pb.IdentifyResponse, len(r.coordinators.connections))
 	var calls sync.WaitGroup
 	for index, connection := range r.coordinators.connections {
-		calls.Go(func() { identities[index], _ = pb.NewCoordinatorClient(connection).Identify(ctx, &pb.Empty{}) })
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, identifyTimeout+r.getTimeoutExtension(connection))
+			defer cancel()
+			identities[index], _ = pb.NewCoordinatorClient(connection).Identify(ctx, &pb.Empty{})
+		})
 	}
 	calls.Wait()
 	return identities

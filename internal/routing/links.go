@@ -1,6 +1,10 @@
 package routing
 
 import (
+	"time"
+
+	"google.golang.org/grpc"
+
 	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -8,6 +12,18 @@ import (
 
 // GetLinks returns the table that reroutes the router's connections.
 func (r *Router) GetLinks() *link.Table { return r.links }
+
+func (r *Router) getTimeoutExtension(connection *grpc.ClientConn) time.Duration {
+	return r.links.GetTimeoutExtension(rpc.GetAddress(connection))
+}
+
+// getStoreTimeoutExtension is zero unless the coordinators' leader answers late too, which
+// shows that the slow link is this process's. A store whose own link is slow loses its
+// leaders, so its requests are answered sooner if they time out and go to its peers.
+func (r *Router) getStoreTimeoutExtension(connection *grpc.ClientConn) time.Duration {
+	leader := r.coordinators.connections[r.coordinators.leaderIndex.Load()]
+	return min(r.getTimeoutExtension(connection), r.getTimeoutExtension(leader))
+}
 
 // setDirectory also tells the link table the members of the cluster.
 func (r *Router) setDirectory(directory *Directory) {

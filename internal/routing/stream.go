@@ -284,7 +284,7 @@ func (c *storeClient) watchSilence(stream *storeStream) {
 			continue
 		}
 		uploadTime = max(uploadTime, time.Duration(stream.uploadedBytes.Load()+stream.downloadBytes.Load())*time.Second/minUploadBytesPerSecond)
-		if silence += silenceCheckInterval; silence >= silenceTimeout+uploadTime {
+		if silence += silenceCheckInterval; silence >= silenceTimeout+uploadTime+c.router.getStoreTimeoutExtension(c.connection) {
 			stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), errStoreSilent))
 			c.router.links.ReportStall(rpc.GetAddress(c.connection))
 		}

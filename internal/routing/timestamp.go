@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -163,7 +165,10 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 // requestFromOracle tries each coordinator once.
 func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, timeout time.Duration) (response *pb.TimestampResponse, err error) {
 	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		if response, err = stream.exchange(r.ctx, connection, request, timeout); err != nil {
+		if response, err = stream.exchange(r.ctx, connection, request, timeout+r.getTimeoutExtension(connection)); err != nil {
+			if status.Code(err) == codes.Canceled {
+				r.links.ReportTimeout(rpc.GetAddress(connection))
+			}
 			return err
 		}
 		return r.checkTimestamps(response)

@@ -16,6 +16,8 @@ const (
 	MaxBatchBytes = 1 << 20
 	// ReconnectTimeout is how long after a server's return every connection has tried again.
 	ReconnectTimeout = maxReconnectDelay + maxReconnectDelay/(1/reconnectJitter)
+	// ConnectTimeout bounds one attempt to connect, with its handshakes.
+	ConnectTimeout = 2 * time.Second
 
 	// targetPrefix leaves the resolution of an address to the dialer.
 	targetPrefix = "passthrough:///"
@@ -48,16 +50,21 @@ func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 		grpc.WithReadBufferSize(bufferBytes),
 		grpc.WithWriteBufferSize(bufferBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: reconnectJitter, MaxDelay: maxReconnectDelay},
-			MinConnectTimeout: 2 * time.Second,
-		}),
+		WithConnectTimeout(ConnectTimeout),
 	}
 	connection, err := grpc.NewClient(targetPrefix+address, append(defaults, options...)...)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
 	return connection, nil
+}
+
+// WithConnectTimeout replaces ConnectTimeout.
+func WithConnectTimeout(timeout time.Duration) grpc.DialOption {
+	return grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: reconnectJitter, MaxDelay: maxReconnectDelay},
+		MinConnectTimeout: timeout,
+	})
 }
 
 // NewServer returns a server whose Stop waits for its handlers.

@@ -1,30 +1,80 @@
 package protocol_test
 
 import (
-	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/link"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-// Each attempt times out before its response arrives, and the next one has no longer.
+const delayedHost = "delayed-client"
+
+var coordinatorHosts = []string{"coordinator-1", "coordinator-2", "coordinator-3"}
+
+func (f *fixture) newDelayedClient() *client.Client {
+	return f.cluster.NewClient(link.WithDialer(f.network.NewHost(delayedHost).Dial))
+}
+
+func (f *fixture) delayResponses(hosts []string, delay time.Duration) {
+	f.network.AddDelay(hosts, []string{delayedHost}, delay)
+	// The last packets of the closed connections must arrive before the virtual time ends.
+	f.t.Cleanup(func() { time.Sleep(2 * delay) })
+}
+
+func (f *fixture) measureBegin(c *client.Client) time.Duration {
+	startTime := time.Now()
+	_, err := c.Begin(f.ctx)
+	require.NoError(f.t, err)
+	return time.Since(startTime)
+}
+
+// Failure: each attempt times out before its response arrives, and the next one has no longer.
 func TestTimestampPassesDelayedCoordinatorLink(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		const responseDelay = 1600 * time.Millisecond
-		f := startFixture(t, clustertest.Options{})
-		delayedClient := f.cluster.NewClient(link.WithDialer(f.network.NewHost("delayed-client").Dial))
-		_, err := delayedClient.Begin(f.ctx)
-		require.NoError(t, err)
-		f.network.AddDelay([]string{"coordinator-1", "coordinator-2", "coordinator-3"}, []string{"delayed-client"}, responseDelay)
-		t.Cleanup(func() { time.Sleep(2 * responseDelay) })
-		ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
-		defer cancel()
-		_, err = delayedClient.Begin(ctx)
-		knownbug.ExpectFailure(t, "slow-coordinator-link-fails-ingest", func(t require.TestingT) { require.NoError(t, err) })
-	})
+	for _, delay := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond, 1600 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				delayedClient := f.newDelayedClient()
+				f.measureBegin(delayedClient)
+				f.delayResponses(coordinatorHosts, delay)
+				require.Less(t, f.measureBegin(delayedClient), 10*time.Second)
+				for range 3 {
+					require.Less(t, f.measureBegin(delayedClient), 2*delay)
+				}
+			})
+		})
+	}
+}
+
+// Failure: the client's connections, its calls of the coordinators or its streams to the
+// stores time out in every attempt.
+func TestClientWhoseLinksAreAllDelayedConnectsAndReads(t *testing.T) {
+	for _, delay := range []time.Duration{1600 * time.Millisecond, 2200 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.setCells("expected", "t:a")
+				hosts := append([]string{}, coordinatorHosts...)
+				for index := range 3 {
+					hosts = append(hosts, fmt.Sprintf("store-%d", index+1))
+				}
+				f.delayResponses(hosts, delay)
+				delayedClient := f.newDelayedClient()
+				var cell client.Cell
+				f.waitUntil("the client reads the cell", func() bool {
+					snapshot, err := delayedClient.NewSnapshot(f.ctx)
+					if err == nil {
+						cell, err = snapshot.Get(f.ctx, parseKey("t:a"))
+					}
+					return err == nil
+				})
+				require.Equal(t, "expected", string(cell.Value))
+			})
+		})
+	}
 }
