@@ -95,11 +95,6 @@ func TestSimulation(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Fprintf(t.Output(), "%-44s %d\n", name, totals[name])
 	}
-	if *seedCount >= defaultSeedCount {
-		for _, check := range campaignChecks {
-			require.Positive(t, totals["check "+check], "check %q was never evaluated", check)
-		}
-	}
 
 	replayed, err := runSeedProcess(t.Context(), binaryPath, *firstSeed, false)
 	require.NoError(t, err)

@@ -21,11 +21,8 @@ const passedSeedCountName = "passed seeds"
 var requiredChecks = []string{
 	history.CheckSnapshotRead, history.CheckCounterSum, history.CheckBankTotal, history.CheckTimestampOrder, history.CheckWatermark, workload.CheckIngest,
 	workload.CheckQueryAfterWait, workload.CheckVerify, workload.CheckFinalViews, workload.CheckQueueTotals, operator.CheckReplicas,
+	history.CheckWriteConflict, history.CheckReadLock, history.CheckExactlyOnce,
 }
-
-// campaignChecks need commits during the faults, which one seed can prevent altogether.
-// They must each be evaluated in any defaultSeedCount seeds.
-var campaignChecks = []string{history.CheckWriteConflict, history.CheckReadLock, history.CheckExactlyOnce}
 
 // checkHistory checks the promises, and writes the result of a run that keeps them.
 // lastRandomValue depends on every wakeup of a goroutine in the run.

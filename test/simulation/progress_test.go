@@ -90,6 +90,7 @@ func (s *simulation) requireAvailability() {
 	})
 	forEachProcess(s.listProcesses(roleClient), func(p *process) {
 		s.requireProgress("commit to all tables from "+p.name, p.storage.CommitToAllTables)
+		s.requireProgress("commit a contended transaction from "+p.name, p.storage.TryContendedCommit)
 	})
 	s.requireProgress("index a page, and check the views", s.crawl.CheckFinalViews)
 	s.requireProgress("collect garbage", func(ctx context.Context) error { return s.operator.CheckCollected(ctx, uint64(timestamp)) })

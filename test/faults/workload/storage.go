@@ -105,6 +105,18 @@ func (s *Storage) TryCommitToAllTables(ctx context.Context) error {
 	return err
 }
 
+// TryContendedCommit commits a transaction that has a read lock, writes the cell that every
+// other call writes, and changes a source of the strong observer. Two calls that succeed make
+// a history evaluate those three checks, even if its faults have let nothing else commit.
+func (s *Storage) TryContendedCommit(ctx context.Context) error {
+	_, err := s.runTransaction(ctx, 0, func(transaction *recordedTransaction) error {
+		transaction.lockForRead(history.Key{Table: registerTable.name, Row: formatRow(0), Column: guardColumn})
+		transaction.setCell(history.Key{Table: sourceTable.name, Row: formatRow(0), Column: valueColumn}, []byte("contended"))
+		return nil
+	})
+	return err
+}
+
 func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
 }
