@@ -27,6 +27,9 @@ type Claim struct {
 	RemainingRowCount int
 	// IsRetry reports that the rows have failed before.
 	IsRetry bool
+	// WaitingObservers names the observers whose runs a full backlog of the rows' shards has held
+	// up, directly or through others. Pass them to WithDrainedObservers, or a cycle deadlocks.
+	WaitingObservers []string
 
 	client       *Client
 	subscription Subscription
@@ -48,7 +51,7 @@ func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription
 		return nil, convertError(err)
 	}
 	claim := &Claim{
-		RemainingRowCount: int(response.Claim.RemainingRowCount), IsRetry: response.Claim.IsRetry,
+		RemainingRowCount: int(response.Claim.RemainingRowCount), IsRetry: response.Claim.IsRetry, WaitingObservers: response.Claim.WaitingObservers,
 		client: c, subscription: subscription, id: response.Claim.ClaimId,
 	}
 	tablePrefix := encodeRowKey(subscription.Table, "")

@@ -8,7 +8,7 @@
 
 Blocked rows are soft state, so a stuck cluster drains once it runs this code. One that 997f42e had left with 31,232 blocked pages was up to date 2 s after its start.
 
-**Still open.** Two observers with `ThrottlesWrites` that write each other's columns deadlock if neither names the other in `Upstream`. A shard cannot tell that cycle from a chain. `TestFullBacklogsOfUndeclaredCycleDrain` shows it.
+That left [cycles that no observer declares](bug-undeclared-observer-cycle-deadlocks.md).
 
 **Tests.** `TestFullBacklogAdmitsTheWritesThatDrainIt`, `TestFullBacklogAdmitsRewritesOfBlockedLinks` and `TestRepairReleasesQuarantinedPagesThatFillTheBacklog`.
 

@@ -180,7 +180,7 @@ func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows 
 			transaction.Set(r.observer.getAckKey(row), ack)
 		}
 	}
-	_, err = transaction.Commit(client.WithDrainedObservers(client.WithDiskReserve(ctx), r.observer.listChainNames()...))
+	_, err = transaction.Commit(client.WithDrainedObservers(client.WithDiskReserve(ctx), r.listDrainedObservers(rows)...))
 	r.isObserverBound.Store(err == nil && 3*observeTime > 2*time.Since(startTime))
 	return results, classifyClusterError(err)
 }

@@ -39,16 +39,18 @@ func (l *leader) checkBacklogs(rows mvcc.Batch, drainedObservers []string) error
 			continue
 		}
 		if isFull {
-			return l.newBacklogFailure(column.Observer)
+			return l.refuseForBacklog(column.Observer, drainedObservers)
 		}
 		return l.store.newCompactionLagFailure()
 	}
 	return nil
 }
 
-func (l *leader) newBacklogFailure(observer string) error {
+// refuseForBacklog records that drainedObservers wait for observer, and returns the failure.
+func (l *leader) refuseForBacklog(observer string, drainedObservers []string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.notifications.RecordWaitingObservers(observer, drainedObservers)
 	return pb.NewFailure(pb.Failure_OVERLOADED, "in shard %d, %s", l.shard.Id, l.notifications.DescribeBacklog(observer))
 }
 

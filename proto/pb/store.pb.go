@@ -2281,9 +2281,11 @@ type ClaimResponse struct {
 	// The rows that did not fit in the claim.
 	RemainingRowCount uint32 `protobuf:"varint,3,opt,name=remaining_row_count,json=remainingRowCount,proto3" json:"remaining_row_count,omitempty"`
 	// The rows have failed before, and must not share a transaction with others.
-	IsRetry       bool `protobuf:"varint,4,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetry bool `protobuf:"varint,4,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// The observers whose runs a full backlog of these rows has held up, directly or through others.
+	WaitingObservers []string `protobuf:"bytes,5,rep,name=waiting_observers,json=waitingObservers,proto3" json:"waiting_observers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClaimResponse) Reset() {
@@ -2342,6 +2344,13 @@ func (x *ClaimResponse) GetIsRetry() bool {
 		return x.IsRetry
 	}
 	return false
+}
+
+func (x *ClaimResponse) GetWaitingObservers() []string {
+	if x != nil {
+		return x.WaitingObservers
+	}
+	return nil
 }
 
 type NotifiedRow struct {
@@ -4362,12 +4371,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\"\n" +
 	"\rmax_row_count\x18\x02 \x01(\rR\vmaxRowCount\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x18\n" +
-	"\acolumns\x18\x04 \x03(\fR\acolumns\"\xa0\x01\n" +
+	"\acolumns\x18\x04 \x03(\fR\acolumns\"\xcd\x01\n" +
 	"\rClaimResponse\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\x12.\n" +
 	"\x13remaining_row_count\x18\x03 \x01(\rR\x11remainingRowCount\x12\x19\n" +
-	"\bis_retry\x18\x04 \x01(\bR\aisRetry\"\x98\x01\n" +
+	"\bis_retry\x18\x04 \x01(\bR\aisRetry\x12+\n" +
+	"\x11waiting_observers\x18\x05 \x03(\tR\x10waitingObservers\"\x98\x01\n" +
 	"\vNotifiedRow\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x14\n" +

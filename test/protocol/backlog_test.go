@@ -11,7 +11,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // newThrottlingWriter returns an observer of observedColumn that sets writtenColumn to "done"
@@ -75,8 +74,22 @@ func TestFullBacklogAdmitsTheWritesThatDrainIt(t *testing.T) {
 }
 
 func TestFullBacklogsOfUndeclaredCycleDrain(t *testing.T) {
+	for _, columns := range [][]string{{"a", "b"}, {"a", "b", "c", "d"}} {
+		t.Run(fmt.Sprint(columns), func(t *testing.T) {
+			var observers []observer.Observer
+			for index, column := range columns {
+				observers = append(observers, newThrottlingWriter(column, columns[(index+1)%len(columns)]))
+			}
+			clustertest.RunInVirtualTime(t, func(t *testing.T) { require.NoError(t, drainFullBacklogs(t, observers...)) })
+		})
+	}
+}
+
+// The last observer of the chain fails on every row, so its backlog stays full.
+func TestFullBacklogStillThrottlesChainOfObservers(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		err := drainFullBacklogs(t, newThrottlingWriter("a", "b"), newThrottlingWriter("b", "a"))
-		knownbug.ExpectFailure(t, "undeclared-observer-cycle-deadlocks", func(t require.TestingT) { require.NoError(t, err) })
+		failing := newThrottlingWriter("c", "d")
+		failing.Observe = func(context.Context, client.ReadWriter, []string) error { return client.ErrUnavailable }
+		require.ErrorIs(t, drainFullBacklogs(t, failing, newThrottlingWriter("b", "c"), newThrottlingWriter("a", "b")), context.DeadlineExceeded)
 	})
 }

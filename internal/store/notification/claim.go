@@ -32,6 +32,8 @@ type Claim struct {
 	// byteCount bounds the size of the rows with their results.
 	byteCount int
 	isRetry   bool
+	// waitingObservers is the union of those of the queues that the rows are from.
+	waitingObservers []string
 }
 
 // NewClaim returns a claim without rows.
@@ -46,7 +48,7 @@ func (c *Claim) GetResponse() *pb.ClaimResponse {
 	if len(c.rows) == 0 {
 		return nil
 	}
-	return &pb.ClaimResponse{ClaimId: c.id, Rows: c.rows, IsRetry: c.isRetry, RemainingRowCount: uint32(c.remainingRowCount)}
+	return &pb.ClaimResponse{ClaimId: c.id, Rows: c.rows, IsRetry: c.isRetry, RemainingRowCount: uint32(c.remainingRowCount), WaitingObservers: c.waitingObservers}
 }
 
 func (c *Claim) renew(now time.Time) { c.expiry.Store(new(now.Add(pb.ClaimTTL))) }

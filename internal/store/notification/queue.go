@@ -38,6 +38,8 @@ type queue struct {
 	due        []*notifiedRow
 	retryClaim *Claim
 	wakeUp     func()
+	// waitingObservers has the names that RecordWaitingObservers got.
+	waitingObservers []string
 }
 
 func newQueue(wakeUp func()) *queue {
@@ -135,6 +137,9 @@ func (q *queue) take(list []*notifiedRow, c *Claim, minTimestamp, maxTimestamp u
 			row.isClaimComplete, c.byteCount = true, c.byteCount+len(row.key)+maxRowResultBytes
 			c.rows = append(c.rows, &pb.NotifiedRow{Row: []byte(row.key), Timestamp: max(slices.Max(row.timestamps), minTimestamp)})
 		}
+	}
+	if count > 0 {
+		c.waitingObservers = joinNames(c.waitingObservers, q.waitingObservers...)
 	}
 	clear(list[:count])
 	return list[count:]
