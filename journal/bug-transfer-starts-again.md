@@ -1,23 +1,30 @@
-# A shard's transfer starts again after a fault
+# A shard's transfer started again after a fault
 
-**Open.** **Found by** a model reading [the design of transfers](shard-transfer.md). No answer is wrong. But a move or repair never ends if faults come more often than it takes, and a repair's shard has one replica less until then.
+**Found by** a model reading [the design of transfers](shard-transfer.md). No answer was wrong. But a move or repair never ended if faults came more often than it took, and a repair's shard had one replica less until then.
 
-**How it shows.** The tests stop a transfer once the target has all files, and count the bytes that are sent after a fault.
+**How it showed.** The tests stop a transfer once the target has all files, and count the bytes that are sent after a fault.
 
 | Fault | Result | Cause |
 |---|---|---|
-| Broken connection between files | Resumes | |
-| Restart of the target | All 380 KB again | Its list of received files is only in memory, so they are deleted as unused. |
-| Restart of the source | All 380 KB again | A file is named by its number and by an ID that is new at each start. |
+| Restart of the target | All 380 KB again | Its list of received files was only in memory, so they were deleted as unused. |
+| Restart of the source | All 380 KB again | A file was named by its number and by an ID that was new at each start. |
 | Broken connection, and a new leader | All 380 KB again | Each replica compacts on its own, so the new source has other files. |
-| Three broken connections within a file | That file three times | The target learns a file's number only at its end, and discards an unfinished one. A partition can be one file of up to about 2 GiB. |
+| Three broken connections within a file | That file three times | The target learned a file's number only at its end, and discarded an unfinished one. |
 
-**Options.** None of these is a small change, and a mistake in one installs a replica with wrong rows.
+**Fix.**
 
-| Option | Verdict |
+- A file's index now precedes its data, and the target stores it in a record. So it knows the sections of an unfinished file, and after a restart keeps those before the first wrong checksum.
+- A copy is identified only by a SHA-256 of its index and sections. The target computes it from the bytes that it has, the source from its own file, and each connection proves each file. The target opens no other. A file is synced before it counts as finished, also after a restart.
+- The target redirects another leader's offer to the first source, which continues as a follower once it has applied what that leader offered. If the source makes no progress for as long as its files took, and at most for 2 minutes, the leader sends its own.
+- Unused files stay for 15 minutes instead of one, since a shard under repair has no leader while its source reboots.
+
+| Rejected | Why |
 |---|---|
-| Keep the source's ID across restarts | Unsafe, by the code: a crash or a restored disk frees file numbers, and the target would take an old file for a new one. |
-| A record in each received file, a hash that the source recomputes, and a new leader that asks the first source to resume | Built earlier, with transfers from several sources, and not released: that implementation had two bugs that lost data. It is still the likeliest design. |
-| Resume within a file | Not built. The file's number and sections must precede its data, the inventory needs an offset, and the sender must send that file first. |
+| Keeping the source's ID across restarts | A crash or a restored disk frees file numbers, and the target would take an old file for a new one. |
+| Storing the digest in the record | A record that outlives its file, or a copied directory, would then prove bytes that nobody has read. |
+| Files from several sources | An earlier, unreleased attempt had two bugs that lost data. The result is still the runs of one view of one replica. |
+| Moving the leadership back to the source | The balancer and the handovers would move it away again. |
 
-**Tests.** `TestTransferKeepsReceivedFilesAcrossFaults` (`transfer-restarts-from-first-file`) and `TestTransferResumesWithinFile` (`transfer-repeats-interrupted-file`) are expected to fail. Both also check that the move ends with the right rows once the faults stop.
+**Tests.** `TestTransferKeepsReceivedFilesAcrossFaults` and `TestTransferResumesWithinFile` failed before. `TestTransferAdvancesWithinFileAcrossPowerLosses`, `TestCopyOfOtherContentIsReplaced`, `TestCopyThatWasDamagedDuringRestartIsRepaired`, `TestReceiverUsesOnlyCopiesThatItsSenderHasProved` and `TestLeaderSendsItsOwnFilesIfSourceStaysDown` cover the guards.
+
+**Cost.** The protocol between nodes changes. Both ends hash what is sent, and the target syncs three more times for each file. A restarted end reads the transferred bytes once more from its own disk. If the source is gone for good, the next one starts 2 s to 2 minutes later, and from the first file.

@@ -12,7 +12,7 @@ A snapshot decoded, filtered and encoded every key of one view. For a shard of 1
 | Partitions, then the flush files written since | Not built. It is exact, but the source keeps all those files, which is the log under another name. |
 | **Passes over the source's present files** | Kept. The result is the runs of one view, so no argument about timestamps is needed. A compaction at the source only makes a file be sent again, so collections wait during the passes. |
 
-The price is that a transfer has one source, and resumes only from the same run of that process. The receiver's inventory is in memory. The rate of a rebuild under load has not been measured.
+The price is that a transfer has one source. [It resumes](bug-transfer-starts-again.md) only from that one. The rate of a rebuild under load has not been measured.
 
 ## What failed
 

@@ -49,6 +49,8 @@ type Directory struct {
 	cache      indexCache
 	blocks     blockCache
 	lastNumber atomic.Uint64
+	// recordHandle is that of getRecordDirectory.
+	recordHandle vfs.File
 	// heapBytes is the memory of all memtables.
 	heapBytes   atomic.Int64
 	changeCount atomic.Uint64
@@ -65,7 +67,7 @@ type Directory struct {
 }
 
 // OpenDirectory opens or creates a directory; the caller syncs its parent. Open all
-// stored runs, and then call RemoveUnusedFiles, before any file is created.
+// stored runs, and then call OpenReceivers and RemoveUnusedFiles, before any file is created.
 func OpenDirectory(options Options) (d *Directory, err error) {
 	options.BlockBytes, options.SectionBytes = cmp.Or(options.BlockBytes, 4<<10), cmp.Or(options.SectionBytes, 256<<10)
 	options.PartitionBytes = cmp.Or(options.PartitionBytes, 2<<30)
@@ -73,15 +75,27 @@ func OpenDirectory(options Options) (d *Directory, err error) {
 	// A block of a collected run has twice BlockBytes, and the key of its last entry.
 	blockCacheBytes := options.CacheBytes / blockCacheDivisor
 	d.blocks, d.cache.capacityBytes = newBlockCache(blockCacheBytes, options.BlockBytes*5/2), options.CacheBytes-blockCacheBytes
-	if err := options.FS.MkdirAll(options.Path, 0o700); err != nil {
+	if err := errors.Join(options.FS.MkdirAll(options.Path, 0o700), options.FS.MkdirAll(d.getRecordDirectory(), 0o700)); err != nil {
 		return nil, err
 	}
-	d.handle, err = options.FS.OpenDir(options.Path)
-	return d, err
+	if d.handle, err = options.FS.OpenDir(options.Path); err != nil {
+		return nil, err
+	}
+	if d.recordHandle, err = options.FS.OpenDir(d.getRecordDirectory()); err != nil {
+		return nil, errors.Join(err, d.handle.Close())
+	}
+	return d, nil
 }
 
-// RemoveUnusedFiles deletes what a crash has left behind: the files of no open run.
-func (d *Directory) RemoveUnusedFiles() error {
+// RemoveUnusedFiles deletes what a crash has left behind: the files of no open run, and of
+// none of receivers.
+func (d *Directory) RemoveUnusedFiles(receivers ...*Receiver) error {
+	isReceived := map[uint64]bool{}
+	for _, receiver := range receivers {
+		for _, c := range receiver.copies {
+			isReceived[c.layout.number] = true
+		}
+	}
 	names, err := d.options.FS.List(d.options.Path)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -90,7 +104,7 @@ func (d *Directory) RemoveUnusedFiles() error {
 		if parseError != nil || !strings.HasSuffix(name, fileSuffix) {
 			continue
 		}
-		if d.lastNumber.Store(max(d.lastNumber.Load(), number)); d.files[number] == nil {
+		if d.lastNumber.Store(max(d.lastNumber.Load(), number)); d.files[number] == nil && !isReceived[number] {
 			err = errors.Join(err, d.options.FS.Remove(d.getPath(number)))
 		}
 	}
@@ -104,7 +118,7 @@ func (d *Directory) Close() error {
 	d.files = nil
 	d.mutex.Unlock()
 	d.removals.Wait()
-	err := d.handle.Close()
+	err := errors.Join(d.handle.Close(), d.recordHandle.Close())
 	for _, f := range files {
 		err = errors.Join(err, f.handle.Close())
 	}

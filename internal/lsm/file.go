@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"container/list"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,6 +38,9 @@ type section struct {
 	usage                   Usage
 	maxTimestamp            uint64
 
+	// digest is nil until a Sender has read the section.
+	digest atomic.Pointer[[sha256.Size]byte]
+
 	// The remaining fields belong to the indexCache.
 	index        atomic.Pointer[sectionIndex]
 	isRecent     atomic.Bool
@@ -69,6 +73,11 @@ func (f *file) readFileIndex() error {
 	if err != nil {
 		return err
 	}
+	f.decodeFileIndex(payload)
+	return nil
+}
+
+func (f *file) decodeFileIndex(payload []byte) {
 	var offset int64
 	for len(payload) > 0 {
 		var fields [5]int
@@ -83,7 +92,6 @@ func (f *file) readFileIndex() error {
 		})
 		offset, f.usage, f.maxTimestamp = offset+int64(fields[0]+fields[1]), f.usage.Add(usage), max(f.maxTimestamp, maxTimestamp)
 	}
-	return nil
 }
 
 func (f *file) readPlainBlock(offset int64, length int) ([]byte, error) {

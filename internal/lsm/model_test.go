@@ -124,7 +124,7 @@ func (m *treeModel) split(t *rapid.T) {
 func (m *treeModel) transfer(t *rapid.T) {
 	view := m.tree.OpenView()
 	defer view.Close()
-	received := treeModel{tree: finishTransfer(t, m.tree.NewSender(1, m.receiver.GetInventory(), m.receiver), m.receiver, view), keys: m.keys}
+	received := treeModel{tree: finishTransfer(t, m.tree.NewSender(m.receiver.BeginTransfer(Origin{}), m.receiver), m.receiver, view), keys: m.keys}
 	defer received.tree.Close()
 	received.check(t)
 }

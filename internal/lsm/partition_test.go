@@ -161,12 +161,12 @@ func TestTransferSendsOnlyUsedSectionsAndTrustsNoOtherDirectory(t *testing.T) {
 	tree.Replace(left)
 	target := openFixture(t, vfs.NewMem())
 	receiver := target.directory.NewReceiver(context.Background())
-	require.NoError(t, tree.NewSender(1, Inventory{}, receiver).SendBulk())
+	require.NoError(t, tree.NewSender(nil, receiver).SendBulk())
 	require.Less(t, receiver.GetDiskBytes(), left[0].Runs[0].file.diskBytes/8)
 	files := target.listFiles()
-	require.NoError(t, tree.NewSender(1, receiver.GetInventory(), receiver).SendBulk())
+	require.NoError(t, tree.NewSender(receiver.BeginTransfer(Origin{}), receiver).SendBulk())
 	require.Equal(t, files, target.listFiles())
-	require.NoError(t, tree.NewSender(2, receiver.GetInventory(), receiver).SendBulk())
+	require.NoError(t, tree.NewSender(receiver.BeginTransfer(Origin{NodeID: 2}), receiver).SendBulk())
 	require.Len(t, target.listFiles(), 1)
 	require.NotEqual(t, files, target.listFiles())
 }
@@ -179,5 +179,5 @@ func TestTransferDoesNotSpreadDamagedBlock(t *testing.T) {
 	_, err = damaged.WriteAt([]byte("damage"), 1)
 	require.NoError(t, err)
 	receiver := openFixture(t, vfs.NewMem()).directory.NewReceiver(context.Background())
-	require.ErrorIs(t, tree.NewSender(1, Inventory{}, receiver).SendBulk(), ErrCorrupted)
+	require.ErrorIs(t, tree.NewSender(nil, receiver).SendBulk(), ErrCorrupted)
 }

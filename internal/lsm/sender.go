@@ -1,6 +1,10 @@
 package lsm
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"hash"
+	"maps"
 	"math"
 	"math/big"
 	"slices"
@@ -10,49 +14,66 @@ import (
 // so each pass sends those that the tree uses and the receiver lacks. The last pass is that
 // of a view, and the receiver then has exactly the runs of that view. It never combines runs
 // of two moments or two trees, so a collection during the transfer costs only time.
+//
+// A file number names nothing across restarts, since a crash or a restored disk frees numbers. So
+// each sender proves each copy by the SHA-256 of its content, and the receiver uses no other.
 
-// Inventory names sections of the files of one directory.
-type Inventory struct {
-	// DirectoryID must be new each time that a directory is opened, since a crash frees file numbers.
-	DirectoryID uint64
-	// Sections has a big-endian bitmap of section numbers for each file number.
-	Sections map[uint64][]byte
+// SectionSet has a big-endian bitmap of section numbers for each file number.
+type SectionSet map[uint64][]byte
+
+// coversSections reports whether the bitmap needed is not empty, and held has all its sections.
+func coversSections(held, needed []byte) bool {
+	missing := new(big.Int).SetBytes(needed)
+	return missing.Sign() != 0 && missing.AndNot(missing, new(big.Int).SetBytes(held)).Sign() == 0
 }
 
-// selectCovering returns the files of held that have all the sections that needed has of them.
-func (held Inventory) selectCovering(needed Inventory) Inventory {
-	covering := Inventory{needed.DirectoryID, map[uint64][]byte{}}
-	for number, bitmap := range held.Sections {
-		missing := new(big.Int).SetBytes(needed.Sections[number])
-		if held.DirectoryID == needed.DirectoryID && missing.Sign() != 0 && missing.AndNot(missing, new(big.Int).SetBytes(bitmap)).Sign() == 0 {
-			covering.Sections[number] = bitmap
-		}
-	}
-	return covering
+// Inventory describes the copies of a Receiver, by the sender's file number.
+type Inventory map[uint64]HeldFile
+
+// HeldFile is a copy that has the first SectionCount sections of the bitmap Sections.
+type HeldFile struct {
+	Sections     []byte
+	SectionCount int
+	// Digest covers those sections, and the file index of all of Sections.
+	Digest     []byte
+	IsFinished bool
+}
+
+// FileHeader begins the copy of the sections in a bitmap, of the sender's file with Number.
+type FileHeader struct {
+	Number              uint64
+	Sections, FileIndex []byte
 }
 
 // FileSink is a Receiver, or a connection to one. It does not retain byte slices.
 type FileSink interface {
 	// SelectFiles begins a pass. The receiver deletes the files that do not cover needed.
-	SelectFiles(needed Inventory) error
-	// WriteSections appends to the next file.
+	SelectFiles(needed SectionSet) error
+	// ReportProgress is called while the sender reads a file without sending it.
+	ReportProgress() error
+	// StartFile opens an empty copy.
+	StartFile(header FileHeader) error
+	// ResumeFile keeps the copy that has digest. It opens that, unless it is finished.
+	ResumeFile(number uint64, digest []byte) error
+	// WriteSections appends to the open copy.
 	WriteSections(data []byte) error
-	// FinishFile ends the copy of the needed sections of the sender's file with a number.
-	FinishFile(number uint64, fileIndex []byte) error
+	// FinishFile ends the open copy, which must have digest.
+	FinishFile(digest []byte) error
 }
 
 // Sender sends the files of a tree, with their blocks as they are stored.
 type Sender struct {
-	tree        *Tree
-	directoryID uint64
-	held        Inventory
-	sink        FileSink
-	buffer      []byte
+	tree *Tree
+	// held is what the receiver had at the start, and proved what this sender has sent or resumed.
+	held   Inventory
+	proved SectionSet
+	sink   FileSink
+	buffer []byte
 }
 
-// NewSender returns a sender to a receiver whose GetInventory has returned held.
-func (t *Tree) NewSender(directoryID uint64, held Inventory, sink FileSink) *Sender {
-	return &Sender{tree: t, directoryID: directoryID, held: held, sink: sink}
+// NewSender returns a sender to a receiver whose BeginTransfer has returned held.
+func (t *Tree) NewSender(held Inventory, sink FileSink) *Sender {
+	return &Sender{tree: t, held: maps.Clone(held), proved: SectionSet{}, sink: sink}
 }
 
 // SendBulk makes passes for as long as each halves what is missing. It keeps only the file
@@ -87,16 +108,18 @@ func (s *Sender) sendPass(partitions Partitions) (sentBytes int64, err error) {
 			bitmaps[run.file].SetBit(bitmaps[run.file], number, 1)
 		}
 	}
-	needed := Inventory{s.directoryID, map[uint64][]byte{}}
+	needed := SectionSet{}
 	for f, bitmap := range bitmaps {
-		needed.Sections[f.number] = bitmap.Bytes()
+		needed[f.number] = bitmap.Bytes()
 	}
-	s.held, err = s.held.selectCovering(needed), s.sink.SelectFiles(needed)
+	maps.DeleteFunc(s.held, func(number uint64, held HeldFile) bool { return !coversSections(held.Sections, needed[number]) })
+	maps.DeleteFunc(s.proved, func(number uint64, bitmap []byte) bool { return !coversSections(bitmap, needed[number]) })
+	err = s.sink.SelectFiles(needed)
 	for _, f := range files {
-		if err == nil && s.held.Sections[f.number] == nil && f.retainIfReferenced() {
+		if err == nil && s.proved[f.number] == nil && f.retainIfReferenced() {
 			var fileBytes int64
-			fileBytes, err = s.sendFile(f, bitmaps[f])
-			s.held.Sections[f.number], sentBytes = needed.Sections[f.number], sentBytes+fileBytes
+			fileBytes, err = s.sendFile(f, needed[f.number])
+			sentBytes += fileBytes
 			f.directory.releaseFile(f)
 		}
 	}
@@ -111,21 +134,79 @@ func (f *file) retainIfReferenced() bool {
 	}
 }
 
-func (s *Sender) sendFile(f *file, bitmap *big.Int) (sentBytes int64, err error) {
-	var fileIndex []byte
+// listSections returns the sections in bitmap, and the index of a file that consists of them.
+func (f *file) listSections(bitmap []byte) (sections []*section, fileIndex []byte) {
+	bits := new(big.Int).SetBytes(bitmap)
 	for number := range f.sections {
-		if bitmap.Bit(number) == 0 {
-			continue
+		if bits.Bit(number) != 0 {
+			sections, fileIndex = append(sections, &f.sections[number]), f.sections[number].appendIndexEntry(fileIndex)
 		}
-		if s.buffer, err = f.readVerifiedSection(&f.sections[number], s.buffer); err == nil {
+	}
+	return sections, fileIndex
+}
+
+// sendFile completes the receiver's copy of f if that has the content of f, and otherwise replaces it.
+func (s *Sender) sendFile(f *file, bitmap []byte) (sentBytes int64, err error) {
+	held, isHeld := s.held[f.number]
+	delete(s.held, f.number)
+	if sections, fileIndex := f.listSections(held.Sections); isHeld && held.SectionCount <= len(sections) {
+		digest := newCopyDigest(fileIndex)
+		if err := s.hashSections(f, sections[:held.SectionCount], digest); err != nil {
+			return 0, err
+		}
+		if sum := digest.Sum(nil); bytes.Equal(sum, held.Digest) {
+			s.proved[f.number] = held.Sections
+			if err := s.sink.ResumeFile(f.number, sum); err != nil || held.IsFinished {
+				return 0, err
+			}
+			return s.sendSections(f, sections[held.SectionCount:], digest)
+		}
+	}
+	s.proved[f.number] = bitmap
+	sections, fileIndex := f.listSections(bitmap)
+	if err := s.sink.StartFile(FileHeader{f.number, bitmap, fileIndex}); err != nil {
+		return 0, err
+	}
+	return s.sendSections(f, sections, newCopyDigest(fileIndex))
+}
+
+// hashSections adds sections to digest. It reads only those that no sender of this process has read.
+func (s *Sender) hashSections(f *file, sections []*section, digest hash.Hash) error {
+	for _, held := range sections {
+		if held.digest.Load() == nil {
+			if err := s.readSection(f, held); err != nil {
+				return err
+			}
+			if err := s.sink.ReportProgress(); err != nil {
+				return err
+			}
+		}
+		digest.Write(held.digest.Load()[:])
+	}
+	return nil
+}
+
+// sendSections sends the rest of the open copy. digest covers what precedes sections.
+func (s *Sender) sendSections(f *file, sections []*section, digest hash.Hash) (sentBytes int64, err error) {
+	for _, missing := range sections {
+		if err = s.readSection(f, missing); err == nil {
 			err = s.sink.WriteSections(s.buffer)
 		}
 		if err != nil {
 			return 0, err
 		}
-		fileIndex, sentBytes = f.sections[number].appendIndexEntry(fileIndex), sentBytes+int64(len(s.buffer))
+		digest.Write(missing.digest.Load()[:])
+		sentBytes += int64(len(s.buffer))
 	}
-	return sentBytes, s.sink.FinishFile(f.number, fileIndex)
+	return sentBytes, s.sink.FinishFile(digest.Sum(nil))
+}
+
+// readSection fills s.buffer, and the digest of the section.
+func (s *Sender) readSection(f *file, target *section) (err error) {
+	if s.buffer, err = f.readVerifiedSection(target, s.buffer); err == nil && target.digest.Load() == nil {
+		target.digest.Store(new(sha256.Sum256(s.buffer)))
+	}
+	return err
 }
 
 // readVerifiedSection checks every block, so that damage does not spread to another replica.

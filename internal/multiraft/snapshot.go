@@ -78,7 +78,10 @@ func (g *Group) seedAbsentVoter(replicaID uint64) {
 	}
 }
 
-func (g *Group) startSnapshot(replicaID uint64) {
+func (g *Group) startSnapshot(replicaID uint64) { g.startTransfer(replicaID, nil) }
+
+// startTransfer sends a snapshot. leaderOffer is nil unless the leader has delegated that.
+func (g *Group) startTransfer(replicaID uint64, leaderOffer *pb.SnapshotHeader) {
 	h := g.host
 	g.snapshotSendCount++
 	// The entries after the last snapshot stay until the replica accepts another.
@@ -88,14 +91,16 @@ func (g *Group) startSnapshot(replicaID uint64) {
 	h.tasks.Go(func() {
 		defer g.tasks.Done()
 		status := raft.SnapshotFinish
-		err := g.sendSnapshot(nodeID, replicaID)
+		err := g.sendSnapshot(nodeID, replicaID, leaderOffer)
 		if err != nil {
 			status = raft.SnapshotFailure
 		}
 		g.post(func() {
 			g.snapshotSendCount--
-			g.recordSnapshotResult(replicaID, err)
-			if status == raft.SnapshotFailure {
+			if delegated, isDelegated := errors.AsType[*delegatedTransfer](err); isDelegated {
+				// Raft repeats the offer, which the replica declines once it has the source's snapshot.
+				g.snapshotIndexes[replicaID] = min(delegated.snapshotIndex, g.appliedIndex)
+			} else if g.recordSnapshotResult(replicaID, err); err != nil {
 				g.snapshotIndexes[replicaID] = g.appliedIndex
 			}
 			g.node.ReportSnapshot(replicaID, status)
@@ -117,7 +122,7 @@ func (g *Group) recordSnapshotResult(replicaID uint64, err error) {
 	g.logger.Log(g.ctx, level, "snapshot was not installed", "to_replica", replicaID, "failure_count", g.snapshotFailureCount, "error", err)
 }
 
-func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
+func (g *Group) sendSnapshot(nodeID, replicaID uint64, leaderOffer *pb.SnapshotHeader) error {
 	select {
 	case g.host.snapshotSlots <- struct{}{}:
 		defer func() { <-g.host.snapshotSlots }()
@@ -145,15 +150,23 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
 		return err
 	}
 	log, _ := config.Log.GetState(g.id)
-	// The status of the stream, which Recv returns, explains a failed Send.
-	_ = stream.Send(&pb.SnapshotChunk{Header: &pb.SnapshotHeader{
-		ClusterId: config.ClusterID, ToNodeId: nodeID, GroupId: g.id.Group, ToReplicaId: replicaID,
+	if leaderOffer != nil {
+		// The replica will continue from the leader's log.
+		log.Base = raftlog.Position{Term: leaderOffer.LogBaseTerm, Index: leaderOffer.LogBaseIndex}
+	}
+	header := &pb.SnapshotHeader{
+		ClusterId: config.ClusterID, FromNodeId: config.NodeID, ToNodeId: nodeID, GroupId: g.id.Group, ToReplicaId: replicaID,
 		AppliedTerm: snapshot.Applied.Term, AppliedIndex: snapshot.Applied.Index, State: snapshot.State,
 		LogBaseTerm: log.Base.Term, LogBaseIndex: log.Base.Index, BulkBytes: snapshot.BulkBytes,
-	}})
+	}
+	// The status of the stream, which Recv returns, explains a failed Send.
+	_ = stream.Send(&pb.SnapshotChunk{Header: header})
 	receipt, err := stream.Recv()
 	if err != nil {
 		return ignoreEOF(err)
+	}
+	if receipt.SourceNodeId != 0 {
+		return g.delegateSnapshot(receipt.SourceNodeId, header)
 	}
 	err = g.writeSnapshot(snapshot, replicaID, receipt.ResumeToken, func(chunk []byte) error {
 		stallTimer.Reset(snapshotStallTimeout)
@@ -205,7 +218,9 @@ func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotCh
 		return err
 	}
 	sink, err := host.config.Owner.ReceiveSnapshot(header)
-	if err != nil {
+	if redirect, isRedirect := errors.AsType[*SourceRedirect](err); isRedirect {
+		return stream.Send(&pb.RaftReceipt{SourceNodeId: redirect.NodeID})
+	} else if err != nil {
 		return err
 	}
 	defer sink.Close()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 
@@ -24,11 +23,9 @@ const (
 // a replica's Raft log is truncated only up to its checkpoint.
 type engine struct {
 	directory *lsm.Directory
-	// directoryID is that of an lsm.Inventory.
-	directoryID uint64
-	catalog     *catalog
-	staged      stagingTable
-	bulkScans   *bulkScans
+	catalog   *catalog
+	staged    stagingTable
+	bulkScans *bulkScans
 	// compactionTotals is nil until the first storage round.
 	compactionTotals atomic.Pointer[compactionTotals]
 }
@@ -40,7 +37,7 @@ func (s *store) openEngine() (err error) {
 			err = fmt.Errorf("open the data engine in %s: %w", path, err)
 		}
 	}()
-	s.directoryID, s.bulkScans = rand.Uint64(), newBulkScans(runtime.GOMAXPROCS(0))
+	s.bulkScans = newBulkScans(runtime.GOMAXPROCS(0))
 	options := lsm.Options{
 		FS: s.FS, Path: s.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: s.Disk,
 		CacheBytes: s.config.MemoryBytes / 4, PartitionBytes: s.config.SplitBytes,
@@ -51,7 +48,9 @@ func (s *store) openEngine() (err error) {
 	if s.catalog, err = openCatalog(s.Node, s.FS.PathJoin(path, catalogDirectoryName), s.directory); err != nil {
 		return errors.Join(err, s.directory.Close())
 	}
-	if err = errors.Join(s.directory.RemoveUnusedFiles(), s.SyncDirectory(path), s.SyncDirectory(s.DataDirectory)); err != nil {
+	receivers, err := s.directory.OpenReceivers(s.ctx)
+	s.staged.addSuspended(receivers)
+	if err = errors.Join(err, s.directory.RemoveUnusedFiles(receivers...), s.SyncDirectory(path), s.SyncDirectory(s.DataDirectory)); err != nil {
 		return errors.Join(err, s.closeEngine())
 	}
 	return nil

@@ -48,17 +48,20 @@ func (s *store) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSi
 	default:
 		return nil, errors.New("store is receiving too many snapshots")
 	}
-	if err := sink.beginStaging(header.BulkBytes); err != nil {
+	if err := sink.beginStaging(header.FromNodeId, header.BulkBytes); err != nil {
 		sink.Close()
 		return nil, err
 	}
 	return sink, nil
 }
 
-func (sink *snapshotSink) beginStaging(bulkBytes int64) (err error) {
-	s := sink.store
+func (sink *snapshotSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err error) {
+	s, origin := sink.store, lsm.Origin{TreeID: sink.id.Group, NodeID: fromNodeID}
+	canResume := func(nodeID uint64) bool {
+		return sink.checkpoint.State.Shard.Membership.FindNode(nodeID) != nil && !s.IsLost(nodeID)
+	}
 	var missingBytes int64
-	if sink.staging, missingBytes, err = s.staged.begin(sink.id.Group, bulkBytes, s.directory.NewReceiver(s.ctx)); err != nil {
+	if sink.staging, missingBytes, err = s.staged.begin(origin, bulkBytes, s.directory.NewReceiver(s.ctx), canResume); err != nil {
 		return err
 	}
 	if err := s.Disk.CheckSpace(diskspace.Snapshot, missingBytes); err != nil {
@@ -67,8 +70,7 @@ func (sink *snapshotSink) beginStaging(bulkBytes int64) (err error) {
 		return err
 	}
 	return sink.useReceiver(0, func(receiver *lsm.Receiver) error {
-		receiver.DiscardUnfinished()
-		sink.resumeToken = pb.MustMarshal(encodeInventory(receiver.GetInventory()))
+		sink.resumeToken = pb.MustMarshal(encodeInventory(receiver.BeginTransfer(origin)))
 		return nil
 	})
 }
@@ -133,14 +135,22 @@ func (sink *snapshotSink) WriteChunk(data []byte) error {
 	}
 	return sink.useReceiver(len(data), func(receiver *lsm.Receiver) (err error) {
 		switch content := chunk.Content.(type) {
+		case nil:
+			sink.staging.recordProgress()
 		case *pb.ShardChunk_NeededFiles:
-			err = receiver.SelectFiles(decodeInventory(content.NeededFiles.CloneVT()))
-		case *pb.ShardChunk_Sections:
-			err = receiver.WriteSections(content.Sections)
+			err = receiver.SelectFiles(content.NeededFiles.Sections)
 		case *pb.ShardChunk_FileIndex:
 			sink.fileIndex = append(sink.fileIndex, content.FileIndex...)
+		case *pb.ShardChunk_FileStart:
+			start := content.FileStart
+			sink.fileIndex, err = nil, receiver.StartFile(lsm.FileHeader{Number: start.FileNumber, Sections: start.Sections, FileIndex: append(sink.fileIndex, start.FileIndex...)})
+		case *pb.ShardChunk_ResumedFile:
+			err = receiver.ResumeFile(content.ResumedFile.FileNumber, content.ResumedFile.Digest)
+		case *pb.ShardChunk_Sections:
+			err = receiver.WriteSections(content.Sections)
+			sink.staging.recordProgress()
 		case *pb.ShardChunk_FileEnd:
-			sink.fileIndex, err = nil, receiver.FinishFile(content.FileEnd.FileNumber, append(sink.fileIndex, content.FileEnd.FileIndex...))
+			err = receiver.FinishFile(content.FileEnd.Digest)
 		case *pb.ShardChunk_Runs:
 			sink.runList.Runs = append(sink.runList.Runs, content.Runs.CloneVT().Runs...)
 		case *pb.ShardChunk_Checkpoint:

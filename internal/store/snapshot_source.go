@@ -37,7 +37,7 @@ func (s *snapshotSource) writeBulk(resumeToken []byte, send func([]byte) error) 
 		return 0, err
 	}
 	defer s.replica.pauseCollections()()
-	s.send, s.files = send, s.replica.tree.NewSender(s.replica.store.directoryID, decodeInventory(&held), s)
+	s.send, s.files = send, s.replica.tree.NewSender(decodeInventory(&held), s)
 	if err := s.checkError(s.files.SendBulk()); err != nil {
 		return 0, err
 	}
@@ -108,8 +108,16 @@ func (s *snapshotSource) sendChunk(chunk *pb.ShardChunk) error {
 }
 
 // SelectFiles implements lsm.FileSink.
-func (s *snapshotSource) SelectFiles(needed lsm.Inventory) error {
-	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_NeededFiles{NeededFiles: encodeInventory(needed)}})
+func (s *snapshotSource) SelectFiles(needed lsm.SectionSet) error {
+	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_NeededFiles{NeededFiles: &pb.SectionSet{Sections: needed}}})
+}
+
+// ReportProgress implements lsm.FileSink.
+func (s *snapshotSource) ReportProgress() error { return s.sendChunk(&pb.ShardChunk{}) }
+
+// ResumeFile implements lsm.FileSink.
+func (s *snapshotSource) ResumeFile(number uint64, digest []byte) error {
+	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_ResumedFile{ResumedFile: &pb.ResumedFile{FileNumber: number, Digest: digest}}})
 }
 
 // WriteSections implements lsm.FileSink.
@@ -122,21 +130,36 @@ func (s *snapshotSource) WriteSections(data []byte) error {
 	return nil
 }
 
-// FinishFile implements lsm.FileSink.
-func (s *snapshotSource) FinishFile(number uint64, fileIndex []byte) error {
+// StartFile implements lsm.FileSink.
+func (s *snapshotSource) StartFile(header lsm.FileHeader) error {
+	fileIndex := header.FileIndex
 	for ; len(fileIndex) > multiraft.SnapshotChunkBytes; fileIndex = fileIndex[multiraft.SnapshotChunkBytes:] {
 		part := fileIndex[:multiraft.SnapshotChunkBytes]
 		if err := s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileIndex{FileIndex: part}}); err != nil {
 			return err
 		}
 	}
-	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileEnd{FileEnd: &pb.FileEnd{FileNumber: number, FileIndex: fileIndex}}})
+	start := &pb.FileStart{FileNumber: header.Number, Sections: header.Sections, FileIndex: fileIndex}
+	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileStart{FileStart: start}})
+}
+
+// FinishFile implements lsm.FileSink.
+func (s *snapshotSource) FinishFile(digest []byte) error {
+	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileEnd{FileEnd: &pb.FileEnd{Digest: digest}}})
 }
 
 func encodeInventory(inventory lsm.Inventory) *pb.FileInventory {
-	return &pb.FileInventory{DirectoryId: inventory.DirectoryID, Sections: inventory.Sections}
+	files := map[uint64]*pb.HeldFile{}
+	for number, held := range inventory {
+		files[number] = &pb.HeldFile{Sections: held.Sections, SectionCount: uint32(held.SectionCount), Digest: held.Digest, IsFinished: held.IsFinished}
+	}
+	return &pb.FileInventory{Files: files}
 }
 
-func decodeInventory(inventory *pb.FileInventory) lsm.Inventory {
-	return lsm.Inventory{DirectoryID: inventory.GetDirectoryId(), Sections: inventory.GetSections()}
+func decodeInventory(encoded *pb.FileInventory) lsm.Inventory {
+	inventory := lsm.Inventory{}
+	for number, held := range encoded.Files {
+		inventory[number] = lsm.HeldFile{Sections: held.GetSections(), SectionCount: int(held.GetSectionCount()), Digest: held.GetDigest(), IsFinished: held.GetIsFinished()}
+	}
+	return inventory
 }

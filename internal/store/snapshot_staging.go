@@ -6,11 +6,23 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// stagingLifetime is how long the files of a failed transfer wait for it to resume.
-	stagingLifetime = time.Minute
+	// stagingLifetime is how long the files of a failed transfer wait for it to resume. It covers
+	// a reboot of the source, during which a shard under repair has no leader.
+	stagingLifetime = 15 * time.Minute
+	// lowDiskStagingLifetime replaces it on a disk that is low.
+	lowDiskStagingLifetime = time.Minute
+	stagingExpiryInterval  = 10 * time.Second
+	// Each replica has other files, so only the source of a transfer can resume it. Other senders
+	// are redirected to it until it has made no progress for as long as its files took to arrive,
+	// and for at most maxSourceTimeout. After a restart that time follows from assumedBytesPerSecond.
+	maxSourceTimeout      = 2 * time.Minute
+	assumedBytesPerSecond = 32 << 20
 	// A transfer that has sent nothing for senderIdleTimeout yields to another one of its
 	// shard. Until then a deposed leader may finish what it began.
 	senderIdleTimeout = 2 * time.Second
@@ -19,7 +31,6 @@ const (
 var errTransferReplaced = errors.New("another snapshot of the shard is being received")
 
 // stagingTable holds the files that have been received for each shard, across transfers.
-// The zero value is empty.
 type stagingTable struct {
 	mutex   sync.Mutex
 	byShard map[uint64]*staging
@@ -35,23 +46,59 @@ type staging struct {
 	idleTime time.Time
 	// missingBytes is about what the transfer has yet to write.
 	missingBytes int64
+	progress     sourceProgress
+}
+
+// sourceProgress describes the transfers of a shard from one source.
+type sourceProgress struct {
+	nodeID uint64
+	// duration is the time that they have spent on files, up to lastTime.
+	duration time.Duration
+	lastTime time.Time
+	// redirectTime is that of the first redirection since lastTime, or zero.
+	redirectTime time.Time
+}
+
+// isAwaited reports whether the source may still resume a transfer of which heldBytes have arrived.
+func (p *sourceProgress) isAwaited(heldBytes int64) bool {
+	if p.redirectTime.IsZero() {
+		p.redirectTime = time.Now()
+	}
+	timeout := max(senderIdleTimeout, p.duration, time.Duration(heldBytes/assumedBytesPerSecond)*time.Second)
+	return heldBytes > 0 && time.Since(p.redirectTime) < min(timeout, maxSourceTimeout)
+}
+
+// addSuspended fills an empty table with the receivers of an earlier process.
+func (t *stagingTable) addSuspended(receivers []*lsm.Receiver) {
+	t.byShard = map[uint64]*staging{}
+	for _, receiver := range receivers {
+		origin := receiver.GetOrigin()
+		t.byShard[origin.TreeID] = &staging{
+			table: t, shardID: origin.TreeID, receiver: receiver, idleTime: time.Now().Add(-senderIdleTimeout), progress: sourceProgress{nodeID: origin.NodeID},
+		}
+	}
 }
 
 // begin takes over the files of the shard's last transfer, or else uses emptyReceiver. It also
-// returns how many bytes all transfers have yet to write, if this one has bulkBytes.
-func (t *stagingTable) begin(shardID uint64, bulkBytes int64, emptyReceiver *lsm.Receiver) (s *staging, missingBytes int64, err error) {
+// returns how many bytes all transfers have yet to write, if this one has bulkBytes. It fails with a
+// *multiraft.SourceRedirect while it waits for another source, for which canResume must hold.
+func (t *stagingTable) begin(origin lsm.Origin, bulkBytes int64, emptyReceiver *lsm.Receiver, canResume func(nodeID uint64) bool) (s *staging, missingBytes int64, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	s = &staging{table: t, shardID: shardID, receiver: emptyReceiver, idleTime: time.Now()}
-	if last := t.byShard[shardID]; last != nil {
-		if last.idleTime.IsZero() || time.Since(last.idleTime) < senderIdleTimeout {
+	s = &staging{table: t, shardID: origin.TreeID, receiver: emptyReceiver, idleTime: time.Now(), progress: sourceProgress{nodeID: origin.NodeID}}
+	if last := t.byShard[s.shardID]; last != nil {
+		isActive, sourceID := last.idleTime.IsZero() || time.Since(last.idleTime) < senderIdleTimeout, last.progress.nodeID
+		if sourceID != origin.NodeID && canResume(sourceID) && (isActive || last.progress.isAwaited(last.receiver.GetDiskBytes())) {
+			return nil, 0, &multiraft.SourceRedirect{NodeID: sourceID}
+		}
+		if isActive {
 			return nil, 0, errTransferReplaced
 		}
-		s.receiver = last.receiver
-	} else if t.byShard == nil {
-		t.byShard = map[uint64]*staging{}
+		if s.receiver = last.receiver; sourceID == origin.NodeID {
+			s.progress = last.progress
+		}
 	}
-	t.byShard[shardID], s.missingBytes = s, bulkBytes-s.receiver.GetDiskBytes()
+	t.byShard[s.shardID], s.missingBytes, s.progress.lastTime = s, bulkBytes-s.receiver.GetDiskBytes(), time.Now()
 	for _, other := range t.byShard {
 		missingBytes += max(other.missingBytes, 0)
 	}
@@ -67,6 +114,13 @@ func (s *staging) useReceiver(byteCount int, use func(*lsm.Receiver) error) erro
 	return use(s.receiver)
 }
 
+// recordProgress notes work of the source that a later transfer does not repeat.
+func (s *staging) recordProgress() {
+	s.update(func() {
+		s.progress = sourceProgress{nodeID: s.progress.nodeID, duration: s.progress.duration + time.Since(s.progress.lastTime), lastTime: time.Now()}
+	})
+}
+
 // update calls change with the mutex held, if s is still valid.
 func (s *staging) update(change func()) (isValid bool) {
 	s.table.mutex.Lock()
@@ -77,15 +131,40 @@ func (s *staging) update(change func()) (isValid bool) {
 	return isValid
 }
 
-// suspend keeps the complete files for the next transfer, which may begin at once.
+// suspend keeps the files for the next transfer, which may begin at once.
 func (s *staging) suspend() {
 	_ = s.useReceiver(0, func(receiver *lsm.Receiver) error {
-		receiver.DiscardUnfinished()
+		receiver.Suspend()
 		return nil
 	})
-	if s.update(func() { s.idleTime, s.missingBytes = time.Now().Add(-senderIdleTimeout), 0 }) {
-		time.AfterFunc(stagingLifetime, s.discard)
+	s.update(func() { s.idleTime, s.missingBytes = time.Now().Add(-senderIdleTimeout), 0 })
+}
+
+// discardIdle deletes the files of the transfers that have received nothing for lifetime.
+func (t *stagingTable) discardIdle(lifetime time.Duration) {
+	var expired []*lsm.Receiver
+	t.mutex.Lock()
+	for shardID, s := range t.byShard {
+		if !s.idleTime.IsZero() && time.Since(s.idleTime) >= lifetime {
+			expired = append(expired, s.receiver)
+			delete(t.byShard, shardID)
+		}
 	}
+	t.mutex.Unlock()
+	for _, receiver := range expired {
+		receiver.Close()
+	}
+}
+
+// expireStagedFiles runs until the store stops.
+func (s *store) expireStagedFiles() {
+	rpc.Repeat(s.ctx, stagingExpiryInterval, func() {
+		if s.getDiskLevel(0) == pb.DiskStatus_OK {
+			s.staged.discardIdle(stagingLifetime)
+		} else {
+			s.staged.discardIdle(lowDiskStagingLifetime)
+		}
+	})
 }
 
 // discard deletes the files that no replica uses.

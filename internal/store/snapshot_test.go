@@ -76,8 +76,8 @@ func TestBrokenSnapshotStreamLeavesSenderRunningAndResumes(t *testing.T) {
 	f.writeFiles(10_000, "a", "b", "c")
 	f.setCells("x", "d")
 	expected := f.listVersions("a")
-	// The inventory, two whole files, and the sections of the third.
-	require.ErrorIs(t, f.transferSnapshot(failAfterChunks(6)), io.EOF)
+	// The needed files, and the three chunks of each of two.
+	require.ErrorIs(t, f.transferSnapshot(failAfterChunks(7)), io.EOF)
 	require.NoError(t, f.ctx.Err())
 	f.waitForFileCount(3 + 2)
 	sentBytes := 0
@@ -134,6 +134,7 @@ func TestPowerLossAtEachStepOfTransferLeavesOldOrNewReplica(t *testing.T) {
 			require.Equal(t, oldVersions, versions)
 			require.Zero(t, newCount)
 		}
+		f.staged.discardIdle(0)
 		f.waitForFileCount(len(versions))
 		f.stopStore()
 	}

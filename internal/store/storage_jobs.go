@@ -81,6 +81,7 @@ func (s *store) listReplicaStatuses() (replicas []replicaStatus) {
 // runStorageJobs starts flushes and compactions. It sleeps until storageSignal
 // reports a change, so an idle store does nothing.
 func (s *store) runStorageJobs() {
+	s.tasks.Go(s.expireStagedFiles)
 	concurrency := max(runtime.GOMAXPROCS(0)/8, 2)
 	flushSlots, compactions := make(chan struct{}, concurrency), compactionScheduler{store: s, slots: make(chan struct{}, concurrency)}
 	for {

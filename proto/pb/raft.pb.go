@@ -262,7 +262,9 @@ type RaftReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the answer to a snapshot's header: what the receiver has kept of earlier transfers,
 	// as defined by the state machine.
-	ResumeToken   []byte `protobuf:"bytes,1,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	ResumeToken []byte `protobuf:"bytes,1,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// If set, the receiver refuses the snapshot, since it has a part of this node's.
+	SourceNodeId  uint64 `protobuf:"fixed64,2,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,111 @@ func (x *RaftReceipt) GetResumeToken() []byte {
 	return nil
 }
 
+func (x *RaftReceipt) GetSourceNodeId() uint64 {
+	if x != nil {
+		return x.SourceNodeId
+	}
+	return 0
+}
+
+type DelegateSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The header that the target has refused, without its state.
+	Offer         *SnapshotHeader `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
+	SourceNodeId  uint64          `protobuf:"fixed64,2,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegateSnapshotRequest) Reset() {
+	*x = DelegateSnapshotRequest{}
+	mi := &file_cutwater_raft_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegateSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegateSnapshotRequest) ProtoMessage() {}
+
+func (x *DelegateSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_raft_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegateSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*DelegateSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DelegateSnapshotRequest) GetOffer() *SnapshotHeader {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
+func (x *DelegateSnapshotRequest) GetSourceNodeId() uint64 {
+	if x != nil {
+		return x.SourceNodeId
+	}
+	return 0
+}
+
+type DelegateSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The target will need the entries after this index.
+	SnapshotIndex uint64 `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegateSnapshotResponse) Reset() {
+	*x = DelegateSnapshotResponse{}
+	mi := &file_cutwater_raft_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegateSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegateSnapshotResponse) ProtoMessage() {}
+
+func (x *DelegateSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_raft_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegateSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*DelegateSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DelegateSnapshotResponse) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
 // RaftMessage is a raftpb.Message with its group, a recovery message or a probe.
 type RaftMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -331,7 +438,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_cutwater_raft_proto_msgTypes[4]
+	mi := &file_cutwater_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +450,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[4]
+	mi := &file_cutwater_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +463,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftMessage) GetGroupId() uint64 {
@@ -485,7 +592,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cutwater_raft_proto_msgTypes[5]
+	mi := &file_cutwater_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +604,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[5]
+	mi := &file_cutwater_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +617,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetRoundId() uint64 {
@@ -546,7 +653,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_cutwater_raft_proto_msgTypes[6]
+	mi := &file_cutwater_raft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +665,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[6]
+	mi := &file_cutwater_raft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +678,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -613,7 +720,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_cutwater_raft_proto_msgTypes[7]
+	mi := &file_cutwater_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +732,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[7]
+	mi := &file_cutwater_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +745,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -672,7 +779,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_cutwater_raft_proto_msgTypes[8]
+	mi := &file_cutwater_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +791,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[8]
+	mi := &file_cutwater_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +804,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -791,14 +898,15 @@ type SnapshotHeader struct {
 	LogBaseTerm  uint64 `protobuf:"varint,8,opt,name=log_base_term,json=logBaseTerm,proto3" json:"log_base_term,omitempty"`
 	LogBaseIndex uint64 `protobuf:"varint,9,opt,name=log_base_index,json=logBaseIndex,proto3" json:"log_base_index,omitempty"`
 	// About how much disk space the snapshot needs.
-	BulkBytes     int64 `protobuf:"varint,10,opt,name=bulk_bytes,json=bulkBytes,proto3" json:"bulk_bytes,omitempty"`
+	BulkBytes     int64  `protobuf:"varint,10,opt,name=bulk_bytes,json=bulkBytes,proto3" json:"bulk_bytes,omitempty"`
+	FromNodeId    uint64 `protobuf:"fixed64,11,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_cutwater_raft_proto_msgTypes[9]
+	mi := &file_cutwater_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +918,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[9]
+	mi := &file_cutwater_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +931,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetClusterId() uint64 {
@@ -896,6 +1004,13 @@ func (x *SnapshotHeader) GetBulkBytes() int64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetFromNodeId() uint64 {
+	if x != nil {
+		return x.FromNodeId
+	}
+	return 0
+}
+
 type SnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *SnapshotHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -907,7 +1022,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cutwater_raft_proto_msgTypes[10]
+	mi := &file_cutwater_raft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1034,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[10]
+	mi := &file_cutwater_raft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1047,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -976,7 +1091,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_cutwater_raft_proto_msgTypes[11]
+	mi := &file_cutwater_raft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1103,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[11]
+	mi := &file_cutwater_raft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1116,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1081,9 +1196,15 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\fhas_received\x18\x05 \x01(\bR\vhasReceived\x12*\n" +
 	"\x11received_flush_id\x18\x06 \x01(\x04R\x0freceivedFlushId\x12\x1a\n" +
 	"\bfragment\x18\x14 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x15 \x01(\bR\x0eisLastFragment\"0\n" +
+	"\x10is_last_fragment\x18\x15 \x01(\bR\x0eisLastFragment\"V\n" +
 	"\vRaftReceipt\x12!\n" +
-	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\"\x81\x04\n" +
+	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\x12$\n" +
+	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\"o\n" +
+	"\x17DelegateSnapshotRequest\x12.\n" +
+	"\x05offer\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x05offer\x12$\n" +
+	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\"A\n" +
+	"\x18DelegateSnapshotResponse\x12%\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\x81\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1130,7 +1251,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\vmatch_index\x18\t \x01(\x04R\n" +
 	"matchIndex\x12\x19\n" +
 	"\bwon_term\x18( \x01(\x04R\awonTerm\x12&\n" +
-	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\"\xd3\x02\n" +
+	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\"\xf5\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +
@@ -1145,7 +1266,9 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x0elog_base_index\x18\t \x01(\x04R\flogBaseIndex\x12\x1d\n" +
 	"\n" +
 	"bulk_bytes\x18\n" +
-	" \x01(\x03R\tbulkBytes\"n\n" +
+	" \x01(\x03R\tbulkBytes\x12 \n" +
+	"\ffrom_node_id\x18\v \x01(\x06R\n" +
+	"fromNodeId\"n\n" +
 	"\rSnapshotChunk\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
@@ -1161,10 +1284,11 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"generation\x12!\n" +
 	"\vincarnation\x18\x83\x01 \x01(\x04R\vincarnation\x12 \n" +
 	"\bchecksum\x18\x82\x01 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
-	"\t_checksum2\x87\x01\n" +
+	"\t_checksum2\xe2\x01\n" +
 	"\x04Raft\x127\n" +
 	"\aDeliver\x12\x13.cutwater.RaftBatch\x1a\x15.cutwater.RaftReceipt(\x01\x12F\n" +
-	"\x10TransferSnapshot\x12\x17.cutwater.SnapshotChunk\x1a\x15.cutwater.RaftReceipt(\x010\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\x10TransferSnapshot\x12\x17.cutwater.SnapshotChunk\x1a\x15.cutwater.RaftReceipt(\x010\x01\x12Y\n" +
+	"\x10DelegateSnapshot\x12!.cutwater.DelegateSnapshotRequest\x1a\".cutwater.DelegateSnapshotResponseB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_raft_proto_rawDescOnce sync.Once
@@ -1178,39 +1302,44 @@ func file_cutwater_raft_proto_rawDescGZIP() []byte {
 	return file_cutwater_raft_proto_rawDescData
 }
 
-var file_cutwater_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cutwater_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cutwater_raft_proto_goTypes = []any{
-	(*Member)(nil),         // 0: cutwater.Member
-	(*Membership)(nil),     // 1: cutwater.Membership
-	(*RaftBatch)(nil),      // 2: cutwater.RaftBatch
-	(*RaftReceipt)(nil),    // 3: cutwater.RaftReceipt
-	(*RaftMessage)(nil),    // 4: cutwater.RaftMessage
-	(*Probe)(nil),          // 5: cutwater.Probe
-	(*RaftEntry)(nil),      // 6: cutwater.RaftEntry
-	(*RecoveryQuery)(nil),  // 7: cutwater.RecoveryQuery
-	(*RecoveryReply)(nil),  // 8: cutwater.RecoveryReply
-	(*SnapshotHeader)(nil), // 9: cutwater.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 10: cutwater.SnapshotChunk
-	(*NodeIdentity)(nil),   // 11: cutwater.NodeIdentity
+	(*Member)(nil),                   // 0: cutwater.Member
+	(*Membership)(nil),               // 1: cutwater.Membership
+	(*RaftBatch)(nil),                // 2: cutwater.RaftBatch
+	(*RaftReceipt)(nil),              // 3: cutwater.RaftReceipt
+	(*DelegateSnapshotRequest)(nil),  // 4: cutwater.DelegateSnapshotRequest
+	(*DelegateSnapshotResponse)(nil), // 5: cutwater.DelegateSnapshotResponse
+	(*RaftMessage)(nil),              // 6: cutwater.RaftMessage
+	(*Probe)(nil),                    // 7: cutwater.Probe
+	(*RaftEntry)(nil),                // 8: cutwater.RaftEntry
+	(*RecoveryQuery)(nil),            // 9: cutwater.RecoveryQuery
+	(*RecoveryReply)(nil),            // 10: cutwater.RecoveryReply
+	(*SnapshotHeader)(nil),           // 11: cutwater.SnapshotHeader
+	(*SnapshotChunk)(nil),            // 12: cutwater.SnapshotChunk
+	(*NodeIdentity)(nil),             // 13: cutwater.NodeIdentity
 }
 var file_cutwater_raft_proto_depIdxs = []int32{
 	0,  // 0: cutwater.Membership.members:type_name -> cutwater.Member
-	4,  // 1: cutwater.RaftBatch.messages:type_name -> cutwater.RaftMessage
-	6,  // 2: cutwater.RaftMessage.entries:type_name -> cutwater.RaftEntry
-	7,  // 3: cutwater.RaftMessage.recovery_query:type_name -> cutwater.RecoveryQuery
-	8,  // 4: cutwater.RaftMessage.recovery_reply:type_name -> cutwater.RecoveryReply
-	5,  // 5: cutwater.RaftMessage.probe:type_name -> cutwater.Probe
-	1,  // 6: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
-	9,  // 7: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
-	2,  // 8: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
-	10, // 9: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
-	3,  // 10: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
-	3,  // 11: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 1: cutwater.RaftBatch.messages:type_name -> cutwater.RaftMessage
+	11, // 2: cutwater.DelegateSnapshotRequest.offer:type_name -> cutwater.SnapshotHeader
+	8,  // 3: cutwater.RaftMessage.entries:type_name -> cutwater.RaftEntry
+	9,  // 4: cutwater.RaftMessage.recovery_query:type_name -> cutwater.RecoveryQuery
+	10, // 5: cutwater.RaftMessage.recovery_reply:type_name -> cutwater.RecoveryReply
+	7,  // 6: cutwater.RaftMessage.probe:type_name -> cutwater.Probe
+	1,  // 7: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
+	11, // 8: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
+	2,  // 9: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
+	12, // 10: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
+	4,  // 11: cutwater.Raft.DelegateSnapshot:input_type -> cutwater.DelegateSnapshotRequest
+	3,  // 12: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
+	3,  // 13: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
+	5,  // 14: cutwater.Raft.DelegateSnapshot:output_type -> cutwater.DelegateSnapshotResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_raft_proto_init() }
@@ -1218,14 +1347,14 @@ func file_cutwater_raft_proto_init() {
 	if File_cutwater_raft_proto != nil {
 		return
 	}
-	file_cutwater_raft_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cutwater_raft_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_raft_proto_rawDesc), len(file_cutwater_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,7 +23,13 @@ const (
 
 // ShardChunk is the data of a SnapshotChunk between stores. A transfer is
 //
-//	(needed_files (sections... file_index... file_end)...)... runs... checkpoint entries...
+//	(needed_files file...)... runs... checkpoint entries...
+//
+// A file is the resumed_file of a finished copy, or
+//
+//	(file_index... file_start | resumed_file) sections... file_end
+//
+// A chunk without content shows that the sender is computing a digest.
 type ShardChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Content:
@@ -35,6 +41,8 @@ type ShardChunk struct {
 	//	*ShardChunk_Entries
 	//	*ShardChunk_Runs
 	//	*ShardChunk_FileIndex
+	//	*ShardChunk_FileStart
+	//	*ShardChunk_ResumedFile
 	Content       isShardChunk_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -77,7 +85,7 @@ func (x *ShardChunk) GetContent() isShardChunk_Content {
 	return nil
 }
 
-func (x *ShardChunk) GetNeededFiles() *FileInventory {
+func (x *ShardChunk) GetNeededFiles() *SectionSet {
 	if x != nil {
 		if x, ok := x.Content.(*ShardChunk_NeededFiles); ok {
 			return x.NeededFiles
@@ -140,12 +148,30 @@ func (x *ShardChunk) GetFileIndex() []byte {
 	return nil
 }
 
+func (x *ShardChunk) GetFileStart() *FileStart {
+	if x != nil {
+		if x, ok := x.Content.(*ShardChunk_FileStart); ok {
+			return x.FileStart
+		}
+	}
+	return nil
+}
+
+func (x *ShardChunk) GetResumedFile() *ResumedFile {
+	if x != nil {
+		if x, ok := x.Content.(*ShardChunk_ResumedFile); ok {
+			return x.ResumedFile
+		}
+	}
+	return nil
+}
+
 type isShardChunk_Content interface {
 	isShardChunk_Content()
 }
 
 type ShardChunk_NeededFiles struct {
-	NeededFiles *FileInventory `protobuf:"bytes,1,opt,name=needed_files,json=neededFiles,proto3,oneof"`
+	NeededFiles *SectionSet `protobuf:"bytes,1,opt,name=needed_files,json=neededFiles,proto3,oneof"`
 }
 
 type ShardChunk_Sections struct {
@@ -172,8 +198,16 @@ type ShardChunk_Runs struct {
 }
 
 type ShardChunk_FileIndex struct {
-	// The next bytes of the index of the file that file_end then names.
+	// The next bytes of the index of the file that file_start then names.
 	FileIndex []byte `protobuf:"bytes,7,opt,name=file_index,json=fileIndex,proto3,oneof"`
+}
+
+type ShardChunk_FileStart struct {
+	FileStart *FileStart `protobuf:"bytes,8,opt,name=file_start,json=fileStart,proto3,oneof"`
+}
+
+type ShardChunk_ResumedFile struct {
+	ResumedFile *ResumedFile `protobuf:"bytes,9,opt,name=resumed_file,json=resumedFile,proto3,oneof"`
 }
 
 func (*ShardChunk_NeededFiles) isShardChunk_Content() {}
@@ -190,18 +224,66 @@ func (*ShardChunk_Runs) isShardChunk_Content() {}
 
 func (*ShardChunk_FileIndex) isShardChunk_Content() {}
 
-// FileInventory is an lsm.Inventory. It is also the resume token of a store.
+func (*ShardChunk_FileStart) isShardChunk_Content() {}
+
+func (*ShardChunk_ResumedFile) isShardChunk_Content() {}
+
+// SectionSet is an lsm.SectionSet.
+type SectionSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sections      map[uint64][]byte      `protobuf:"bytes,2,rep,name=sections,proto3" json:"sections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SectionSet) Reset() {
+	*x = SectionSet{}
+	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SectionSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SectionSet) ProtoMessage() {}
+
+func (x *SectionSet) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SectionSet.ProtoReflect.Descriptor instead.
+func (*SectionSet) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SectionSet) GetSections() map[uint64][]byte {
+	if x != nil {
+		return x.Sections
+	}
+	return nil
+}
+
+// FileInventory is an lsm.Inventory, and the resume token of a store.
 type FileInventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DirectoryId   uint64                 `protobuf:"fixed64,1,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	Sections      map[uint64][]byte      `protobuf:"bytes,2,rep,name=sections,proto3" json:"sections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Files         map[uint64]*HeldFile   `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileInventory) Reset() {
 	*x = FileInventory{}
-	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	mi := &file_cutwater_transfer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +295,7 @@ func (x *FileInventory) String() string {
 func (*FileInventory) ProtoMessage() {}
 
 func (x *FileInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	mi := &file_cutwater_transfer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,35 +308,211 @@ func (x *FileInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInventory.ProtoReflect.Descriptor instead.
 func (*FileInventory) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{1}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *FileInventory) GetDirectoryId() uint64 {
+func (x *FileInventory) GetFiles() map[uint64]*HeldFile {
 	if x != nil {
-		return x.DirectoryId
+		return x.Files
 	}
-	return 0
+	return nil
 }
 
-func (x *FileInventory) GetSections() map[uint64][]byte {
+// HeldFile is an lsm.HeldFile.
+type HeldFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sections      []byte                 `protobuf:"bytes,1,opt,name=sections,proto3" json:"sections,omitempty"`
+	SectionCount  uint32                 `protobuf:"varint,2,opt,name=section_count,json=sectionCount,proto3" json:"section_count,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	IsFinished    bool                   `protobuf:"varint,4,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldFile) Reset() {
+	*x = HeldFile{}
+	mi := &file_cutwater_transfer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldFile) ProtoMessage() {}
+
+func (x *HeldFile) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldFile.ProtoReflect.Descriptor instead.
+func (*HeldFile) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HeldFile) GetSections() []byte {
 	if x != nil {
 		return x.Sections
 	}
 	return nil
 }
 
-type FileEnd struct {
+func (x *HeldFile) GetSectionCount() uint32 {
+	if x != nil {
+		return x.SectionCount
+	}
+	return 0
+}
+
+func (x *HeldFile) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *HeldFile) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
+// FileStart is an lsm.FileHeader.
+type FileStart struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FileNumber uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
+	Sections   []byte                 `protobuf:"bytes,2,opt,name=sections,proto3" json:"sections,omitempty"`
 	// The last part of the index.
-	FileIndex     []byte `protobuf:"bytes,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	FileIndex     []byte `protobuf:"bytes,3,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileStart) Reset() {
+	*x = FileStart{}
+	mi := &file_cutwater_transfer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileStart) ProtoMessage() {}
+
+func (x *FileStart) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileStart.ProtoReflect.Descriptor instead.
+func (*FileStart) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FileStart) GetFileNumber() uint64 {
+	if x != nil {
+		return x.FileNumber
+	}
+	return 0
+}
+
+func (x *FileStart) GetSections() []byte {
+	if x != nil {
+		return x.Sections
+	}
+	return nil
+}
+
+func (x *FileStart) GetFileIndex() []byte {
+	if x != nil {
+		return x.FileIndex
+	}
+	return nil
+}
+
+// ResumedFile keeps the receiver's copy of a file, if that has the digest.
+type ResumedFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileNumber    uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumedFile) Reset() {
+	*x = ResumedFile{}
+	mi := &file_cutwater_transfer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumedFile) ProtoMessage() {}
+
+func (x *ResumedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumedFile.ProtoReflect.Descriptor instead.
+func (*ResumedFile) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ResumedFile) GetFileNumber() uint64 {
+	if x != nil {
+		return x.FileNumber
+	}
+	return 0
+}
+
+func (x *ResumedFile) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type FileEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of the whole copy.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileEnd) Reset() {
 	*x = FileEnd{}
-	mi := &file_cutwater_transfer_proto_msgTypes[2]
+	mi := &file_cutwater_transfer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +524,7 @@ func (x *FileEnd) String() string {
 func (*FileEnd) ProtoMessage() {}
 
 func (x *FileEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[2]
+	mi := &file_cutwater_transfer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,19 +537,12 @@ func (x *FileEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileEnd.ProtoReflect.Descriptor instead.
 func (*FileEnd) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{2}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *FileEnd) GetFileNumber() uint64 {
+func (x *FileEnd) GetDigest() []byte {
 	if x != nil {
-		return x.FileNumber
-	}
-	return 0
-}
-
-func (x *FileEnd) GetFileIndex() []byte {
-	if x != nil {
-		return x.FileIndex
+		return x.Digest
 	}
 	return nil
 }
@@ -306,7 +557,7 @@ type TransferCheckpoint struct {
 
 func (x *TransferCheckpoint) Reset() {
 	*x = TransferCheckpoint{}
-	mi := &file_cutwater_transfer_proto_msgTypes[3]
+	mi := &file_cutwater_transfer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +569,7 @@ func (x *TransferCheckpoint) String() string {
 func (*TransferCheckpoint) ProtoMessage() {}
 
 func (x *TransferCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[3]
+	mi := &file_cutwater_transfer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +582,7 @@ func (x *TransferCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferCheckpoint.ProtoReflect.Descriptor instead.
 func (*TransferCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferCheckpoint) GetState() *ShardState {
@@ -345,10 +596,10 @@ var File_cutwater_transfer_proto protoreflect.FileDescriptor
 
 const file_cutwater_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x17cutwater/transfer.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"\xc9\x02\n" +
+	"\x17cutwater/transfer.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"\xb8\x03\n" +
 	"\n" +
-	"ShardChunk\x12<\n" +
-	"\fneeded_files\x18\x01 \x01(\v2\x17.cutwater.FileInventoryH\x00R\vneededFiles\x12\x1c\n" +
+	"ShardChunk\x129\n" +
+	"\fneeded_files\x18\x01 \x01(\v2\x14.cutwater.SectionSetH\x00R\vneededFiles\x12\x1c\n" +
 	"\bsections\x18\x02 \x01(\fH\x00R\bsections\x12.\n" +
 	"\bfile_end\x18\x03 \x01(\v2\x11.cutwater.FileEndH\x00R\afileEnd\x12>\n" +
 	"\n" +
@@ -357,19 +608,41 @@ const file_cutwater_transfer_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x01(\fH\x00R\aentries\x12'\n" +
 	"\x04runs\x18\x06 \x01(\v2\x11.cutwater.RunListH\x00R\x04runs\x12\x1f\n" +
 	"\n" +
-	"file_index\x18\a \x01(\fH\x00R\tfileIndexB\t\n" +
-	"\acontent\"\xb2\x01\n" +
-	"\rFileInventory\x12!\n" +
-	"\fdirectory_id\x18\x01 \x01(\x06R\vdirectoryId\x12A\n" +
-	"\bsections\x18\x02 \x03(\v2%.cutwater.FileInventory.SectionsEntryR\bsections\x1a;\n" +
+	"file_index\x18\a \x01(\fH\x00R\tfileIndex\x124\n" +
+	"\n" +
+	"file_start\x18\b \x01(\v2\x13.cutwater.FileStartH\x00R\tfileStart\x12:\n" +
+	"\fresumed_file\x18\t \x01(\v2\x15.cutwater.ResumedFileH\x00R\vresumedFileB\t\n" +
+	"\acontent\"\x8f\x01\n" +
+	"\n" +
+	"SectionSet\x12>\n" +
+	"\bsections\x18\x02 \x03(\v2\".cutwater.SectionSet.SectionsEntryR\bsections\x1a;\n" +
 	"\rSectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"I\n" +
-	"\aFileEnd\x12\x1f\n" +
-	"\vfile_number\x18\x01 \x01(\x04R\n" +
-	"fileNumber\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\xa3\x01\n" +
+	"\rFileInventory\x128\n" +
+	"\x05files\x18\x03 \x03(\v2\".cutwater.FileInventory.FilesEntryR\x05files\x1aL\n" +
 	"\n" +
-	"file_index\x18\x02 \x01(\fR\tfileIndex\"F\n" +
+	"FilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.cutwater.HeldFileR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x84\x01\n" +
+	"\bHeldFile\x12\x1a\n" +
+	"\bsections\x18\x01 \x01(\fR\bsections\x12#\n" +
+	"\rsection_count\x18\x02 \x01(\rR\fsectionCount\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1f\n" +
+	"\vis_finished\x18\x04 \x01(\bR\n" +
+	"isFinished\"g\n" +
+	"\tFileStart\x12\x1f\n" +
+	"\vfile_number\x18\x01 \x01(\x04R\n" +
+	"fileNumber\x12\x1a\n" +
+	"\bsections\x18\x02 \x01(\fR\bsections\x12\x1d\n" +
+	"\n" +
+	"file_index\x18\x03 \x01(\fR\tfileIndex\"F\n" +
+	"\vResumedFile\x12\x1f\n" +
+	"\vfile_number\x18\x01 \x01(\x04R\n" +
+	"fileNumber\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"-\n" +
+	"\aFileEnd\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"F\n" +
 	"\x12TransferCheckpoint\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05stateJ\x04\b\x02\x10\x03B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
@@ -385,28 +658,37 @@ func file_cutwater_transfer_proto_rawDescGZIP() []byte {
 	return file_cutwater_transfer_proto_rawDescData
 }
 
-var file_cutwater_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cutwater_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cutwater_transfer_proto_goTypes = []any{
 	(*ShardChunk)(nil),         // 0: cutwater.ShardChunk
-	(*FileInventory)(nil),      // 1: cutwater.FileInventory
-	(*FileEnd)(nil),            // 2: cutwater.FileEnd
-	(*TransferCheckpoint)(nil), // 3: cutwater.TransferCheckpoint
-	nil,                        // 4: cutwater.FileInventory.SectionsEntry
-	(*RunList)(nil),            // 5: cutwater.RunList
-	(*ShardState)(nil),         // 6: cutwater.ShardState
+	(*SectionSet)(nil),         // 1: cutwater.SectionSet
+	(*FileInventory)(nil),      // 2: cutwater.FileInventory
+	(*HeldFile)(nil),           // 3: cutwater.HeldFile
+	(*FileStart)(nil),          // 4: cutwater.FileStart
+	(*ResumedFile)(nil),        // 5: cutwater.ResumedFile
+	(*FileEnd)(nil),            // 6: cutwater.FileEnd
+	(*TransferCheckpoint)(nil), // 7: cutwater.TransferCheckpoint
+	nil,                        // 8: cutwater.SectionSet.SectionsEntry
+	nil,                        // 9: cutwater.FileInventory.FilesEntry
+	(*RunList)(nil),            // 10: cutwater.RunList
+	(*ShardState)(nil),         // 11: cutwater.ShardState
 }
 var file_cutwater_transfer_proto_depIdxs = []int32{
-	1, // 0: cutwater.ShardChunk.needed_files:type_name -> cutwater.FileInventory
-	2, // 1: cutwater.ShardChunk.file_end:type_name -> cutwater.FileEnd
-	3, // 2: cutwater.ShardChunk.checkpoint:type_name -> cutwater.TransferCheckpoint
-	5, // 3: cutwater.ShardChunk.runs:type_name -> cutwater.RunList
-	4, // 4: cutwater.FileInventory.sections:type_name -> cutwater.FileInventory.SectionsEntry
-	6, // 5: cutwater.TransferCheckpoint.state:type_name -> cutwater.ShardState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: cutwater.ShardChunk.needed_files:type_name -> cutwater.SectionSet
+	6,  // 1: cutwater.ShardChunk.file_end:type_name -> cutwater.FileEnd
+	7,  // 2: cutwater.ShardChunk.checkpoint:type_name -> cutwater.TransferCheckpoint
+	10, // 3: cutwater.ShardChunk.runs:type_name -> cutwater.RunList
+	4,  // 4: cutwater.ShardChunk.file_start:type_name -> cutwater.FileStart
+	5,  // 5: cutwater.ShardChunk.resumed_file:type_name -> cutwater.ResumedFile
+	8,  // 6: cutwater.SectionSet.sections:type_name -> cutwater.SectionSet.SectionsEntry
+	9,  // 7: cutwater.FileInventory.files:type_name -> cutwater.FileInventory.FilesEntry
+	11, // 8: cutwater.TransferCheckpoint.state:type_name -> cutwater.ShardState
+	3,  // 9: cutwater.FileInventory.FilesEntry.value:type_name -> cutwater.HeldFile
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_transfer_proto_init() }
@@ -423,6 +705,8 @@ func file_cutwater_transfer_proto_init() {
 		(*ShardChunk_Entries)(nil),
 		(*ShardChunk_Runs)(nil),
 		(*ShardChunk_FileIndex)(nil),
+		(*ShardChunk_FileStart)(nil),
+		(*ShardChunk_ResumedFile)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -430,7 +714,7 @@ func file_cutwater_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_transfer_proto_rawDesc), len(file_cutwater_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // countFileBytes counts the bytes of run files that are sent to the target from now on.
@@ -30,17 +30,23 @@ func TestTransferKeepsReceivedFilesAcrossFaults(t *testing.T) {
 		node.Stop()
 		node.Start()
 	}
-	for name, testCase := range map[string]struct {
-		injectFault func(transferFixture)
-		isKnownBug  bool
-	}{
-		"broken connection": {func(transferFixture) {}, false},
-		"target restart":    {func(f transferFixture) { restartNode(f.target) }, true},
-		"leader change":     {func(f transferFixture) { f.transferLeader(leftRow, f.StoreNodes[2]) }, true},
-		"source restart": {func(f transferFixture) {
+	for name, injectFault := range map[string]func(transferFixture){
+		"broken connection": func(transferFixture) {},
+		"target restart":    func(f transferFixture) { restartNode(f.target) },
+		"target power loss": func(f transferFixture) {
+			f.cutPower(rand.New(rand.NewPCG(1, 1)), f.target)
+			f.target.Start()
+		},
+		"leader change": func(f transferFixture) { f.transferLeader(leftRow, f.StoreNodes[2]) },
+		"source restart": func(f transferFixture) {
 			restartNode(f.StoreNodes[0])
 			f.transferLeader(leftRow, f.StoreNodes[0])
-		}, true},
+		},
+		"restart of both and leader change": func(f transferFixture) {
+			restartNode(f.target)
+			restartNode(f.StoreNodes[0])
+			f.transferLeader(leftRow, f.StoreNodes[2])
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -51,20 +57,14 @@ func TestTransferKeepsReceivedFilesAcrossFaults(t *testing.T) {
 				move := startCall(func() error { return f.callRow(leftRow, request) })
 				f.waitUntil("the transfer has sent its files twice", func() bool { return attemptCount.Load() >= 2 })
 				allowOffers := f.addFilter(func(m message) bool { return m.offersSnapshot(firstShardID) })
-				testCase.injectFault(f)
+				injectFault(f)
 				byteCount := f.countFileBytes()
 				allowCheckpoints()
 				allowOffers()
 				require.NoError(t, <-move)
 				repeatedBytes := byteCount.Load()
 				f.requireRowsOnTarget("before")
-				check := func(t require.TestingT) {
-					require.Less(t, repeatedBytes, int64(transferRowCount*transferValueBytes/2), "bytes sent after the fault")
-				}
-				if testCase.isKnownBug {
-					knownbug.ExpectFailure(t, "transfer-restarts-from-first-file", check)
-				}
-				check(t)
+				require.Less(t, repeatedBytes, int64(transferRowCount*transferValueBytes/2), "bytes sent after the fault")
 			})
 		})
 	}
@@ -93,8 +93,24 @@ func TestTransferResumesWithinFile(t *testing.T) {
 		allowFileEnds()
 		require.NoError(t, <-move)
 		f.requireRowsOnTarget("before")
-		knownbug.ExpectFailure(t, "transfer-repeats-interrupted-file", func(t require.TestingT) {
-			require.Less(t, totalBytes, 2*firstAttemptBytes.Load(), "bytes of the first file sent in three attempts")
-		})
+		require.Less(t, totalBytes, 2*firstAttemptBytes.Load(), "bytes of the first file sent in three attempts")
+	})
+}
+
+// Failure: the target waits without end for the source of the files that it has.
+func TestLeaderSendsItsOwnFilesIfSourceStaysDown(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startTransferFixture(t)
+		isCheckpoint := func(m message) bool { return m.decodeShardChunk().GetCheckpoint() != nil }
+		attemptCount, allowCheckpoints := f.countMessages(isCheckpoint), f.addFilter(isCheckpoint)
+		request := newMove(firstShardID, f.getStoreID(f.StoreNodes[0]), f.getStoreID(f.target))
+		move := startCall(func() error { return f.callRow(leftRow, request) })
+		f.waitUntil("the transfer has sent its files", func() bool { return attemptCount.Load() >= 1 })
+		f.StoreNodes[0].Stop()
+		startTime := time.Now()
+		allowCheckpoints()
+		require.NoError(t, <-move)
+		require.Less(t, time.Since(startTime), 10*time.Second)
+		f.requireRowsOnTarget("before")
 	})
 }
