@@ -44,8 +44,10 @@ type CoordinatorStatus struct {
 	ID      string `json:"id"`
 	Address string `json:"address"`
 	// State is leader, follower, learner or down.
-	State string       `json:"state"`
-	Usage ProcessUsage `json:"usage"`
+	State string `json:"state"`
+	// StallCause, unless empty, is the log write or the apply that is overdue on the coordinator.
+	StallCause string       `json:"stall_cause,omitempty"`
+	Usage      ProcessUsage `json:"usage"`
 }
 
 // StoreStatus describes one store.
@@ -146,7 +148,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
 	}
 	for _, coordinator := range cluster.Coordinators {
-		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, newProcessUsage(coordinator.Usage)})
+		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, coordinator.StallCause, newProcessUsage(coordinator.Usage)})
 	}
 	slices.SortStableFunc(cluster.Stores, func(first, second *pb.StoreStatus) int {
 		return cmp.Compare(first.Store.Name, second.Store.Name)

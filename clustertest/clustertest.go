@@ -63,6 +63,8 @@ type Options struct {
 type Cluster struct {
 	// CoordinatorNodes are named coordinator-1 and up; StoreNodes, store-1 and up.
 	CoordinatorNodes, StoreNodes []*Node
+	// RebuildStoreCount is the --rebuild-store-count of the coordinators that start from now on.
+	RebuildStoreCount int
 
 	t       testing.TB
 	options Options
@@ -191,7 +193,7 @@ func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error 
 	return coordinator.Run(ctx, coordinator.Config{
 		Node: config, Peers: c.Coordinators(), RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
 		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock,
-		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay,
+		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: c.RebuildStoreCount,
 	})
 }
 

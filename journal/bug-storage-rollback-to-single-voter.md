@@ -26,4 +26,4 @@ Reading the rules showed one more hole. With five voters, replies could predate 
 
 **Cost.** A recovery, each change of a membership and a replica's first leadership in a process each need one write by the coordinators, which a store's shards share. A shard's writes wait during a change of its membership until that write is done. The coordinators keep a second index of the descriptors in memory.
 
-**Limit.** Rebuilt coordinators have an empty registry. A restored store that reaches them before any current member of its shard does is not recognized (`TestRebuiltCoordinatorsRefuseRolledBackSoleVoter`, a known bug). The new group and that store hold exactly what they would hold in a cluster that never had another store, and that cluster must start.
+Rebuilt coordinators have an empty registry, which was [another bug](bug-rebuild-accepts-restored-store.md).

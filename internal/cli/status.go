@@ -94,7 +94,11 @@ func addNodeRows(rows table, cluster *client.Status) {
 	rows.addRow()
 	rows.addRow("COORDINATOR", "STATE")
 	for _, coordinator := range cluster.Coordinators {
-		rows.addRow(coordinator.Address, coordinator.State)
+		state := coordinator.State
+		if coordinator.StallCause != "" {
+			state += ", stalled: " + coordinator.StallCause
+		}
+		rows.addRow(coordinator.Address, state)
 	}
 	rows.addRow()
 	rows.addRow("STORE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "FAILURE DOMAIN")

@@ -39,6 +39,9 @@ type Config struct {
 	// RebuildFrom has the addresses of a group that has lost its quorum. If it is set, an
 	// empty coordinator founds a group that takes over the stores of that one.
 	RebuildFrom []string
+	// RebuildStoreCount, unless zero, is how many stores with data a rebuild waits for. A rebuild
+	// needs it if the stores cannot prove that they name all others.
+	RebuildStoreCount int
 	// ReplicaCount is the number of replicas of each shard. The default is 3.
 	ReplicaCount int
 	// Retention is how long a snapshot stays readable. The default is 10 minutes.

@@ -31,6 +31,8 @@ type leader struct {
 	hasState    atomic.Bool
 	isCurrent   chan struct{}
 	markCurrent func()
+	// surveyWaits is what the survey of a rebuild lacks, and nil unless that is running.
+	surveyWaits atomic.Pointer[[]*pb.RecoveryWait]
 
 	// limitSignal is signalled when a store reports a timestamp limit above the committed one.
 	limitSignal chan struct{}
@@ -58,7 +60,9 @@ func startLeader(r *replica, term uint64) *leader {
 	l.collector = &collector{leader: l, pins: newPinTable()}
 	l.isCurrent, l.limitSignal = make(chan struct{}), make(chan struct{}, 1)
 	l.markCurrent = sync.OnceFunc(func() { close(l.isCurrent) })
-	l.hasState.Store(!r.isRebuilding())
+	if l.hasState.Store(!r.isRebuilding()); !l.hasState.Load() {
+		l.surveyWaits.Store(new([]*pb.RecoveryWait))
+	}
 	c.tasks.Go(l.watchGeneration)
 	c.tasks.Go(l.followStoredLimits)
 	c.tasks.Go(func() {

@@ -104,7 +104,13 @@ func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse
 	identity := c.identity.Load().CloneVT()
 	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.acceptsLeadership()
 	identity.StoreClusterId = c.getKnownStoreClusterID()
-	identity.PeerAddresses = c.config.Peers
+	identity.PeerAddresses, identity.RebuildStoreCount = c.config.Peers, uint32(c.config.RebuildStoreCount)
+	// The host exists before the replica.
+	if c.replica.Load() != nil {
+		if err := c.host.CheckProgress(); err != nil {
+			identity.StallCause = err.Error()
+		}
+	}
 	identity.RecoveryWaits = slices.Concat(c.ListRecoveryWaits(), c.listStoreWaits())
 	return identity, nil
 }

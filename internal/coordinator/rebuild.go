@@ -20,8 +20,8 @@ import (
 
 // A rebuilt group replaces one that has lost its quorum. It is founded empty, and takes
 // the cluster ID of the first store that reports to it. The stores' heartbeats then fill
-// the directory and the shard map as usual. It allocates no timestamp until a leader has
-// reported for every row, and enough stores have reported their pb.Barriers.
+// the directory and the shard map as usual. It allocates no timestamp until it has surveyed
+// the stores, and a leader has reported for every row.
 
 // generationMargin exceeds the shard IDs and directory versions that a group uses up, in
 // case the clock is behind the former group's generation.
@@ -31,7 +31,10 @@ const generationMargin = 1 << 20
 // the later ones of a former group of release 997f42e, which had no timestamp limit.
 const rebuildMargin = uint64(10*time.Second/time.Millisecond) << pb.TimestampCounterBits
 
-var errRebuilding = status.Error(codes.Unavailable, "the coordinators are rebuilding their state from the stores")
+var (
+	errRebuilding         = status.Error(codes.Unavailable, "the coordinators are rebuilding their state from the stores")
+	errTermEndedInRebuild = errors.New("the term ended during the rebuild")
+)
 
 // checkRebuildIsNeeded refuses Config.RebuildFrom while a former member runs.
 func (c *coordinator) checkRebuildIsNeeded(state *pb.CoordinatorState) error {
@@ -100,10 +103,11 @@ func (l *leader) adoptCluster(request *pb.HeartbeatRequest) error {
 }
 
 // getTimestampFloor returns a timestamp above those of the former group, by the reports so far.
+// The clock only adds a chance to exceed those that stores on old copies have forgotten.
 func (l *leader) getTimestampFloor() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	floor := l.lastStoreTimestamp + rebuildMargin
+	floor := max(l.lastStoreTimestamp+rebuildMargin, l.getClockMilliseconds()<<pb.TimestampCounterBits)
 	for _, last := range l.heartbeats {
 		floor = max(floor, last.timestampLimit+1)
 	}
@@ -162,66 +166,58 @@ func mergeRememberedStores(directory, remembered []*pb.StoreRecord, senderNodeID
 	return changed
 }
 
-// findUnreportedRow returns the first row for which this term lacks the reports that a rebuild
-// needs. If silentNodeID is zero, the row has no leader, and otherwise it waits for that store.
-func (l *leader) findUnreportedRow() (row []byte, silentNodeID uint64, exists bool) {
+// copyCurrentHeartbeats returns those of the stores that have this group's generation, and
+// whose last timestamp limit is therefore final for the former group.
+func (l *leader) copyCurrentHeartbeats() map[uint64]heartbeat {
 	l.mutex.Lock()
 	heartbeats := maps.Clone(l.heartbeats)
 	l.mutex.Unlock()
-	// A store's last timestamp limit is final for the former group once it has this generation.
 	generation := l.replica.getRebuild().GetGeneration()
 	maps.DeleteFunc(heartbeats, func(_ uint64, last heartbeat) bool { return last.generation != generation })
+	return heartbeats
+}
+
+// findUnreportedRow returns the first row for which this term lacks a leader whose shard has a quorum.
+func (l *leader) findUnreportedRow() (row []byte, exists bool) {
+	heartbeats := l.copyCurrentHeartbeats()
 	// The directory is read later, so it has the fences of all those heartbeats.
 	stores := l.replica.getDirectory().GetStores()
 	for _, shard := range l.listShardStatuses(nil, math.MaxInt) {
-		if shard.LeaderNodeId == 0 || !bytes.Equal(shard.Report.Shard.Start, row) {
+		if shard.LeaderNodeId == 0 || !bytes.Equal(shard.Report.Shard.Start, row) || !hasReportedQuorum(shard.Report.Shard.Membership, stores, heartbeats) {
 			break
-		}
-		if silentNodeID, isComplete := checkShardReports(shard, stores, heartbeats); !isComplete {
-			return row, silentNodeID, true
 		}
 		row = shard.Report.Shard.End
 	}
-	return row, 0, !bytes.Equal(row, mvcc.MaxRow)
+	return row, !bytes.Equal(row, mvcc.MaxRow)
 }
 
-// checkShardReports needs heartbeats from a majority of the voters that are not barred.
-//
-// Barred stores that start by themselves form such a majority too, and only another member
-// knows better. So it needs all members that are not declared lost, unless the leader has
-// run since a former group admitted it.
-func checkShardReports(shard *pb.ShardStatus, stores []*pb.StoreRecord, heartbeats map[uint64]heartbeat) (silentNodeID uint64, isComplete bool) {
-	membership, reportedVoterCount := shard.Report.Shard.Membership, 0
+// hasReportedQuorum reports whether a majority of the voters have heartbeats, and are not lost.
+func hasReportedQuorum(membership *pb.Membership, stores []*pb.StoreRecord, heartbeats map[uint64]heartbeat) bool {
+	reportedVoterCount := 0
 	for _, member := range membership.Members {
-		_, hasReported := heartbeats[member.NodeId]
-		switch store := findStore(stores, member.NodeId); {
-		case store.GetIsLost():
-		case !hasReported:
-			silentNodeID = member.NodeId
-		case !member.IsLearner:
+		if _, hasReported := heartbeats[member.NodeId]; hasReported && !member.IsLearner && !findStore(stores, member.NodeId).GetIsLost() {
 			reportedVoterCount++
 		}
 	}
-	return silentNodeID, reportedVoterCount > membership.CountVoters()/2 && (silentNodeID == 0 || heartbeats[shard.LeaderNodeId].hasFollowedFormerGroup)
+	return reportedVoterCount > membership.CountVoters()/2
 }
 
 // finishRebuild returns once the shard map is complete and the oracle is above the stores.
 func (l *leader) finishRebuild() error {
+	if err := l.surveyStores(); err != nil {
+		return err
+	}
 	const pollInterval, pollsPerWarning = 100 * time.Millisecond, 50
 	for pollCount := 1; ; pollCount++ {
-		row, silentNodeID, exists := l.findUnreportedRow()
+		row, exists := l.findUnreportedRow()
 		if !exists {
 			break
 		}
-		switch {
-		case pollCount%pollsPerWarning != 0:
-		case silentNodeID != 0:
-			l.Logger.Warn("rebuild is waiting for a store, which may know that the running ones are barred; start it or, if its disk is gone, run: cutwater declare-lost "+formatNodeID(silentNodeID), "row", pb.FormatRowKey(row))
-		default:
+		if pollCount%pollsPerWarning == 0 {
 			l.Logger.Warn("rebuild is waiting for the leader of a shard", "row", pb.FormatRowKey(row), "store_count", len(l.replica.getDirectory().GetStores()))
 		}
 		if rpc.Sleep(l.ctx, pollInterval) != nil {
-			return errors.New("the term ended during the rebuild")
+			return errTermEndedInRebuild
 		}
 	}
 	floor := l.getTimestampFloor()

@@ -26,10 +26,14 @@ func (c *coordinator) describeMissingPeer(nodeID uint64) (addressList, remedy st
 }
 
 // listStoreWaits returns those in the stores' recent heartbeats, which only the leader has.
+// During the survey of a rebuild, the stores wait for that.
 func (c *coordinator) listStoreWaits() (waits []*pb.RecoveryWait) {
 	l, err := c.getLeader()
 	if err != nil {
 		return nil
+	}
+	if surveyWaits := l.surveyWaits.Load(); surveyWaits != nil {
+		return *surveyWaits
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

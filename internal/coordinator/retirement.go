@@ -71,6 +71,10 @@ func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequ
 	if err != nil {
 		return nil, err
 	}
+	// A shard that is salvaged from an old copy would replace the current one.
+	if err := l.checkSurveyIsComplete(); err != nil {
+		return nil, err
+	}
 	l.directoryMutex.Lock()
 	defer l.directoryMutex.Unlock()
 	command := &pb.CoordinatorCommand{}
@@ -88,7 +92,7 @@ func (c *coordinator) FenceStores(_ context.Context, request *pb.FenceStoresRequ
 	}
 	if !l.hasState.Load() {
 		// The new shards report their fence, so the oracle and the history will start above it.
-		return &pb.FenceStoresResponse{Timestamp: max(l.getTimestampFloor(), l.getClockMilliseconds()<<pb.TimestampCounterBits)}, nil
+		return &pb.FenceStoresResponse{Timestamp: l.getTimestampFloor()}, nil
 	}
 	timestamp, err := l.oracle.allocate(1)
 	if err != nil {

@@ -44,6 +44,9 @@ func (c *coordinator) RegisterShards(_ context.Context, request *pb.RegisteredSh
 	if err != nil {
 		return nil, err
 	}
+	if err := l.checkSurveyIsComplete(); err != nil {
+		return nil, err
+	}
 	if len(request.Shards) == 0 {
 		return request, nil
 	}

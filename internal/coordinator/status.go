@@ -73,6 +73,9 @@ func (l *leader) buildStatus() *pb.ClusterStatus {
 	peers := c.peers.listPeers()
 	for _, p := range peers {
 		status := &pb.CoordinatorStatus{NodeId: p.identity.GetNodeId(), Address: p.address, State: "follower", Usage: p.identity.GetUsage()}
+		if p.isUp {
+			status.StallCause = p.identity.StallCause
+		}
 		switch member := l.replica.getMembership().FindNode(status.NodeId); {
 		case status.NodeId == c.GetID():
 			status.State = "leader"

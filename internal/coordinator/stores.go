@@ -30,7 +30,6 @@ type heartbeat struct {
 	disk                     *pb.DiskStatus
 	generation               uint64
 	timestampLimit           uint64
-	hasFollowedFormerGroup   bool
 }
 
 // Heartbeat implements pb.CoordinatorServer.
@@ -98,7 +97,7 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 	l.heartbeats[nodeID] = heartbeat{
 		time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage, recoveryWaits: request.RecoveryWaits,
 		delay: time.Duration(request.DelayUs) * time.Microsecond, appendDelaysMicroseconds: request.AppendDelaysUs, isCatchingUp: request.IsCatchingUp, disk: request.Disk,
-		generation: request.Generation, timestampLimit: request.Barriers.GetTimestampLimit(), hasFollowedFormerGroup: request.HasFollowedFormerGroup,
+		generation: request.Generation, timestampLimit: request.Barriers.GetTimestampLimit(),
 	}
 	l.lastStoreTimestamp = max(l.lastStoreTimestamp, request.LastTimestamp)
 	for _, report := range request.Reports {

@@ -1517,6 +1517,7 @@ components:
         id: {type: string}
         address: {type: string}
         state: {type: string, enum: [leader, follower, learner, down]}
+        stall_cause: {type: string, description: The log write or the apply that is overdue. Absent unless the coordinator is stalled.}
         usage: {$ref: "#/components/schemas/ProcessUsage"}
     StoreStatus:
       type: object

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -21,6 +23,9 @@ type barrierState struct {
 	stored         atomic.Pointer[pb.Barriers]
 	requestedLimit atomic.Uint64
 	signal         chan struct{}
+	// isListProven is the value of pb.StoreDescription.IsStoreListProven. It is set after the list
+	// is stored. The restart record passes it on to the next process.
+	isListProven atomic.Bool
 }
 
 // readBarriers returns the durable barriers, which are empty if there is no file.
@@ -49,20 +54,43 @@ func (h *heartbeater) runBarrierWrites() {
 		case <-h.ctx.Done():
 			return
 		}
-		stored := h.barriers.stored.Load()
-		next := mergeBarriers(stored, h.barriers.requestedLimit.Load(), h.router.GetDirectory().Stores)
-		if next.EqualVT(stored) {
-			continue
-		}
-		if err := h.WriteChecksummedFile(barriersFileName, pb.MustMarshal(next)); err != nil {
+		if err := h.writeBarriers(); err != nil {
 			if h.ctx.Err() == nil {
 				h.Fail(err)
 			}
 			return
 		}
+	}
+}
+
+func (h *heartbeater) writeBarriers() error {
+	stored, requestedLimit := h.barriers.stored.Load(), h.barriers.requestedLimit.Load()
+	next := mergeBarriers(stored, requestedLimit, h.router.GetDirectory().Stores)
+	if !next.EqualVT(stored) {
+		if err := h.WriteChecksummedFile(barriersFileName, pb.MustMarshal(next)); err != nil {
+			return err
+		}
 		h.barriers.stored.Store(next)
 		queue.Signal(h.heartbeatSignal)
 	}
+	// An unfinished rebuild, whose directory may lack stores, requests no limit.
+	if requestedLimit == 0 && !h.barriers.isListProven.Load() {
+		return nil
+	}
+	h.barriers.isListProven.Store(true)
+	return h.RestartRecord.PutStoreListHash(hashStoreList(next))
+}
+
+// hashStoreList covers the IDs of the stores and of the barred ones.
+func hashStoreList(barriers *pb.Barriers) uint64 {
+	return xxhash.Sum64(pb.MustMarshal(&pb.StoreDescription{StoreNodeIds: listStoreNodeIDs(barriers), FencedNodeIds: barriers.FencedNodeIds}))
+}
+
+func listStoreNodeIDs(barriers *pb.Barriers) (nodeIDs []uint64) {
+	for _, record := range barriers.GetStores() {
+		nodeIDs = append(nodeIDs, record.NodeId)
+	}
+	return nodeIDs
 }
 
 // mergeBarriers forgets a store only once it is lost, and a drain never, since the directory of a
@@ -96,6 +124,7 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 			return nil, err
 		}
 		h.barriers.stored.Store(stored)
+		h.barriers.isListProven.Store(h.RestartRecord.HasStoreListHash(hashStoreList(stored)))
 	}
 	if h.reported == nil {
 		return stored, nil
@@ -105,10 +134,8 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 
 // describeBarriers adds the durable barriers to description.
 func (s *store) describeBarriers(description *pb.StoreDescription) error {
+	description.IsStoreListProven = s.barriers.isListProven.Load()
 	stored, err := s.readBarriers()
-	description.FencedNodeIds = stored.GetFencedNodeIds()
-	for _, record := range stored.GetStores() {
-		description.StoreNodeIds = append(description.StoreNodeIds, record.NodeId)
-	}
+	description.FencedNodeIds, description.StoreNodeIds = stored.GetFencedNodeIds(), listStoreNodeIDs(stored)
 	return s.checkEngineError(err)
 }

@@ -39,10 +39,6 @@ type heartbeater struct {
 	// reported has the last report of each led shard to the coordinator's term.
 	coordinatorTerm uint64
 	reported        map[uint64]*pb.ShardReport
-	// firstGeneration is that of the first group, not counting an unfinished rebuild, that
-	// has admitted this process. It is nil until one has.
-	firstGeneration *uint64
-	barriers        barrierState
 	// leaderlessSince is replaced, not modified, because scrapes read it.
 	leaderlessSince atomic.Pointer[map[*replica]time.Time]
 	// peakDelay is the longest delay of the Raft host, or heartbeat round trip, since peakDelayTime.
@@ -53,7 +49,7 @@ type heartbeater struct {
 
 func newHeartbeater(s *store) *heartbeater {
 	s.router.BindCluster(s.GetClusterID())
-	return &heartbeater{store: s, startTime: time.Now(), barriers: barrierState{signal: make(chan struct{}, 1)}}
+	return &heartbeater{store: s, startTime: time.Now()}
 }
 
 func (h *heartbeater) run() {
@@ -113,7 +109,6 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		Disk:             h.getDiskStatus(),
 		Barriers:         barriers,
 	}
-	request.HasFollowedFormerGroup = h.firstGeneration != nil && *h.firstGeneration < request.Generation
 	if request.IsCatchingUp = h.CheckReadiness() != nil; !request.IsCatchingUp {
 		request.AppendDelaysUs = h.host.TakeAppendDelays()
 	}
@@ -145,9 +140,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	}
 	h.router.BindCluster(response.ClusterId)
 	h.router.UpdateDirectory(response.Directory)
-	if h.requestBarriers(response.TimestampLimit); h.firstGeneration == nil && response.TimestampLimit != 0 {
-		h.firstGeneration = &response.Generation
-	}
+	h.requestBarriers(response.TimestampLimit)
 	h.limitingDisk.Store(response.LimitingDisk)
 	return response, nil
 }

@@ -73,7 +73,7 @@ func (s *store) describeMissingStore(nodeID uint64) (name, remedy string) {
 	if nodeID == 0 && s.isAcceptingLoss() {
 		return pb.MissingShardRecovery, "run: cutwater recover-shards --accept-data-loss"
 	} else if nodeID == 0 {
-		return "the coordinators", "rebuild them with --rebuild-from if a majority of their disks is lost"
+		return "the coordinators", "rebuild them with --rebuild-from if a majority of their disks is lost; during a rebuild, their leader logs what it waits for"
 	}
 	// A rebuilt coordinator group knows no name for a store that has not reported to it.
 	name = cmp.Or(s.router.GetDirectory().Stores[nodeID].GetName(), fmt.Sprintf("%016x", nodeID))

@@ -62,6 +62,7 @@ type store struct {
 	proposer      proposer
 	registrations registrationCache
 	claims        notification.ClaimTable
+	barriers      barrierState
 
 	// lifecycle is held to create, destroy, split, merge or replace a replica. It
 	// is a channel so that a replica that is being stopped can give up waiting.
@@ -110,6 +111,7 @@ func newStore(ctx context.Context, n *node.Node, config Config) *store {
 	return &store{
 		Node: n, config: config, ctx: ctx, requestDurations: newRequestDurations(),
 		registrations:   registrationCache{timestamps: map[registrationID]uint64{}},
+		barriers:        barrierState{signal: make(chan struct{}, 1)},
 		lifecycle:       make(chan struct{}, 1),
 		replayed:        make(chan struct{}),
 		storageSignal:   make(chan struct{}, 1),

@@ -130,9 +130,11 @@ type IdentifyResponse struct {
 	// The node's list of coordinators.
 	PeerAddresses []string `protobuf:"bytes,130,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	// Unless empty, the log write or the apply that is overdue.
-	StallCause    string `protobuf:"bytes,170,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StallCause string `protobuf:"bytes,170,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
+	// The node's --rebuild-store-count.
+	RebuildStoreCount uint32 `protobuf:"varint,171,opt,name=rebuild_store_count,json=rebuildStoreCount,proto3" json:"rebuild_store_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -233,6 +235,13 @@ func (x *IdentifyResponse) GetStallCause() string {
 		return x.StallCause
 	}
 	return ""
+}
+
+func (x *IdentifyResponse) GetRebuildStoreCount() uint32 {
+	if x != nil {
+		return x.RebuildStoreCount
+	}
+	return 0
 }
 
 // ProcessUsage has the totals of a process since it started.
@@ -981,8 +990,6 @@ type HeartbeatRequest struct {
 	Disk          *DiskStatus     `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Those that are durable. Their stores are sent only with the full reports to a new term.
 	Barriers *Barriers `protobuf:"bytes,120,opt,name=barriers,proto3" json:"barriers,omitempty"`
-	// This process was admitted by a group of an earlier generation.
-	HasFollowedFormerGroup bool `protobuf:"varint,121,opt,name=has_followed_former_group,json=hasFollowedFormerGroup,proto3" json:"has_followed_former_group,omitempty"`
 	// The greatest safe point of a shard that the store leads.
 	SafePoint uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	// The newest that the store knows. Coordinators that do not lead read it too.
@@ -1131,13 +1138,6 @@ func (x *HeartbeatRequest) GetBarriers() *Barriers {
 		return x.Barriers
 	}
 	return nil
-}
-
-func (x *HeartbeatRequest) GetHasFollowedFormerGroup() bool {
-	if x != nil {
-		return x.HasFollowedFormerGroup
-	}
-	return false
 }
 
 func (x *HeartbeatRequest) GetSafePoint() uint64 {
@@ -3180,7 +3180,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\x8f\x03\n" +
+	"\x05Empty\"\xc0\x03\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -3195,7 +3195,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x10store_cluster_id\x18y \x01(\x06R\x0estoreClusterId\x12&\n" +
 	"\x0epeer_addresses\x18\x82\x01 \x03(\tR\rpeerAddresses\x12 \n" +
 	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
-	"stallCause\"\xd3\x02\n" +
+	"stallCause\x12/\n" +
+	"\x13rebuild_store_count\x18\xab\x01 \x01(\rR\x11rebuildStoreCount\"\xd3\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -3264,7 +3265,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +
 	"\x04FULL\x10\x02\x12\r\n" +
-	"\tEXHAUSTED\x10\x03\"\x8e\b\n" +
+	"\tEXHAUSTED\x10\x03\"\xd9\a\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
@@ -3284,8 +3285,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0elast_timestamp\x18) \x01(\x04R\rlastTimestamp\x12=\n" +
 	"\x0erecovery_waits\x18Z \x03(\v2\x16.cutwater.RecoveryWaitR\rrecoveryWaits\x12(\n" +
 	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x12.\n" +
-	"\bbarriers\x18x \x01(\v2\x12.cutwater.BarriersR\bbarriers\x129\n" +
-	"\x19has_followed_former_group\x18y \x01(\bR\x16hasFollowedFormerGroup\x12\x1e\n" +
+	"\bbarriers\x18x \x01(\v2\x12.cutwater.BarriersR\bbarriers\x12\x1e\n" +
 	"\n" +
 	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x1a9\n" +
@@ -3294,7 +3294,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xba\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\xba\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +

@@ -50,6 +50,7 @@ func (m *IdentifyResponse) CloneVT() *IdentifyResponse {
 	r.IsRebuilt = m.IsRebuilt
 	r.StoreClusterId = m.StoreClusterId
 	r.StallCause = m.StallCause
+	r.RebuildStoreCount = m.RebuildStoreCount
 	if rhs := m.FounderNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -310,7 +311,6 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.LastTimestamp = m.LastTimestamp
 	r.Disk = m.Disk.CloneVT()
 	r.Barriers = m.Barriers.CloneVT()
-	r.HasFollowedFormerGroup = m.HasFollowedFormerGroup
 	r.SafePoint = m.SafePoint
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
 	if rhs := m.Reports; rhs != nil {
@@ -1156,6 +1156,9 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 	if this.StallCause != that.StallCause {
 		return false
 	}
+	if this.RebuildStoreCount != that.RebuildStoreCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1600,9 +1603,6 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		}
 	}
 	if !this.Barriers.EqualVT(that.Barriers) {
-		return false
-	}
-	if this.HasFollowedFormerGroup != that.HasFollowedFormerGroup {
 		return false
 	}
 	if this.SafePoint != that.SafePoint {
@@ -2789,6 +2789,13 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RebuildStoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildStoreCount))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.StallCause) > 0 {
 		i -= len(m.StallCause)
 		copy(dAtA[i:], m.StallCause)
@@ -3569,18 +3576,6 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.HasFollowedFormerGroup {
-		i--
-		if m.HasFollowedFormerGroup {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.Barriers != nil {
 		size, err := m.Barriers.MarshalToSizedBufferVT(dAtA[:i])
@@ -5770,6 +5765,9 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RebuildStoreCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildStoreCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6096,9 +6094,6 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.Barriers != nil {
 		l = m.Barriers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.HasFollowedFormerGroup {
-		n += 3
 	}
 	if m.SafePoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafePoint))
@@ -7201,6 +7196,25 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StallCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildStoreCount", wireType)
+			}
+			m.RebuildStoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuildStoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9351,26 +9365,6 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasFollowedFormerGroup", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasFollowedFormerGroup = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)
@@ -14855,6 +14849,25 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StallCause = stringValue
 			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildStoreCount", wireType)
+			}
+			m.RebuildStoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuildStoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17021,26 +17034,6 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasFollowedFormerGroup", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasFollowedFormerGroup = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)

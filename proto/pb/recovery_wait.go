@@ -6,9 +6,12 @@ import "fmt"
 // writes waits for that command.
 const MissingShardRecovery = "recover-shards"
 
+// MissingUnnamedStores is RecoveryWait.MissingNode while a rebuild of the coordinators may not know of every store.
+const MissingUnnamedStores = "stores that no report names"
+
 // DescribeRemedy tells an operator how to end a RecoveryWait, and when that is safe.
 func DescribeRemedy(missingNode, remedy string) string {
-	if missingNode == MissingShardRecovery {
+	if missingNode == MissingShardRecovery || missingNode == MissingUnnamedStores {
 		return remedy
 	}
 	return fmt.Sprintf("start %s or, only if no data directory was restored from a copy, %s", missingNode, remedy)

@@ -58,7 +58,10 @@ func startFixture(t *testing.T, options clustertest.Options) *fixture {
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	f.enableBalancer = f.addFilter(func(m message) bool { return m.request != nil && strings.HasPrefix(m.from, "coordinator") })
+	f.enableBalancer = f.addFilter(func(m message) bool {
+		// The survey of a rebuild passes.
+		return m.request != nil && strings.HasPrefix(m.from, "coordinator") && !m.request.GetDescribe().GetListsReplicas()
+	})
 	if options.StoreCount == 0 {
 		options.StoreCount = 3
 	}

@@ -82,6 +82,7 @@ func TestCopyThatFollowsRebuildIsRefused(t *testing.T) {
 			f.setCell(leftRow, "kept")
 		}
 		store.Stop()
+		f.RebuildStoreCount = 1
 		f.RebuildCoordinators()
 		restartWithDisk(store, store.Disk)
 		f.setCell(leftRow, "kept")

@@ -282,6 +282,6 @@ func TestRebuiltCoordinatorsRefuseRolledBackSoleVoter(t *testing.T) {
 		}
 		f.RebuildCoordinators()
 		restartWithDisk(rolledBack, disk)
-		f.requireCommitOrOutage("rebuild-accepts-restored-store")
+		f.requireRebuildWait("--rebuild-store-count")
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // newDeadline bounds a call that is expected to wait.
@@ -54,6 +53,7 @@ func TestRebuiltOracleStartsAboveTimestampsOfClockThatWasAhead(t *testing.T) {
 				}
 				store.Kill()
 				clock.stepTime(-10 * time.Minute)
+				f.RebuildStoreCount = 1
 				f.RebuildCoordinators()
 				restartWithDisk(store, store.CopyDisk())
 				require.Greater(t, f.allocateTimestamp(), last)
@@ -97,6 +97,7 @@ func TestFormerCoordinatorGivesNoStaleSnapshot(t *testing.T) {
 				}
 				f.startCoordinatorAlone(former)
 				f.advanceTime(2 * time.Second)
+				f.RebuildStoreCount = 1
 				f.RebuildCoordinators()
 				restartWithDisk(store, store.Disk)
 				f.connectClients()
@@ -180,15 +181,12 @@ func TestRebuildAdmitsNoBarredStoreThatKeptRunning(t *testing.T) {
 		survivor.Kill()
 		f.RebuildCoordinators()
 		reconnect()
-		_, err = f.router.AllocateTimestamp(f.newDeadline(15 * time.Second))
+		f.requireRebuildWait("waits for " + survivor.Name)
 
 		survivor.Start()
 		for _, store := range barred {
 			require.ErrorContains(t, f.waitForExit(store), "shards were recovered without store")
 		}
-		knownbug.ExpectFailure(t, "rebuild-admits-barred-stores-that-kept-running", func(t require.TestingT) {
-			require.ErrorIs(t, err, context.DeadlineExceeded)
-		})
 	})
 }
 
@@ -199,13 +197,17 @@ func TestStatusListsStoreThatIsDownAfterRebuild(t *testing.T) {
 		down := f.StoreNodes[2]
 		down.Stop()
 		f.RebuildCoordinators()
-		f.setCell(leftRow, "the running stores suffice")
-		f.advanceTime(3 * time.Second)
-		var states []string
-		for _, store := range f.getStatus().Stores {
-			states = append(states, store.Store.Name+" "+store.State)
+		f.requireRebuildWait("waits for " + down.Name)
+		listStates := func() (states []string) {
+			for _, store := range f.getStatus().Stores {
+				states = append(states, store.Store.Name+" "+store.State)
+			}
+			return states
 		}
-		require.ElementsMatch(t, []string{"store-1 live", "store-2 live", "store-3 suspect"}, states)
+		require.ElementsMatch(t, []string{"store-1 live", "store-2 live", "store-3 suspect"}, listStates())
+		f.declareLost(down)
+		f.setCell(leftRow, "the running stores suffice")
+		require.ElementsMatch(t, []string{"store-1 live", "store-2 live", "store-3 lost"}, listStates())
 	})
 }
 

@@ -1,0 +1,225 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Stores on old copies, and stores that recover-shards has barred, can look like a whole
+// cluster. Any one other store may know better. So a rebuild starts with a survey of every store
+// that any store names and that is not declared lost, which fills the shard registry. Until
+// then no replica recovers, and no shard is salvaged.
+//
+// An old copy does not name the stores that joined later. So if a quorum of some shard may be
+// old copies, only Config.RebuildStoreCount shows that the survey is complete.
+
+const (
+	surveyPollInterval = 100 * time.Millisecond
+	// surveyCallTimeout allows for a store that is replaying its log.
+	surveyCallTimeout     = 5 * time.Second
+	surveyWarningInterval = 5 * time.Second
+)
+
+// surveyStores returns nil once the survey is complete, and an error if the term ends.
+func (l *leader) surveyStores() error {
+	for lastWarningTime := time.Now(); ; {
+		waits, err := l.attemptSurvey()
+		if err != nil {
+			return err
+		}
+		if len(waits) == 0 {
+			l.surveyWaits.Store(nil)
+			return nil
+		}
+		l.surveyWaits.Store(&waits)
+		if time.Since(lastWarningTime) >= surveyWarningInterval {
+			lastWarningTime = time.Now()
+			for _, wait := range waits {
+				l.Logger.Warn("rebuild is waiting for a store, which may know that the running ones are barred or old copies",
+					"missing_node", wait.MissingNode, "action", pb.DescribeRemedy(wait.MissingNode, wait.Remedy))
+			}
+		}
+		if rpc.Sleep(l.ctx, surveyPollInterval) != nil {
+			return errTermEndedInRebuild
+		}
+	}
+}
+
+// checkSurveyIsComplete fails while surveyStores runs.
+func (l *leader) checkSurveyIsComplete() error {
+	switch waits := l.surveyWaits.Load(); {
+	case waits == nil:
+		return nil
+	case len(*waits) == 0:
+		return errRebuilding
+	default:
+		return status.Errorf(codes.Unavailable, "the coordinators are rebuilding their state: %s", (*waits)[0].Describe())
+	}
+}
+
+// attemptSurvey returns what the survey still lacks.
+func (l *leader) attemptSurvey() (waits []*pb.RecoveryWait, err error) {
+	// The heartbeats have the bars and the timestamp limits. They are read before the
+	// directory, which so has every store and bar that they have reported.
+	heartbeats := l.copyCurrentHeartbeats()
+	stores := l.replica.getDirectory().GetStores()
+	descriptions := l.describeStores(slices.DeleteFunc(slices.Collect(maps.Keys(heartbeats)), func(nodeID uint64) bool { return findStore(stores, nodeID).GetIsLost() }))
+	if err := l.registerDescribedShards(descriptions); err != nil {
+		return nil, err
+	}
+	shards, stores := l.replica.listRegisteredShards(), l.replica.getDirectory().GetStores()
+	for _, nodeID := range listNamedStores(stores, shards, descriptions) {
+		if store := findStore(stores, nodeID); descriptions[nodeID] == nil && !store.GetIsLost() {
+			waits = append(waits, l.newStoreWait(nodeID, store))
+		}
+	}
+	if len(waits) > 0 {
+		return waits, nil
+	}
+	storeCount := 0
+	for nodeID := range descriptions {
+		// Until the rebuild ends, exactly the stores that registered empty have HasNoPendingMove.
+		if store := findStore(stores, nodeID); !store.GetIsLost() && !store.GetHasNoPendingMove() {
+			storeCount++
+		}
+	}
+	if remedy := checkStoreCount(storeCount, l.getRebuildStoreCount(), shards, descriptions); remedy != nil {
+		waits = append(waits, &pb.RecoveryWait{WaitingNode: l.Name, MissingNode: pb.MissingUnnamedStores, ReplicaCount: 1, Remedy: remedy.Error()})
+	}
+	return waits, nil
+}
+
+// getRebuildStoreCount returns the greatest Config.RebuildStoreCount of the coordinators.
+func (c *coordinator) getRebuildStoreCount() int {
+	storeCount := c.config.RebuildStoreCount
+	for _, p := range c.peers.listPeers() {
+		storeCount = max(storeCount, int(p.identity.GetRebuildStoreCount()))
+	}
+	return storeCount
+}
+
+// checkStoreCount fails, with the remedy, unless reportedCount stores are known to be all.
+// expectedCount is Config.RebuildStoreCount.
+func checkStoreCount(reportedCount, expectedCount int, shards []*pb.ShardDescriptor, descriptions map[uint64]*pb.StoreDescription) error {
+	switch {
+	case reportedCount < expectedCount:
+		return fmt.Errorf("start all stores: %d with data have reported, and --rebuild-store-count is %d", reportedCount, expectedCount)
+	case len(shards) == 0:
+		return errors.New("start the stores: none has reported a replica")
+	case expectedCount == 0 && slices.ContainsFunc(shards, func(shard *pb.ShardDescriptor) bool { return hasUnprovenQuorum(shard, descriptions) }):
+		return fmt.Errorf("start all stores, and restart the coordinators with --rebuild-store-count N, where N counts every store that still has its data, running or not: "+
+			"%d have reported, but those of some shard cannot prove that they are no old copies", reportedCount)
+	default:
+		return nil
+	}
+}
+
+// hasUnprovenQuorum reports whether a voter of shard may have forgotten a later membership that
+// it has formed together with other such voters and lost ones.
+func hasUnprovenQuorum(shard *pb.ShardDescriptor, descriptions map[uint64]*pb.StoreDescription) bool {
+	unprovenCount, lostCount := 0, 0
+	for _, member := range shard.Membership.Members {
+		switch description := descriptions[member.NodeId]; {
+		case member.IsLearner:
+		case description == nil:
+			lostCount++
+		case !description.IsStoreListProven:
+			unprovenCount++
+		}
+	}
+	return unprovenCount > 0 && unprovenCount+lostCount > shard.Membership.CountVoters()/2
+}
+
+// listNamedStores returns, in ascending order, the ID of each store that an argument names.
+func listNamedStores(stores []*pb.StoreRecord, shards []*pb.ShardDescriptor, descriptions map[uint64]*pb.StoreDescription) []uint64 {
+	isNamed := map[uint64]bool{}
+	for _, store := range stores {
+		isNamed[store.NodeId] = true
+	}
+	for _, shard := range shards {
+		for _, member := range shard.Membership.Members {
+			isNamed[member.NodeId] = true
+		}
+	}
+	for _, description := range descriptions {
+		for _, nodeID := range description.StoreNodeIds {
+			isNamed[nodeID] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isNamed))
+}
+
+// newStoreWait describes the wait for a store, whose record may be nil. The command has the
+// ID, since a namesake may run.
+func (l *leader) newStoreWait(nodeID uint64, store *pb.StoreRecord) *pb.RecoveryWait {
+	wait := &pb.RecoveryWait{WaitingNode: l.Name, MissingNode: formatNodeID(nodeID), ReplicaCount: 1, Remedy: "and if its disk is gone for good, run: cutwater declare-lost " + formatNodeID(nodeID)}
+	if store != nil {
+		wait.MissingNode = store.Name
+	}
+	return wait
+}
+
+// describeStores returns the answers of those of nodeIDs that answer, by ID.
+func (l *leader) describeStores(nodeIDs []uint64) map[uint64]*pb.StoreDescription {
+	l.router.UpdateDirectory(l.replica.getDirectory())
+	ctx, cancel := context.WithTimeout(l.ctx, surveyCallTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	descriptions := map[uint64]*pb.StoreDescription{}
+	for _, nodeID := range nodeIDs {
+		calls.Go(func() {
+			request := &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}}
+			if response, err := l.router.PollStore(ctx, nodeID, request, surveyPollInterval); err == nil && response.Description.GetNodeId() == nodeID {
+				mutex.Lock()
+				defer mutex.Unlock()
+				descriptions[nodeID] = response.Description
+			}
+		})
+	}
+	calls.Wait()
+	return descriptions
+}
+
+// registerDescribedShards proposes the descriptors that the shard registry lacks.
+func (l *leader) registerDescribedShards(descriptions map[uint64]*pb.StoreDescription) error {
+	var shards []*pb.ShardDescriptor
+	l.replica.mutex.RLock()
+	for _, description := range descriptions {
+		for _, described := range description.Replicas {
+			if l.replica.registry.IsNewer(described.State.Shard) {
+				shards = append(shards, described.State.Shard)
+			}
+		}
+	}
+	l.replica.mutex.RUnlock()
+	for len(shards) > 0 {
+		count := queue.CountPrefix(shards, rpc.MaxBatchBytes, (*pb.ShardDescriptor).SizeVT)
+		if err := l.propose(&pb.CoordinatorCommand{RegisteredShards: shards[:count]}, nil); err != nil {
+			return err
+		}
+		shards = shards[count:]
+	}
+	return nil
+}
+
+func (r *replica) listRegisteredShards() (shards []*pb.ShardDescriptor) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for shard := range r.registry.ListFrom(nil) {
+		shards = append(shards, shard)
+	}
+	return shards
+}
