@@ -44,6 +44,15 @@ type process struct {
 // gateways are ready.
 func startDeployment(t *testing.T, storeCount int, storeFlags ...string) *deployment {
 	t.Helper()
+	d := newDeployment(t, storeCount, storeFlags...)
+	startProcesses(d.listProcesses()...)
+	waitUntilReady(d.listProcesses()...)
+	return d
+}
+
+// newDeployment starts no process.
+func newDeployment(t *testing.T, storeCount int, storeFlags ...string) *deployment {
+	t.Helper()
 	// The ports of that many stores leave room for replacements.
 	basePort, err := launcher.FindFreeBasePort(launcher.Config{StoreCount: 20})
 	require.NoError(t, err)
@@ -62,8 +71,6 @@ func startDeployment(t *testing.T, storeCount int, storeFlags ...string) *deploy
 	d.gateway, err = api.NewClient(d.endpoint)
 	require.NoError(t, err)
 	t.Cleanup(d.gateway.Close)
-	startProcesses(d.listProcesses()...)
-	waitUntilReady(d.listProcesses()...)
 	return d
 }
 
