@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // A read at the stable timestamp confirms nothing, and the tree no longer has the rows.
@@ -17,4 +18,25 @@ func TestLeaderOfEarlierRangeReadsNothingAfterSplit(t *testing.T) {
 	earlier := r.leader.Load()
 	f.splitShard("m", 2)
 	require.Equal(t, errWrongStore, earlier.readEngine([]byte("n"), mvcc.MaxRow, f.lastTimestamp, func(*mvcc.Reader) {}))
+}
+
+// A request checks the safe point before it waits for locks, so a collection can follow that check.
+func TestViewThatOpensAfterCollectionRefusesCollectedTimestamp(t *testing.T) {
+	f := startFixture(t)
+	f.setCells("old", "a")
+	oldTimestamp := f.lastTimestamp
+	f.setCells("new", "a")
+	r := f.getReplica("a")
+	require.NoError(t, r.BecomeLeader(1))
+	readCount := 0
+	readOldVersion := func() error {
+		return r.leader.Load().readEngine([]byte("a"), mvcc.MaxRow, oldTimestamp, func(*mvcc.Reader) { readCount++ })
+	}
+	require.NoError(t, readOldVersion())
+	f.advanceSafePoint("a")
+	require.NoError(t, r.collectGarbage())
+	var failure *pb.Failure
+	require.ErrorAs(t, readOldVersion(), &failure)
+	require.Equal(t, pb.Failure_TOO_OLD, failure.Code)
+	require.Equal(t, 1, readCount)
 }

@@ -139,3 +139,23 @@ func TestRestoreNeitherResumesNorFinishesInNewHistory(t *testing.T) {
 		f.requireClosed("t:a")
 	})
 }
+
+// Failure: the shards open while their stable timestamps precede the restored rows.
+func TestViewJustAfterRestoreHasTheRestoredRows(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.waitForStable("t:a")
+		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		require.NoError(t, f.importCounters("t:a"))
+		require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+		response := f.callRow("t:a", &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}})
+		require.Greater(t, f.getProgress("t:a").StableTimestamp, response.Occupancy.Restore.Timestamp)
+		var sum client.Counter
+		_, err := f.cluster.NewClient().View(f.ctx, 0, func(reader client.Reader) (err error) {
+			sum, err = reader.Sum(f.ctx, parseKey("t:a"))
+			return err
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 7, sum.GetValue(0))
+	})
+}

@@ -104,3 +104,35 @@ func TestViewIsNotBelowStableTimestampThatClientHasSeen(t *testing.T) {
 		require.EqualValues(t, stable, minTimestamp.Load())
 	})
 }
+
+// Failure: a round confirms leadership before it has its timestamp, which then follows the
+// commits of a successor.
+func TestStableRoundConfirmsLeadershipAfterItsTimestampIsAllocated(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		var isDelaying atomic.Bool
+		release := make(chan struct{})
+		f := startFixture(t, clustertest.Options{StoreCount: 3, CoordinatorCount: 1}, interceptMessages(func(message any) {
+			if _, isRequest := message.(*pb.TimestampRequest); isRequest && isDelaying.Load() {
+				<-release
+			}
+		}))
+		f.waitForStable("t:a")
+		isDelaying.Store(true)
+		// Every store begins a round meanwhile.
+		time.Sleep(2 * time.Second)
+		stores := []string{"store-1", "store-2", "store-3"}
+		defer f.network.Block(stores, stores)()
+		cutTimestamp := f.allocateTimestamp()
+		close(release)
+		time.Sleep(200 * time.Millisecond)
+
+		var stableTimestamp uint64
+		for _, store := range f.router.GetDirectory().Stores {
+			read := &pb.ReadRequest{MinTimestamp: 1, Keys: []*pb.Cell{{Row: []byte("t:a"), Column: []byte(column)}}}
+			response, _ := f.router.CallStore(f.ctx, store.NodeId, &pb.Request{Start: []byte("t:a"), End: []byte("t:b"), Body: &pb.Request_Read{Read: read}})
+			stableTimestamp = max(stableTimestamp, response.GetRead().GetTimestamp())
+		}
+		require.Positive(t, stableTimestamp, "the leader answered no read")
+		require.Less(t, stableTimestamp, cutTimestamp)
+	})
+}
