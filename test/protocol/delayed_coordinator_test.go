@@ -38,7 +38,7 @@ func TestTimestampPassesDelayedCoordinatorLink(t *testing.T) {
 	for _, delay := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond, 1600 * time.Millisecond, 2500 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := startFixture(t, clustertest.Options{})
+				f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3})
 				delayedClient := f.newDelayedClient()
 				f.measureBegin(delayedClient)
 				f.delayResponses(coordinatorHosts, delay)
@@ -57,7 +57,7 @@ func TestClientWhoseLinksAreAllDelayedConnectsAndReads(t *testing.T) {
 	for _, delay := range []time.Duration{1600 * time.Millisecond, 2200 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := startFixture(t, clustertest.Options{})
+				f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3})
 				f.setCells("expected", "t:a")
 				hosts := append([]string{}, coordinatorHosts...)
 				for index := range 3 {
