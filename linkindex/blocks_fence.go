@@ -2,6 +2,7 @@ package linkindex
 
 import (
 	"context"
+	"errors"
 
 	"github.com/cutwater/cutwater/client"
 )
@@ -10,7 +11,8 @@ import (
 // lock of a cell that belongs to that version of the list. A sweep begins by deleting the cells
 // of all superseded versions, so a transaction with an outdated list has then committed or
 // never will. Each version has its own cell because the writer of a single one would conflict
-// with an endless series of readers.
+// with an endless series of readers. While the shard of the list is unavailable, a transaction
+// uses a cached list and a replica of its cell (blocks_fence_replica.go).
 
 const (
 	// listVersionRowPrefix and a timestamp of blockListVersionKey form a row of blockTable.
@@ -25,12 +27,21 @@ func buildListVersionKey(version client.Timestamp, column string) client.Key {
 	return client.Key{Table: blockTable, Row: listVersionRowPrefix + version.String(), Column: column}
 }
 
-// lockBlockList returns the list at the snapshot of transaction, which cannot commit after
-// fenceSupersededLists has run for a later version.
-func (x *Index) lockBlockList(ctx context.Context, transaction client.ReadWriter) (*blockList, error) {
+// lockBlockList returns a list with which transaction cannot commit after fenceSupersededLists
+// has run for a later version. pageRow is one of the rows that transaction indexes.
+func (x *Index) lockBlockList(ctx context.Context, transaction client.ReadWriter, pageRow string) (*blockList, error) {
+	if x.isBlockListUnavailable.Load() {
+		if list := x.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
+			return list, nil
+		}
+	}
 	list, err := x.getBlockList(ctx, transaction, transaction.StartTimestamp())
 	if err == nil {
 		transaction.LockForRead(buildListVersionKey(list.version, fenceColumn))
+	} else if errors.Is(err, client.ErrUnavailable) {
+		if list := x.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
+			return list, nil
+		}
 	}
 	return list, err
 }
@@ -50,11 +61,13 @@ func supersedeBlockList(ctx context.Context, transaction client.ReadWriter) erro
 func (x *Index) fenceSupersededLists(ctx context.Context) error {
 	rows := client.NewPrefixRange(blockTable, listVersionRowPrefix)
 	rows.Column = supersededColumn
-	_, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+	// The fence notifies no observer, and counts as freeing space only if it drains none.
+	_, err := x.cluster.Update(client.WithDrainedObservers(ctx), func(transaction client.ReadWriter) error {
 		cells, err := collectRows(transaction.Scan(ctx, rows))
 		for _, cell := range cells {
 			transaction.Delete(cell.Key)
 			transaction.Delete(client.Key{Table: blockTable, Row: cell.Row, Column: fenceColumn})
+			writeFenceReplicas(transaction, cell.Row)
 		}
 		return err
 	})

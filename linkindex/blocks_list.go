@@ -2,6 +2,7 @@ package linkindex
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -78,18 +79,18 @@ type blockList struct {
 func (x *Index) getBlockList(ctx context.Context, reader client.Reader, snapshot client.Timestamp) (*blockList, error) {
 	historyStart := x.cluster.GetHistoryStart()
 	version, err := reader.Get(ctx, blockListVersionKey)
+	x.isBlockListUnavailable.Store(errors.Is(err, client.ErrUnavailable))
 	if err != nil {
 		return nil, err
 	}
-	cached := x.blockList.Load()
+	list, cached := &blockList{version: version.Timestamp, snapshot: snapshot, historyStart: historyStart}, x.blockList.Load()
 	if cached != nil && cached.version == version.Timestamp && cached.historyStart == x.cluster.GetHistoryStart() {
-		return cached, nil
-	}
-	blocks, err := ListBlocks(ctx, reader)
-	if err != nil {
+		list.blocks, list.enforced = cached.blocks, cached.enforced
+	} else if list.blocks, err = ListBlocks(ctx, reader); err != nil {
 		return nil, err
+	} else {
+		list.enforced = newBlockSet(list.blocks, BlockApplying, BlockActive)
 	}
-	list := &blockList{blocks, newBlockSet(blocks, BlockApplying, BlockActive), version.Timestamp, snapshot, historyStart}
 	if cached == nil || cached.snapshot <= snapshot {
 		x.blockList.CompareAndSwap(cached, list)
 	}
@@ -102,6 +103,16 @@ func (x *Index) readCurrentBlockList(ctx context.Context) (*blockList, error) {
 		return nil, err
 	}
 	return x.getBlockList(ctx, snapshot, snapshot.Timestamp())
+}
+
+// FollowBlockList keeps the cached block list current until ctx ends. A process that runs
+// Observer needs that list to go on indexing while the list's shard is unavailable.
+func (x *Index) FollowBlockList(ctx context.Context) {
+	_ = pollUntil(ctx, blockRefreshInterval, func() (bool, error) {
+		// A run that needs the list reports the same error.
+		_ = x.refreshBlockList(ctx)
+		return false, nil
+	})
 }
 
 // IsBlocked reports whether a block that this Index has last read matches url, a normalized

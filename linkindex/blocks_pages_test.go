@@ -11,7 +11,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestExportedPageDoesNotReplaceHiddenLinks(t *testing.T) {
@@ -117,26 +116,5 @@ func TestVersionWithMoreOfThePageLinksWinsOverExportedLine(t *testing.T) {
 		f.indexChanges(original)
 		require.Len(t, f.listVerifiedLinks(), 3)
 		require.Equal(t, []*crawl.Change{original}, f.readViews(f.takeSnapshot()).pages)
-	})
-}
-
-// blockTableOutage is a transaction for which the shard of the block list is unavailable.
-type blockTableOutage struct{ client.ReadWriter }
-
-func (o blockTableOutage) Get(ctx context.Context, key client.Key) (client.Cell, error) {
-	if key.Table == blockTable {
-		return client.Cell{}, client.ErrUnavailable
-	}
-	return o.ReadWriter.Get(ctx, key)
-}
-
-func TestIndexWithoutBlocksDoesNotNeedTheirShard(t *testing.T) {
-	runBlockTest(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.index.refreshBlockList(t.Context()))
-		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
-		_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
-			return f.index.indexPages(t.Context(), blockTableOutage{transaction}, []string{encodeURLKey(referrerURL)})
-		})
-		knownbug.ExpectFailure(t, "block-list-outage-stops-indexing", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

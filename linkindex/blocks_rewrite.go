@@ -31,7 +31,11 @@ func buildHiddenLinkKey(url string) client.Key {
 // applyBlocks rewrites the source versions among cells, a result of readVersions, both
 // there and in transaction.
 func (x *Index) applyBlocks(ctx context.Context, transaction client.ReadWriter, cells []client.Cell) error {
-	list, err := x.lockBlockList(ctx, transaction)
+	firstRow := ""
+	if len(cells) > 0 {
+		firstRow = cells[0].Row
+	}
+	list, err := x.lockBlockList(ctx, transaction, firstRow)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type Index struct {
 	cluster   *client.Client
 	metadata  atomic.Pointer[metadata]
 	blockList atomic.Pointer[blockList]
+	// isBlockListUnavailable reports that the last read of the list found its shard unavailable.
+	isBlockListUnavailable atomic.Bool
 }
 
 // metadata is what an Index caches of the metadata table. It changes only with the
@@ -155,12 +157,15 @@ func newSchemaVersionError(version string) error {
 	return fmt.Errorf("%w: stored version is %q, expected %q", ErrIncompatibleSchema, version, SchemaVersion)
 }
 
+// urlKeyBoundaries starts the first shards of a table of URL keys. "com" is by far the largest
+// top-level domain, so one boundary is inside it. The rows also hold the replicas of the block
+// list's fences, so every process must have the same ones.
+var urlKeyBoundaries = []string{"", "com.m", "d"}
+
 // splitTables gives each busy table its own shards, so that a new cluster uses
 // several leaders from the start. Later splits balance the stores. The redirect
 // table has few writes, and starts in the last shard of the page table.
 func splitTables(ctx context.Context, cluster *client.Client) error {
-	// "com" is by far the largest top-level domain, so one boundary is inside it.
-	urlKeyBoundaries := []string{"", "com.m", "d"}
 	for _, table := range []struct {
 		name       string
 		boundaries []string

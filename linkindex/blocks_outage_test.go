@@ -1,0 +1,95 @@
+package linkindex
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// blockTableOutage is a transaction for which the shard of the block list is unavailable.
+type blockTableOutage struct {
+	client.ReadWriter
+	t *testing.T
+	// unavailableRow is a row of pageTable whose shard is unavailable too.
+	unavailableRow string
+}
+
+func (o blockTableOutage) isUnavailable(key client.Key) bool {
+	return key.Table == blockTable || (key.Table == pageTable && key.Row == o.unavailableRow)
+}
+
+func (o blockTableOutage) Get(ctx context.Context, key client.Key) (client.Cell, error) {
+	if o.isUnavailable(key) {
+		return client.Cell{}, client.ErrUnavailable
+	}
+	return o.ReadWriter.Get(ctx, key)
+}
+
+func (o blockTableOutage) LockForRead(key client.Key) {
+	require.False(o.t, o.isUnavailable(key), "the commit needs the shard of %v", key)
+	o.ReadWriter.LockForRead(key)
+}
+
+// beginRunDuringOutage returns an uncommitted run of workerIndex for the page referrerURL.
+func (f *fixture) beginRunDuringOutage(workerIndex *Index, unavailableRow string) (*client.Transaction, error) {
+	f.t.Helper()
+	transaction, err := f.cluster.Begin(f.t.Context())
+	require.NoError(f.t, err)
+	return transaction, workerIndex.indexPages(f.t.Context(), blockTableOutage{transaction, f.t, unavailableRow}, []string{encodeURLKey(referrerURL)})
+}
+
+func (f *fixture) commitRunDuringOutage(workerIndex *Index, unavailableRow string) {
+	f.t.Helper()
+	transaction, err := f.beginRunDuringOutage(workerIndex, unavailableRow)
+	require.NoError(f.t, err)
+	_, err = transaction.Commit(f.t.Context())
+	require.NoError(f.t, err)
+}
+
+func TestIndexWithoutBlocksDoesNotNeedTheirShard(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.index.refreshBlockList(t.Context()))
+		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		f.commitRunDuringOutage(f.index, "com.m")
+		require.Len(t, f.listVerifiedLinks(), 3)
+	})
+}
+
+func TestIdleWorkerAppliesBlocksWithoutTheirShard(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		workerIndex, err := Open(t.Context(), f.cluster)
+		require.NoError(t, err)
+		go workerIndex.FollowBlockList(t.Context())
+		stopWorker := f.startWorker()
+		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
+		stopWorker()
+		for index, unavailableRow := range urlKeyBoundaries {
+			f.writeChanges(parseChange(t, referrerURL, int64(index+1), linksToSpam))
+			f.commitRunDuringOutage(workerIndex, unavailableRow)
+			require.Len(t, f.listVerifiedLinks(), 2)
+		}
+	})
+}
+
+func TestOutdatedCachedListCannotCommitDuringOutage(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		require.NoError(t, f.index.refreshBlockList(t.Context()))
+		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		var pausedRuns []*client.Transaction
+		for _, unavailableRow := range urlKeyBoundaries {
+			run, err := f.beginRunDuringOutage(f.index, unavailableRow)
+			require.NoError(t, err)
+			pausedRuns = append(pausedRuns, run)
+		}
+		require.NoError(t, f.index.fenceSupersededLists(t.Context()))
+		for index, unavailableRow := range urlKeyBoundaries {
+			requireConflict(t, pausedRuns[index])
+			_, err := f.beginRunDuringOutage(f.index, unavailableRow)
+			require.ErrorIs(t, err, client.ErrUnavailable)
+		}
+	})
+}
