@@ -107,7 +107,10 @@ func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluste
 	lookups.SetLimit(maxCanonicalLookups)
 	for index := range clusters {
 		cluster := &clusters[index]
-		if cluster.Size = sizes[index]; cluster.hasChanged && cluster.Size != cluster.writtenCount {
+		if cluster.Size = sizes[index]; cluster.Size == 0 {
+			// It has members only if a repair has yet to correct them or the size.
+			cluster.CanonicalURL = ""
+		} else if cluster.hasChanged && cluster.Size != cluster.writtenCount {
 			lookups.Go(func() error { return s.readCanonicalURL(lookupContext, cluster) })
 		}
 	}

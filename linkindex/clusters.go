@@ -87,7 +87,7 @@ func joinCanonicalURLs(sizes iter.Seq2[Cluster, error], members iter.Seq2[cluste
 				case memberErr != nil:
 					err = memberErr
 				case !found || member.contentHash > cluster.ContentHash:
-					err = fmt.Errorf("cluster %q has size %d but no member row; repeat the scan after verify --repair has finished", cluster.ContentHash, cluster.Size)
+					err = fmt.Errorf("cluster %q has size %d but no member row; the index is damaged, and verify --repair corrects it", cluster.ContentHash, cluster.Size)
 				case member.contentHash == cluster.ContentHash:
 					cluster.CanonicalURL = member.url
 				}

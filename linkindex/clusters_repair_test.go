@@ -8,7 +8,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // The sizes of the lost clusters fill the first transaction of the repair.
@@ -33,6 +32,40 @@ func TestScanClustersSucceedsBetweenCommitsOfRepair(t *testing.T) {
 		snapshot, err := f.cluster.NewSnapshotAt(t.Context(), member.Timestamp-1)
 		require.NoError(t, err)
 		_, err = collectRows(ScanClusters(t.Context(), snapshot))
-		knownbug.ExpectFailure(t, "cluster-export-fails-during-repair", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
+	})
+}
+
+// Small partitions separate the sizes from their members. Half of the clusters are lost, and
+// the others have moved to a hash that no page has.
+func TestEveryCommitOfRepairLeavesEachSizeWithMember(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		pages := make([]*crawl.Change, 3*partitionBlockRows)
+		for index := range pages {
+			pages[index] = parseChange(t, fmt.Sprint(sourceA, index), 1, fmt.Sprintf(`"content_hash":"h%d","links":[]`, index))
+		}
+		f.indexChanges(pages...)
+		f.writeCells(func(transaction client.ReadWriter) {
+			for index, page := range pages {
+				moveClusterMember(transaction, page.URL, page.ContentHash, []string{"", "extra " + page.ContentHash}[index%2])
+			}
+		})
+		report, err := f.index.repairWithLimit(t.Context(), partitionBlockRows)
+		require.NoError(t, err)
+		require.Empty(t, report.Differences)
+
+		commitCount := 0
+		for snapshot := f.takeSnapshot(); ; commitCount++ {
+			requireRows(t, ScanClusters(t.Context(), snapshot))
+			token, err := snapshot.Get(t.Context(), repairTokenKey)
+			require.NoError(t, err)
+			if !token.Exists {
+				break
+			}
+			snapshot, err = f.cluster.NewSnapshotAt(t.Context(), token.Timestamp-1)
+			require.NoError(t, err)
+		}
+		require.Greater(t, commitCount, 3)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -102,10 +101,7 @@ func (r *repairRound) repairSnapshot(ctx context.Context) error {
 		}
 		filter = r.selectDifferingBuckets()
 	}
-	return r.visitDifferingRows(ctx, &filter, filter.estimateRowCount(r.estimateRowCount())/r.maxCollectedRows+1, func(rows []differingRow) error {
-		slices.SortFunc(rows, func(first, second differingRow) int { return strings.Compare(first.id.subkey, second.id.subkey) })
-		return commitCorrections(ctx, r, rows, r.correctRows)
-	})
+	return r.repairDifferingRows(ctx, &filter)
 }
 
 func (r *repairRound) scanAndRepairDefects(ctx context.Context) error {
