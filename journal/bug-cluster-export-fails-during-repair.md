@@ -1,11 +1,15 @@
-# An export of clusters fails between two commits of a repair
+# An export of clusters failed between two commits of a repair
 
-**Open.** It was a lead from [the same failure of the feed](bug-blocks-feed-fails-during-size-repair.md). A model reproduced it in a test of `ScanClusters`.
+**Found by** a model, as a lead from [the same failure of the feed](bug-blocks-feed-fails-during-size-repair.md), and reproduced in a test of `ScanClusters`.
 
-**Symptom.** While a repair rebuilds 4,096 lost clusters, a scan fails with `has size 1 but no member row`.
+**Symptom.** While a repair rebuilt 4,096 lost clusters, a scan failed with `has size 1 but no member row`.
 
-**Cause.** A repair commits sizes before members, in transactions of 4,096 rows. At a snapshot between them, a cluster has no canonical URL.
+**Cause.** A repair committed sizes before members within a partition of its rows, and in any order across partitions. At a snapshot in between, a cluster had no canonical URL. Deleting a cluster's last extra member before its size did the same.
 
-**Fix.** None was tried; the error now names the remedy. The feed can omit such a cluster because a later event reports it, but an export would silently lack it, also on a damaged index that nobody repairs. A fix must commit each size together with a member.
+**Fix.** A repair adds all missing members, then corrects all sizes, and then deletes the extra members. The later two kinds wait in temporary files, so its memory stays bounded. The feed reports a cluster whose size is still zero without a canonical URL, as it does any removed one.
 
-**Test.** `TestScanClustersSucceedsBetweenCommitsOfRepair`, expected to fail.
+Committing each size with a member was rejected: the two are in different partitions, and a partition by content hash has no bound for a giant cluster. Omitting such a cluster from the export would hide damage that nobody repairs, which still fails the export.
+
+**Tests.** `TestScanClustersSucceedsBetweenCommitsOfRepair`, `TestEveryCommitOfRepairLeavesEachSizeWithMember`.
+
+**Cost.** Up to two more temporary files and two more partly filled transactions in a round.

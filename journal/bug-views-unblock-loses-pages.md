@@ -15,4 +15,4 @@ A change still waits 2 s, so that gateways have refreshed their lists and concur
 
 **Tests.** `TestPausedRunCannotDeletePageAfterUnblock`, `TestPausedRunCannotRevivePageAfterBlock` and `TestPausedRunCannotShowLinksAfterBlock`. `TestBlockChangeCompletesBesideOverlappingRuns` covers starvation. `TestBlockCoversPageIndexedWithCachedList` used to require that a worker indexes a blocked page within its lease, and now requires that it does not.
 
-**Cost,** not measured. Each transaction of the link observer has one more read and one more locked row, both in the shard of `linkindex_blocks`. Indexing stops at once when that shard is unavailable, where it went on for 2 s. That holds without any block too, and `TestIndexWithoutBlocksDoesNotNeedTheirShard` shows it. A worker that kept its list through the outage could not tell it from being cut off alone, and would index blocked pages after `block` had returned. Ending it takes a fence that does not live in one shard.
+**Cost,** not measured. Each transaction of the link observer has one more read and one more locked row, both in the shard of `linkindex_blocks`. That made [its outage stop all indexing](bug-block-list-outage-stops-indexing.md).
