@@ -115,6 +115,9 @@ func newWorkerCommand() *cobra.Command {
 			}
 			options.monitor.SetReady()
 			options.logger.Info("worker is ready", "index_id", index.GetCreationTimestamp())
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go index.FollowBlockList(ctx)
 			return observer.Run(ctx, storage, observerOptions, index.Observer())
 		})
 	})
