@@ -10,4 +10,4 @@
 
 **Cost.** On a live pipe, the response at the change of order can wait 1 to 2 minutes.
 
-**Not covered.** A file without IDs that starts with a response, followed in the same second by further fetches of that URL, also reads as response-first up to the next URL. Its records do not tell the two apart. See [the open bug](bug-leading-response-shifts-pairs.md).
+**Not covered.** A file without IDs that starts with a response, followed in the same second by further fetches of that URL, also reads as response-first up to the next URL. Its records do not tell the two apart. It was [fixed later](bug-leading-response-shifts-pairs.md).

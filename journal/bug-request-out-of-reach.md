@@ -8,9 +8,9 @@
 
 Skipping every unmatched response of a file with requests was rejected, since merged files mix both kinds. Deferring them like revisits would copy a whole archive without requests to `TMPDIR`. `WARC-Concurrent-To` alone shows nothing: single records that are cut out of Common Crawl have it.
 
-No fix exists for a stream whose first request is late or far away. Until it comes, the stream equals one without requests, whose pages must be committed while it runs. A late request is rejected, so that the fault is seen.
+A stream whose first request is late or far away was [fixed later](bug-first-request-of-stream-is-late.md).
 
-**Test.** `TestRequestIsFoundAtAnyDistanceAndInAnyFile`, `TestResponseWhoseRequestIsEvidentlyMissingIsSkipped`. `TestResponseWaitsForItsRequestWhileReaderBlocks` now expects a skip after the timeout. `TestFirstRequestOfStreamIsLate` is expected to fail.
+**Test.** `TestRequestIsFoundAtAnyDistanceAndInAnyFile`, `TestResponseWhoseRequestIsEvidentlyMissingIsSkipped`.
 
 **Cost.** Files without requests are decompressed twice. One unmatched response makes each partition read all files with requests once more.
 

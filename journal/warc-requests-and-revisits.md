@@ -14,7 +14,7 @@ In the test corpus, wget and Common Crawl write the request first. Heritrix, war
 | Read each file twice | Exact at any distance, but doubles decompression and fails on a pipe. Not built. |
 | A bounded window of parsed records | Chosen. It holds changes instead of bodies, and WAT envelopes are still parsed in parallel. |
 
-The window ends the guarantee that a record is delivered while its pipe blocks. Waiting without limit would stall a stream that has no requests, so the wait is a second until the first request, and a minute after it. A pair that is split over two files is not matched.
+The window ends the guarantee that a record is delivered while its pipe blocks. Waiting without limit would stall a stream that has no requests, so the wait is a second until the first request, and a minute after it. A pair that is split over two files is not matched. Both limits proved to be bugs: see [the timeouts](bug-first-request-of-stream-is-late.md) and [other files](bug-request-out-of-reach.md).
 
 ## Revisits
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -53,6 +54,8 @@ type warcDamage struct {
 	members    *memberDamage
 	// intactOffset is the start of the first run of intact members with a record, or 0.
 	intactOffset int64
+	// isRequest reports that the range starts with a request record.
+	isRequest bool
 }
 
 // reportWARCDamage adds the rejection for s.damage, if it is set. Unless isAtEnd is set,
@@ -79,7 +82,8 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 		rejection = extendRejection(rejection, fmt.Sprintf("the input up to offset %d (record count: %d) is not read, because it %s", s.offset, count, reason))
 	}
 	s.recordCount++
-	return s.addRejection(ctx, Position{RecordNumber: s.recordCount, Offset: damage.offset}, rejection)
+	record := Record{Position: Position{RecordNumber: s.recordCount, Offset: damage.offset}, Err: rejection, isDamagedRequest: damage.isRequest}
+	return s.addTask(ctx, 0, func(time.Time) Record { return record })
 }
 
 func extendRejection(rejection error, consequence string) error {

@@ -31,8 +31,11 @@ type Options struct {
 	VisitWARC func(*warc.Record)
 	// FindRequest, if not nil, is called on the calling goroutine for a response whose request is
 	// not in the pairing window, just before its delivery. It returns warc.RequestUnrecorded if
-	// that is not in the rest of the input either. With it, no response has a timeout.
+	// that is not in the rest of the input either. With it, all records keep their order.
 	FindRequest func(response *warc.Exchange) (warc.RequestKind, error)
+	// OnWait, if not nil, is called at most once, on the calling goroutine, if responses are
+	// delayed because the input has had no request record and has not ended.
+	OnWait func()
 	// Now returns the current time, which bounds fetch times. It is called from
 	// several goroutines. nil means time.Now.
 	Now func() time.Time
@@ -50,8 +53,9 @@ type Options struct {
 // reader blocks. A large member is read twice: from reader if it is an io.ReaderAt
 // that can seek, and otherwise from a temporary file.
 //
-// A WARC response, and what follows it, also waits for its request record: see warc.Pairer
-// and requestTimeout. Package revisit resolves the revisits of pages.
+// A WARC response also waits for its request record: see warc.Pairer. Without
+// Options.FindRequest, one that has none waits for the end of the input, in a temporary file
+// if necessary, and later records may overtake it. Package revisit resolves the revisits of pages.
 //
 // Invalid input is not an error of ReadRecords: it arrives as a Record with Err
 // set, and reading continues with the next record or intact member. The error of
@@ -79,7 +83,9 @@ func ReadRecords(ctx context.Context, reader io.Reader, options Options, handle 
 	splitResult := make(chan error, 1)
 	go func() {
 		defer close(pipeline.batches)
-		splitResult <- splitStream(ctx, reader, pipeline, options.OnConsumed)
+		err := splitStream(ctx, reader, pipeline, options.OnConsumed)
+		pipeline.isInterrupted = err != nil
+		splitResult <- err
 	}()
 	if err := pipeline.deliverRecords(ctx, handle); err != nil {
 		go pipeline.discardBatches()

@@ -96,7 +96,12 @@ func listOutcomes(records []Record) (outcomes []string) {
 // compressed member or frame.
 func runForEachFormat(t *testing.T, test func(t *testing.T, encodePages func(firstIndex, count int) []byte)) {
 	t.Helper()
-	for formatName, formatRecord := range formatters {
+	runForFormatters(t, formatters, test)
+}
+
+func runForFormatters(t *testing.T, formatterByName map[string]func(int) string, test func(t *testing.T, encodePages func(firstIndex, count int) []byte)) {
+	t.Helper()
+	for formatName, formatRecord := range formatterByName {
 		for compressionName, compress := range compressors {
 			t.Run(formatName+"/"+compressionName, func(t *testing.T) {
 				test(t, func(firstIndex, count int) []byte {
@@ -123,24 +128,30 @@ func TestRecordsArriveInInputOrder(t *testing.T) {
 	})
 }
 
+// liveFormatters write pages that depend on nothing that follows them.
+var liveFormatters = map[string]func(int) string{"jsonl": formatLine, "warc": func(index int) string {
+	request := strings.NewReplacer("POST ", "GET  ", ".com/0", fmt.Sprint(".com/", index)).Replace(postRecord)
+	return addFields(fmt.Sprintf("WARC-Record-ID: <urn:%d>\r\n", index), request) +
+		addFields(fmt.Sprintf("WARC-Concurrent-To: <urn:%d>\r\n", index), formatWARCRecord(index))
+}}
+
 func TestRecordsArriveWhileReaderBlocks(t *testing.T) {
-	runForEachFormat(t, func(t *testing.T, encodePages func(int, int) []byte) {
+	runForFormatters(t, liveFormatters, func(t *testing.T, encodePages func(int, int) []byte) {
 		chunks := [][]byte{encodePages(0, 1), encodePages(1, 1), encodePages(2, 1)}
 		synctest.Test(t, func(t *testing.T) {
 			reader, writer := io.Pipe()
 			deliveries, result := make(chan Record, len(chunks)), make(chan error)
 			go func() {
 				result <- ReadRecords(t.Context(), reader, testOptions, func(record Record) error {
-					deliveries <- record
+					if record.Change != nil {
+						deliveries <- record
+					}
 					return nil
 				})
 			}()
 			for index, chunk := range chunks {
 				_, err := writer.Write(chunk)
 				require.NoError(t, err)
-				if strings.Contains(t.Name(), "warc") {
-					time.Sleep(firstRequestTimeout) // The request record might follow.
-				}
 				synctest.Wait()
 				require.Len(t, deliveries, index+1)
 			}
@@ -151,13 +162,13 @@ func TestRecordsArriveWhileReaderBlocks(t *testing.T) {
 }
 
 func TestReaderErrorIsReturnedAfterCompleteRecords(t *testing.T) {
-	runForEachFormat(t, func(t *testing.T, encodePages func(int, int) []byte) {
+	runForFormatters(t, liveFormatters, func(t *testing.T, encodePages func(int, int) []byte) {
 		// An HTTP body that is cut off fails with io.ErrUnexpectedEOF.
 		for _, expectedError := range []error{errors.New("disk failed"), io.ErrUnexpectedEOF} {
 			data := slices.Concat(encodePages(0, 2), encodePages(2, 1)[:20])
 			records, err := readStream(io.MultiReader(bytes.NewReader(data), iotest.ErrReader(expectedError)))
 			require.ErrorIs(t, err, expectedError)
-			require.Equal(t, map[string]int{"live": 2}, countOutcomes(records))
+			require.Equal(t, []string{"live", "live"}, listResponseOutcomes(records))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package input
 
 import (
+	"context"
 	"time"
 	"unsafe"
 
@@ -8,93 +9,100 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-// How long a response waits for its request record while the input blocks, give or take
-// a factor of two. A stream that has had no request probably never has one, and its pages
-// should stay fresh. In another, the request is almost certainly on its way.
-const (
-	firstRequestTimeout = time.Second
-	requestTimeout      = time.Minute
-)
+// reorderDelay is how long the records of a stream stay behind a response that waits for its
+// request. It affects the order of delivery, and no outcome.
+const reorderDelay = time.Second
 
-var errLateRequest = crawl.NewRejection(crawl.ReasonInvalidWARC,
-	"request arrived more than %s after its response, which was ingested as a page although this is not a GET of a page; fetch the URL again", firstRequestTimeout)
-
-// delivery passes records to the handler in order, each once the method of its request is
-// known or cannot be known.
+// delivery passes records to the handler, each once the method of its request is known or
+// cannot be known. With findRequest they keep their order.
 type delivery struct {
 	handle func(Record) error
-	// findRequest may be nil.
+	// findRequest and onWait may be nil.
 	findRequest func(*warc.Exchange) (warc.RequestKind, error)
+	onWait      func()
 	pairer      warc.Pairer[Record]
-	// discardCount is the number of records still to be paired but not delivered.
+	// deferred is used only without findRequest.
+	deferred deferredResponses
+	// discardCount is the number of further records that are paired but not delivered.
 	discardCount int64
-	// timeout is nil unless records are held back. It applies to the first timedCount.
-	timeout    <-chan time.Time
-	timedCount int
+	// timeout is nil unless records were queued behind a response since the last handleReady.
+	timeout <-chan time.Time
 }
 
 func (d *delivery) addRecord(record Record) error {
+	record.isDiscarded = d.discardCount > 0
+	d.discardCount--
 	if record.Position.Line > 0 && d.pairer.IsEmpty() {
-		return d.handleRecord(record)
+		return d.handleRecord(record, warc.Pairing{})
 	}
 	if record.Err != nil && record.exchange == nil {
-		d.pairer.NoteGap()
+		d.pairer.NoteGap(record.isDamagedRequest)
 	}
 	d.pairer.PushItem(record, record.countBytes(), record.exchange, record.dependsOnMethod())
-	return d.handleReleased()
-}
-
-// startTimeout returns the channel after which to call releaseTimedOut.
-func (d *delivery) startTimeout() <-chan time.Time {
-	if d.timeout == nil && d.findRequest == nil && !d.pairer.IsEmpty() {
-		duration := firstRequestTimeout
-		if d.pairer.HasRequests() {
-			duration = requestTimeout
-		}
-		d.timeout, d.timedCount = time.After(duration), d.pairer.CountPushed()
+	err := d.handleReleased()
+	if d.pairer.IsEmpty() {
+		d.timeout = nil
+	} else if d.timeout == nil && d.findRequest == nil {
+		d.timeout = time.After(reorderDelay)
 	}
-	return d.timeout
+	return err
 }
 
-func (d *delivery) releaseTimedOut() error {
+// handleReady is called after d.timeout.
+func (d *delivery) handleReady() error {
 	d.timeout = nil
-	d.pairer.ReleaseItems(d.timedCount)
-	return d.handleReleased()
+	d.reportWait()
+	for record, pairing := range d.pairer.PopReadyItems() {
+		if err := d.handleRecord(record, pairing); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (d *delivery) releaseAll() error {
-	d.pairer.FinishStream()
+func (d *delivery) reportWait() {
+	if d.onWait != nil && !d.pairer.HasRequests() {
+		d.onWait()
+		d.onWait = nil
+	}
+}
+
+func (d *delivery) releaseAll(ctx context.Context, isInterrupted bool) error {
+	d.pairer.FinishStream(isInterrupted)
+	if err := d.deferred.visitRecords(ctx, d.pairer.GetProvisionalRequestKind(), d.handle); err != nil {
+		return err
+	}
 	return d.handleReleased()
 }
 
 func (d *delivery) handleReleased() error {
-	for {
-		record, pairing, ok := d.pairer.PopItem()
-		if !ok {
-			break
-		}
-		if err := d.applyPairing(&record, pairing); err != nil {
+	for record, pairing, ok := d.pairer.PopItem(); ok; record, pairing, ok = d.pairer.PopItem() {
+		if err := d.handleRecord(record, pairing); err != nil {
 			return err
 		}
-		if err := d.handleRecord(record); err != nil {
-			return err
-		}
-	}
-	if d.pairer.IsEmpty() {
-		d.timeout = nil
 	}
 	return nil
+}
+
+func (d *delivery) handleRecord(record Record, pairing warc.Pairing) error {
+	if record.isDiscarded {
+		return nil
+	}
+	if pairing.IsProvisional && d.findRequest == nil && record.Err == nil {
+		d.reportWait()
+		return d.deferred.addRecord(record)
+	}
+	if err := d.applyPairing(&record, pairing); err != nil {
+		return err
+	}
+	return d.handle(record)
 }
 
 // applyPairing replaces the outcome of record if its request voids it.
 func (d *delivery) applyPairing(record *Record, pairing warc.Pairing) error {
 	exchange, request := record.exchange, pairing.Request
 	record.exchange = nil
-	if pairing.IsLate && d.findRequest == nil {
-		*record = Record{Position: record.Position, Err: errLateRequest}
-		return nil
-	}
-	if exchange == nil || !record.dependsOnMethod() || d.discardCount > 0 {
+	if exchange == nil || !record.dependsOnMethod() {
 		return nil
 	}
 	if !request.IsKnown() && d.findRequest != nil {
@@ -111,14 +119,6 @@ func (d *delivery) applyPairing(record *Record, pairing warc.Pairing) error {
 		record.Request = request
 	}
 	return nil
-}
-
-func (d *delivery) handleRecord(record Record) error {
-	if d.discardCount > 0 {
-		d.discardCount--
-		return nil
-	}
-	return d.handle(record)
 }
 
 // dependsOnMethod reports false for a record that is skipped whatever its request was.

@@ -3,15 +3,16 @@ package input
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/crawl/warc"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const postRecord = "WARC/1.1\r\nWARC-Type: request\r\nWARC-Date: 2027-01-01T00:00:00Z\r\n" +
@@ -32,11 +33,14 @@ func TestResponseWaitsForItsRequestWhileReaderBlocks(t *testing.T) {
 			delay    time.Duration
 			expected []string
 		}{
-			{formatWARCRecord(0), firstRequestTimeout / 2, nil},
+			{formatWARCRecord(0), time.Hour, nil},
 			{postRecord, 0, []string{"non_get", "request"}},
-			{formatWARCRecord(0), requestTimeout / 2, nil},
+			{formatWARCRecord(0), time.Hour, nil},
 			{postRecord, 0, []string{"non_get", "request"}},
-			{formatWARCRecord(0), requestTimeout, []string{"request_missing"}},
+			{formatWARCRecord(0), time.Hour, nil},
+			{liveFormatters["warc"](1), reorderDelay, []string{"request", "live"}},
+			{postRecord, 0, []string{"non_get", "request"}},
+			{formatWARCRecord(0), time.Hour, nil},
 		} {
 			_, err := io.WriteString(writer, step.record)
 			require.NoError(t, err)
@@ -48,6 +52,7 @@ func TestResponseWaitsForItsRequestWhileReaderBlocks(t *testing.T) {
 			}
 		}
 		require.NoError(t, writer.Close())
+		require.Equal(t, "request_missing", <-outcomes)
 	})
 }
 
@@ -83,25 +88,86 @@ func TestResponseWhoseRequestIsEvidentlyMissingIsSkipped(t *testing.T) {
 	}
 }
 
-func TestFirstRequestOfStreamIsLate(t *testing.T) {
-	var records []Record
+// readWithPauses reads a stream that blocks for an hour after each part.
+func readWithPauses(t *testing.T, parts ...string) (records []Record) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
 		go func() {
-			_, err := io.WriteString(writer, formatWARCRecord(0))
-			if time.Sleep(3 * firstRequestTimeout); err == nil {
-				_, err = io.WriteString(writer, postRecord)
+			for _, part := range parts {
+				_, _ = io.WriteString(writer, part)
+				time.Sleep(time.Hour)
 			}
-			writer.CloseWithError(err)
+			_ = writer.Close()
 		}()
 		var err error
 		records, err = readStream(reader)
 		require.NoError(t, err)
 	})
-	require.ErrorIs(t, records[1].Err, errLateRequest)
-	knownbug.ExpectFailure(t, "first-request-of-stream-is-late", func(t require.TestingT) {
-		require.Empty(t, listPaths(records))
-	})
+	slices.SortFunc(records, func(left, right Record) int { return int(left.Position.RecordNumber - right.Position.RecordNumber) })
+	return records
+}
+
+var fullWindow = strings.Repeat("WARC/1.1\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n", warc.PairingWindowRecords)
+
+func TestFirstRequestOfStreamIsLate(t *testing.T) {
+	response, getRecord := formatWARCRecord(0), strings.Replace(postRecord, "POST ", "GET  ", 1)
+	for name, testCase := range map[string]struct {
+		parts    []string
+		expected string
+	}{
+		"POST after a pause":          {[]string{response, postRecord}, "non_get"},
+		"GET after a pause":           {[]string{response, getRecord}, "live"},
+		"POST outside the window":     {[]string{response, fullWindow, postRecord}, "request_missing"},
+		"POST in the middle":          {[]string{response, fullWindow, postRecord, fullWindow, fullWindow}, "request_missing"},
+		"GET outside the window":      {[]string{response, fullWindow, getRecord}, "live"},
+		"no request":                  {[]string{response, fullWindow}, "live"},
+		"POST after a failed GET":     {[]string{formatWARCRecord(1), strings.Replace(getRecord, ".com/0", ".com/1", 1), getRecord, response, postRecord}, "live non_get"},
+		"far POST after a failed GET": {[]string{formatWARCRecord(1), strings.Replace(getRecord, ".com/0", ".com/1", 1), getRecord, response, fullWindow, postRecord}, "live request_missing"},
+		"cut request":                 {[]string{response, postRecord[:40]}, "request_missing truncated_input"},
+	} {
+		require.Equal(t, strings.Fields(testCase.expected), listResponseOutcomes(readWithPauses(t, testCase.parts...)), name)
+	}
+}
+
+func TestInterruptedStreamCommitsNoResponseWithoutRequest(t *testing.T) {
+	for _, text := range []string{formatWARCRecord(0), formatWARCRecord(0) + fullWindow} {
+		records, err := readStream(io.MultiReader(strings.NewReader(text), iotest.ErrReader(io.ErrClosedPipe)))
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+		require.Equal(t, []string{"request_missing"}, listResponseOutcomes(records))
+	}
+}
+
+func TestDeferredResponsesKeepTheirOutcomes(t *testing.T) {
+	var text strings.Builder
+	text.WriteString(strings.Replace(formatWARCRecord(0), "Type: response", "Type: revisit", 1))
+	// These responses exceed the memory of the spool.
+	for index := range 300 {
+		text.WriteString(strings.Replace(formatWARCRecord(index), ".com/", ".com/"+strings.Repeat("x", 4000), 1))
+	}
+	text.WriteString(strings.Repeat(formatWARCRecord(0), warc.PairingWindowRecords))
+	options := testOptions
+	options.FindRequest = func(*warc.Exchange) (warc.RequestKind, error) { return warc.RequestUnrecorded, nil }
+	fromStream := readAll(t, []byte(text.String()))
+	require.NoError(t, ReadRecords(t.Context(), strings.NewReader(text.String()), options, func(expected Record) error {
+		require.Equal(t, expected, fromStream[0])
+		fromStream = fromStream[1:]
+		return nil
+	}))
+	require.Empty(t, fromStream)
+
+	t.Setenv("TMPDIR", t.TempDir()+"/absent")
+	records, err := readStream(strings.NewReader(text.String()))
+	require.ErrorIs(t, err, ErrTemporaryFile)
+	require.Empty(t, records)
+}
+
+func TestWaitForEndOfStreamIsReportedOnce(t *testing.T) {
+	options, waitCount := testOptions, 0
+	options.OnWait = func() { waitCount++ }
+	text := formatWARCRecord(0) + formatWARCRecord(1) + fullWindow
+	require.NoError(t, ReadRecords(t.Context(), strings.NewReader(text), options, func(Record) error { return nil }))
+	require.Equal(t, 1, waitCount)
 }
 
 // formatExchangeRecord returns a request for /0 with method, or a response if method is empty.
@@ -207,15 +273,70 @@ func TestSlowResponseKeepsItsRequestWhenWindowFills(t *testing.T) {
 	}
 }
 
-func TestLeadingResponseIsNotPairedWithLaterFetch(t *testing.T) {
-	// The request of the first response is in the previous file.
-	var text strings.Builder
-	for _, method := range []string{"", "POST", "", "GET", ""} {
-		text.WriteString(formatExchangeRecord(method, "01T00:00:00", ""))
+// formatFetches returns a record for each word, which is a method, or "-" for a response, and a path.
+func formatFetches(words []string) (records []string) {
+	for _, word := range words {
+		method, path, _ := strings.Cut(word, "/")
+		records = append(records, strings.Replace(formatExchangeRecord(strings.Trim(method, "-"), "01T00:00:00", ""), ".com/0", ".com/"+path, 1))
 	}
-	outcomes := listResponseOutcomes(readAll(t, []byte(text.String())))
-	require.Len(t, outcomes, 3)
-	knownbug.ExpectFailure(t, "leading-response-shifts-pairs", func(t require.TestingT) {
-		require.Equal(t, []string{"non_get", "live"}, outcomes[1:])
-	})
+	return records
+}
+
+func TestLeadingResponseIsNotPairedWithLaterFetch(t *testing.T) {
+	for description, expected := range map[string]string{
+		"-/a POST/a -/a GET/a -/a":                     "non_get non_get request_missing",
+		"-/a POST/a -/a GET/a -/a GET/b -/b":           "non_get non_get live live",
+		"-/a GET/b POST/a -/b -/a GET/c GET/a -/c -/a": "non_get live non_get live live",
+		"-/a POST/a -/a -/b":                           "non_get non_get live",
+		"GET/a -/a POST/a":                             "non_get",
+		"POST/a GET/a -/a -/a":                         "non_get non_get",
+		"-/a -/a GET/a POST/a":                         "non_get non_get",
+		// Each of these has a single pairing.
+		"-/a POST/a -/a GET/a":           "non_get live",
+		"-/a POST/a -/a GET/a -/b GET/b": "non_get live live",
+		"POST/a -/a GET/a -/a":           "non_get live",
+		"GET/a -/a POST/a -/a GET/b -/b": "live non_get live",
+	} {
+		records := formatFetches(strings.Fields(description))
+		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readAll(t, []byte(strings.Join(records, "")))), description)
+		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readWithPauses(t, records...)), description)
+	}
+}
+
+func TestLeadingResponseTakesItsRequestFromAnotherFile(t *testing.T) {
+	options := testOptions
+	options.FindRequest = func(*warc.Exchange) (warc.RequestKind, error) { return warc.RequestNonGET, nil }
+	for description, expected := range map[string]string{"-/a GET/a -/a": "non_get", "-/a GET/a -/a GET/a": "live"} {
+		var records []Record
+		text := strings.Join(formatFetches(strings.Fields(description)), "")
+		require.NoError(t, ReadRecords(t.Context(), strings.NewReader(text), options, func(record Record) error {
+			records = append(records, record)
+			return nil
+		}))
+		require.Equal(t, expected, getOutcome(records[0]), description)
+	}
+}
+
+// Every crawl of four fetches is written in both orders, and cut at one end.
+func TestNoCutOfCrawlCommitsAnswerToRecordedPOST(t *testing.T) {
+	requests := []string{"GET/a", "POST/a", "GET/b", "POST/b"}
+	for crawlIndex := range 256 {
+		for requestIndex := range 2 {
+			words := make([]string, 8)
+			for fetch := range 4 {
+				request := requests[crawlIndex>>(2*fetch)&3]
+				words[2*fetch+requestIndex], words[2*fetch+1-requestIndex] = request, "-"+request[len(request)-2:]
+			}
+			for _, cut := range [][2]int{{0, 8}, {1, 8}, {0, 7}} {
+				for offset, record := range readAll(t, []byte(strings.Join(formatFetches(words[cut[0]:cut[1]]), ""))) {
+					index := cut[0] + offset
+					if partner := index ^ 1; index%2 == requestIndex || partner < cut[0] || partner >= cut[1] {
+						continue
+					} else if isGET := strings.HasPrefix(words[partner], "GET"); !isGET || cut == [2]int{0, 8} {
+						require.Equal(t, isGET, record.Change != nil, "record %d of %v", offset, words[cut[0]:cut[1]])
+					}
+				}
+			}
+		}
+	}
 }

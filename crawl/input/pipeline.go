@@ -62,6 +62,7 @@ type pipeline struct {
 	keepsLines, ignoresLines bool
 	visitWARC                func(*warc.Record)
 	findRequest              func(*warc.Exchange) (warc.RequestKind, error)
+	onWait                   func()
 	// handleInline, unless nil, receives each record from addTask, and no batch is formed.
 	handleInline func(Record) error
 	// skipCount is the number of tasks still to discard.
@@ -70,6 +71,8 @@ type pipeline struct {
 	contextCount int64
 	pending      batch
 	batches      chan *batch
+	// isInterrupted is set before batches is closed, if the input has failed.
+	isInterrupted bool
 }
 
 func newPipeline(options Options) *pipeline {
@@ -77,7 +80,7 @@ func newPipeline(options Options) *pipeline {
 	return &pipeline{
 		Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, ignoresLines: options.ignoresLines, visitWARC: options.VisitWARC,
 		skipCount: options.SkipCount - contextCount, contextCount: contextCount, batches: make(chan *batch, 2*options.Budget.parallelism),
-		findRequest: options.FindRequest,
+		findRequest: options.FindRequest, onWait: options.OnWait,
 	}
 }
 
@@ -171,17 +174,15 @@ func countLinkBytes(change *crawl.Change) (byteCount int) {
 
 // deliverRecords calls handle for every record until p.batches is closed.
 func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error) error {
-	output := &delivery{handle: handle, findRequest: p.findRequest, discardCount: p.contextCount}
+	output := &delivery{handle: handle, findRequest: p.findRequest, onWait: p.onWait, discardCount: p.contextCount}
+	output.pairer.HasOtherInputs = p.findRequest != nil
+	defer output.deferred.spool.Close()
 	for {
-		var timeout <-chan time.Time
-		if len(p.batches) == 0 {
-			timeout = output.startTimeout()
-		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-timeout:
-			if err := output.releaseTimedOut(); err != nil {
+		case <-output.timeout:
+			if err := output.handleReady(); err != nil {
 				return err
 			}
 		case current, isOpen := <-p.batches:
@@ -189,7 +190,7 @@ func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error
 				if err := ctx.Err(); err != nil {
 					return err
 				}
-				return output.releaseAll()
+				return output.releaseAll(ctx, p.isInterrupted)
 			}
 			err := deliverBatch(ctx, current, output.addRecord)
 			p.inFlightBytes.Release(current.byteCount)

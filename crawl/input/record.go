@@ -52,6 +52,10 @@ type Record struct {
 
 	// exchange is set only on the way from a parser to a delivery.
 	exchange *warc.Exchange
+	// isDamagedRequest is set for the rejection of a range that starts with a request record.
+	isDamagedRequest bool
+	// isDiscarded is set for a record within Options.SkipCount.
+	isDiscarded bool
 }
 
 // mayExceedLineLimit reports false if change is certain to fit in a JSON line. An

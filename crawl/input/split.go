@@ -224,7 +224,7 @@ func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage
 	s.records.SkipGap(damage.content)
 	switch {
 	case s.damage == nil:
-		s.damage = &warcDamage{offset: s.offset, members: damage}
+		s.damage = &warcDamage{offset: s.offset, members: damage, isRequest: s.records.IsDamagedRequest()}
 	case s.damage.members != nil:
 		s.damage.members.endOffset = damage.endOffset
 	case errors.Is(s.damage.framingErr, io.ErrUnexpectedEOF):
@@ -284,7 +284,7 @@ func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
 		case !crawl.IsRejection(err) && !errors.Is(err, io.ErrUnexpectedEOF):
 			return err
 		case s.damage == nil:
-			s.damage = &warcDamage{offset: s.offset, framingErr: err}
+			s.damage = &warcDamage{offset: s.offset, framingErr: err, isRequest: s.records.IsDamagedRequest()}
 		}
 	}
 }

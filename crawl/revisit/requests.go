@@ -46,7 +46,7 @@ func (r *Resolver) FindRequest(response *warc.Exchange) (warc.RequestKind, error
 // visit returns a rank, the kind of the record's request is stored for it.
 func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, visit func(*warc.Record, *warc.Exchange) (rank string, err error)) error {
 	// The table keeps its first error, which storeKinds returns.
-	pairer := warc.Pairer[string]{VisitDistant: func(request *warc.Exchange) {
+	pairer := warc.Pairer[string]{HasOtherInputs: true, VisitDistant: func(request *warc.Exchange) {
 		for _, key := range request.ListIndexKeys() {
 			_ = r.storeRequestKind(requestPrefix+key, request.GetRequestKind())
 		}
@@ -71,7 +71,7 @@ func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, visit func(*
 	if err != nil {
 		return err
 	}
-	pairer.FinishStream()
+	pairer.FinishStream(false)
 	return storeKinds()
 }
 

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/internal/tempfile"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
@@ -55,7 +56,7 @@ type storedRevisit struct {
 // temporary file wraps input.ErrTemporaryFile.
 type Resolver struct {
 	table        table
-	spool        spool
+	spool        tempfile.Spool
 	revisitCount atomic.Int64
 	// rankMutex makes the comparison and replacement of a rank or a request kind atomic.
 	rankMutex sync.Mutex
@@ -102,7 +103,7 @@ func (r *Resolver) GetError() error { return r.table.getError() }
 // failure to retain a record is reported by ReadRecords, and only if there are revisits.
 func (r *Resolver) RetainRecord(record *warc.Record) {
 	if reduced := warc.ReduceOriginal(record); reduced != nil {
-		r.spool.appendRecord(reduced)
+		_ = r.spool.Append(reduced.AppendTo)
 	}
 }
 
@@ -117,9 +118,9 @@ func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle
 	if !r.HasRevisits() {
 		return nil
 	}
-	retained, err := r.spool.openReader()
+	retained, err := r.spool.OpenReader()
 	if err != nil {
-		return err
+		return wrapStorageError(err)
 	}
 	if err := r.FindOriginals(ctx, retained); err != nil {
 		return err
@@ -180,7 +181,7 @@ func (r *Resolver) loadRevisit(sequenceNumber int64) (revisit storedRevisit, err
 // Close deletes the temporary files.
 func (r *Resolver) Close() {
 	r.table.close()
-	r.spool.close()
+	r.spool.Close()
 }
 
 func formatRevisitKey(sequenceNumber int64) string {

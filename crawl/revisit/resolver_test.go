@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/internal/tempfile"
 )
 
 const (
@@ -100,7 +101,7 @@ func TestRevisitsResolveInEitherOrder(t *testing.T) {
 		"resource original":          {byDigest, []string{formatOriginal("WARC-Type: resource\r\nContent-Type: text/html\r\n", pageBody)}, resolvedPage},
 		"truncated original":         {byDigest, []string{formatOriginal("WARC-Truncated: length\r\n", htmlHeader+pageBody)}, resolvedPage + " truncated"},
 		"aborted original":           {byDigest, []string{formatOriginal("WARC-Truncated: time\r\n", htmlHeader+pageBody)}, "incomplete_fetch"},
-		"original in the spool file": {byDigest, []string{formatOriginal("", htmlHeader+pageBody+strings.Repeat(" ", spoolBufferBytes)), redirect}, resolvedPage},
+		"original in the spool file": {byDigest, []string{formatOriginal("", htmlHeader+pageBody+strings.Repeat(" ", tempfile.SpoolBufferBytes)), redirect}, resolvedPage},
 		"no original":                {byDigest, []string{redirect}, unresolved},
 		"other record of the second": {formatRevisit(referenceFields+digestField, htmlHeader), []string{redirect}, unresolved},
 		"404":                        {formatRevisit(digestField, "HTTP/1.1 404\r\nContent-Length: 9\r\n\r\n"), []string{page}, "deleted /new/ 01-03 "},
@@ -257,7 +258,7 @@ func TestRequestOfScriptVoidsResolvedRevisit(t *testing.T) {
 func TestOnlyRevisitsNeedTheTemporaryDirectory(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "absent")
 	t.Setenv("TMPDIR", directory)
-	page, revisit := formatOriginal("", htmlHeader+strings.Repeat(" ", spoolBufferBytes)), formatRevisit(digestField, htmlHeader)
+	page, revisit := formatOriginal("", htmlHeader+strings.Repeat(" ", tempfile.SpoolBufferBytes)), formatRevisit(digestField, htmlHeader)
 	_, err := readOutcomes(t, page)
 	require.NoError(t, err)
 	_, err = readOutcomes(t, page+revisit)

@@ -1,6 +1,8 @@
 package warc
 
 import (
+	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,6 +28,8 @@ const maxExchangeDuration = time.Minute
 type Exchange struct {
 	isRequest   bool
 	requestKind RequestKind
+	// neighborKind is the greater kind of the requests before and after a response in its exchangeGroup.
+	neighborKind RequestKind
 	// changesPage is set for a response that replaces or deletes a page.
 	changesPage bool
 	// isOtherDocument is set for a response whose change says that its URL is not HTML.
@@ -124,6 +128,8 @@ type Pairer[Item any] struct {
 	// VisitDistant, unless nil, gets each request that is not shown to be next to its response,
 	// when it leaves the window or the stream ends.
 	VisitDistant func(request *Exchange)
+	// HasOtherInputs says that the caller looks for an unknown request in other files.
+	HasOtherInputs bool
 
 	// window holds the latest entries. Those before poppedCount have left the queue.
 	window      []*pairingEntry[Item]
@@ -131,12 +137,16 @@ type Pairer[Item any] struct {
 	pushedCount int
 	byteCount   int
 	entryByKey  map[pairingKey]*pairingEntry[Item]
+	groupByURI  map[string]*exchangeGroup
 	hasRequests bool
 	// hasLostRequest reports that a request which can void a response has left the window unmatched.
 	hasLostRequest bool
+	// hasLateRequest reports that a request has voided a provisional response.
+	hasLateRequest bool
 	// lastEntry is that of the latest exchange.
-	lastEntry  *pairingEntry[Item]
-	isFinished bool
+	lastEntry *pairingEntry[Item]
+	// isFinished is set once no record follows, and isInterrupted if the stream did not reach its end.
+	isFinished, isInterrupted bool
 	// The order of the latest pair. Neither is set before the first, or once records contradict it.
 	isRequestFirst, isResponseFirst bool
 	// isOrderFromIDs reports that the latest pair was matched through an ID.
@@ -162,21 +172,28 @@ type pairingEntry[Item any] struct {
 	isMatched, isNamed bool
 	// isAdjacent reports that the other half of a final match is the next or previous record.
 	isAdjacent bool
-	// followsResponse is set for a request that was matched with an earlier response, and
-	// expectsRequest for the response after such a request.
-	followsResponse, expectsRequest bool
-	// isAssumedGET is set for a response that has left the queue without a request, and
-	// isLate for the request that would have voided it.
-	isAssumedGET, isLate bool
+	// expectsRequest is set for the response after a request that has an earlierResponse.
+	expectsRequest bool
+	// isProvisional is Pairing.IsProvisional, once the item is popped.
+	isProvisional bool
+	// isPassed is set once PopReadyItems has returned the item.
+	isPassed bool
+	// earlierResponse is the response before a request that it was matched with, or nil.
+	earlierResponse *pairingEntry[Item]
+	// group is nil unless the entry can be matched only by its URI.
+	group *exchangeGroup
+	// dependsOnGroup is set for a response whose request may be another one of its group, and
+	// isLeading if it may be in the previous file.
+	dependsOnGroup, isLeading bool
 }
 
 // Pairing is what a Pairer has found out about the record of an item.
 type Pairing struct {
 	// Request is the kind of the request of a response.
 	Request RequestKind
-	// IsLate is set for a request whose response has already left the queue as the answer to a
-	// GET, although the request voids it.
-	IsLate bool
+	// IsProvisional is set for a response that a full window forces out with RequestUnrecorded.
+	// Its request may still follow: see GetProvisionalRequestKind.
+	IsProvisional bool
 }
 
 // PushItem appends the outcome of the next record, which holds itemBytes of memory.
@@ -188,14 +205,16 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 	p.pushedCount++
 	if exchange != nil {
 		entry.exchange, entry.isHeld = *exchange, !exchange.isRequest && dependsOnMethod
-		entry.expectsRequest = !exchange.isRequest && p.lastEntry != nil && p.lastEntry.followsResponse
+		entry.expectsRequest = !exchange.isRequest && p.lastEntry != nil && p.lastEntry.earlierResponse != nil
 		// Wget starts a new file between a request and its response too, and has one method for a whole crawl.
 		if last := p.lastEntry; last != nil && last.exchange.isWgetPage && !last.requestKind.IsKnown() && exchange.requestKind == RequestPage {
 			last.candidateKind, last.hasCloseCandidate, last.isHeld = max(last.candidateKind, RequestPage), true, false
 		}
 		previous := p.lastEntry
 		p.hasRequests, p.lastEntry = p.hasRequests || exchange.isRequest, entry
+		emptyGroup := exchangeGroup{followsRequestFirst: p.isRequestFirst, followsResponseFirst: p.isResponseFirst}
 		p.indexEntry(entry)
+		p.joinGroup(previous, entry, emptyGroup)
 		if previous != nil {
 			p.checkOrder(previous, entry)
 		}
@@ -214,7 +233,7 @@ func (p *Pairer[Item]) checkOrder(previous, entry *pairingEntry[Item]) {
 		return
 	}
 	hasIDs := len(previous.exchange.concurrentIDs)+len(entry.exchange.concurrentIDs) > 0
-	if p.isResponseFirst && !isSameURI && !hasIDs && !entry.followsResponse && previous.precedingKind.IsKnown() && !previous.requestKind.IsKnown() {
+	if p.isResponseFirst && !isSameURI && !hasIDs && entry.earlierResponse == nil && previous.precedingKind.IsKnown() && !previous.requestKind.IsKnown() {
 		p.isResponseFirst, previous.candidateKind = false, max(previous.candidateKind, previous.precedingKind)
 	}
 }
@@ -298,8 +317,8 @@ func (p *Pairer[Item]) pairEntries(earlier, later *pairingEntry[Item], isFinal b
 	request, response := earlier, later
 	if later.exchange.isRequest {
 		request, response = later, earlier
-		request.followsResponse = true
-		request.isLate = response.isAssumedGET && response.exchange.ClassifyResponse(request.exchange.requestKind) != ""
+		request.earlierResponse = response
+		p.hasLateRequest = p.hasLateRequest || response.isProvisional && request.exchange.requestKind > RequestPage
 	}
 	p.isRequestFirst, p.isResponseFirst, p.isOrderFromIDs = earlier.exchange.isRequest, later.exchange.isRequest, false
 	response.requestKind = request.exchange.requestKind
@@ -310,29 +329,66 @@ func (p *Pairer[Item]) pairEntries(earlier, later *pairingEntry[Item], isFinal b
 
 // PopItem removes the oldest item, unless the queue is empty or that item is held back.
 func (p *Pairer[Item]) PopItem() (item Item, pairing Pairing, ok bool) {
-	for p.isFull() && p.poppedCount > 0 {
-		p.evictEntry()
+	for {
+		for p.isFull() && p.poppedCount > 0 {
+			p.evictEntry()
+		}
+		if p.IsEmpty() {
+			return item, pairing, false
+		}
+		entry := p.window[p.poppedCount]
+		// An item that fills the window alone still waits for the next record.
+		if entry.isWaiting() && !p.isFinished && (!p.isFull() || len(p.window) == 1) {
+			return item, pairing, false
+		}
+		p.poppedCount++
+		p.byteCount -= entry.itemBytes
+		if !entry.isPassed {
+			item, pairing = p.takeItem(entry)
+			return item, pairing, true
+		}
 	}
-	if p.IsEmpty() {
-		return item, pairing, false
+}
+
+// PopReadyItems removes the items that wait only for an earlier one. They count towards the
+// window as if they had stayed, so that the time of the call changes no pairing.
+func (p *Pairer[Item]) PopReadyItems() iter.Seq2[Item, Pairing] {
+	return func(yield func(Item, Pairing) bool) {
+		for _, entry := range p.window[p.poppedCount:] {
+			if entry.isWaiting() || entry.isPassed {
+				continue
+			}
+			entry.isPassed = true
+			if !yield(p.takeItem(entry)) {
+				return
+			}
+		}
 	}
-	entry := p.window[p.poppedCount]
-	// An item that fills the window alone still waits for the next record.
-	if entry.isHeld && (!p.isFull() || len(p.window) == 1) {
-		return item, pairing, false
-	}
-	p.poppedCount++
-	p.byteCount -= entry.itemBytes
+}
+
+func (p *Pairer[Item]) takeItem(entry *pairingEntry[Item]) (item Item, pairing Pairing) {
 	item, entry.item = entry.item, item
-	pairing = Pairing{Request: p.getRequestKind(entry), IsLate: entry.isLate}
-	entry.isAssumedGET = entry.dependsOnMethod && pairing.Request == RequestUnrecorded
-	return item, pairing, true
+	request := p.applyGroup(entry, p.getRequestKind(entry))
+	entry.isProvisional = entry.isHeld && !p.isFinished && request == RequestUnrecorded
+	return item, Pairing{Request: request, IsProvisional: entry.isProvisional}
+}
+
+func (e *pairingEntry[Item]) isWaiting() bool {
+	return e.isHeld || e.dependsOnGroup && !e.isNamed && !e.group.isClosed
+}
+
+func (e *pairingEntry[Item]) isUnmatchedVoidingRequest() bool {
+	return e.exchange.requestKind > RequestPage && !e.isMatched
 }
 
 func (p *Pairer[Item]) getRequestKind(entry *pairingEntry[Item]) RequestKind {
 	switch {
-	case entry.requestKind != RequestUnrecorded || entry.exchange.isRequest || !p.hasRequests:
+	case entry.requestKind != RequestUnrecorded || entry.exchange.isRequest:
 		return entry.requestKind
+	case p.isInterrupted && entry.isHeld:
+		return RequestOutOfReach
+	case !p.hasRequests:
+		return RequestUnrecorded
 	case entry.candidateKind > RequestPage:
 		return entry.candidateKind
 	case entry.hasCloseCandidate && (len(entry.exchange.concurrentIDs) == 0 || entry.exchange.isWgetPage):
@@ -352,7 +408,10 @@ func (p *Pairer[Item]) evictEntry() {
 	exchange := &entry.exchange
 	p.removeKeys(entry, exchange.listIDKeys(exchange.isRequest))
 	p.removeKeys(entry, exchange.listURIKeys(exchange.isRequest))
-	p.hasLostRequest = p.hasLostRequest || exchange.requestKind > RequestPage && !entry.isMatched
+	p.hasLostRequest = p.hasLostRequest || entry.isUnmatchedVoidingRequest()
+	if entry.group != nil && entry.group.last == exchange {
+		p.closeGroup(entry.group)
+	}
 	p.visitIfDistant(entry)
 	p.byteCount -= exchange.countBytes()
 	p.window[0] = nil
@@ -366,33 +425,34 @@ func (p *Pairer[Item]) visitIfDistant(entry *pairingEntry[Item]) {
 }
 
 // NoteGap says that records may be missing at this point, as after a crash of the crawler.
-func (p *Pairer[Item]) NoteGap() {
-	if last := p.lastEntry; last != nil && last.expectsRequest && !last.requestKind.IsKnown() {
+// isRequest says that the first of them is known to be a request.
+func (p *Pairer[Item]) NoteGap(isRequest bool) {
+	last := p.lastEntry
+	// Before the first pair, nothing else shows that the stream writes responses first.
+	if last != nil && (last.expectsRequest || isRequest && !p.hasRequests) && !last.requestKind.IsKnown() {
 		last.requestKind = RequestMissing
 	}
 }
 
-// FinishStream releases all items, since no record follows.
-func (p *Pairer[Item]) FinishStream() {
-	p.NoteGap()
-	p.isFinished = true
+// FinishStream releases all items, since no record follows. isInterrupted says that the stream
+// has failed before its end, so that any request may be in the unread part.
+func (p *Pairer[Item]) FinishStream(isInterrupted bool) {
+	p.NoteGap(false)
+	p.isFinished, p.isInterrupted = true, isInterrupted
 	for _, entry := range p.window {
 		p.visitIfDistant(entry)
 	}
 	p.VisitDistant = nil
-	p.ReleaseItems(p.pushedCount)
 }
 
-// ReleaseItems ends the wait of the responses that are held back and were pushed before
-// CountPushed returned pushedCount.
-func (p *Pairer[Item]) ReleaseItems(pushedCount int) {
-	for _, entry := range p.window[:max(0, len(p.window)-(p.pushedCount-pushedCount))] {
-		entry.isHeld = false
+// GetProvisionalRequestKind returns the final Pairing.Request of the provisional responses.
+// Call it after FinishStream.
+func (p *Pairer[Item]) GetProvisionalRequestKind() RequestKind {
+	if p.isInterrupted || p.hasLostRequest || p.hasLateRequest || slices.ContainsFunc(p.window, (*pairingEntry[Item]).isUnmatchedVoidingRequest) {
+		return RequestOutOfReach
 	}
+	return RequestUnrecorded
 }
-
-// CountPushed returns the number of calls of PushItem.
-func (p *Pairer[Item]) CountPushed() int { return p.pushedCount }
 
 // IsEmpty reports whether every item has been popped.
 func (p *Pairer[Item]) IsEmpty() bool { return p.poppedCount == len(p.window) }

@@ -54,7 +54,7 @@ func TestPairing(t *testing.T) {
 		"response first": {[]string{"HTTP/1.1 a - 0", "HEAD b a 0", "HTTP/1.1 c - 0", "GET d c 0"}, " 0!1  23 "},
 		"interleaved":    {[]string{"HTTP/1.1 a - 0", "HTTP/1.1 b - 0", "OPTIONS c a 0", "GET d b 0"}, "  0! 123 "},
 		"mutual IDs":     {[]string{"HTTP/1.1 a b 0", "PUT b a 1"}, " 0!1 "},
-		"no IDs":         {[]string{"HTTP/1.1 - - 0", "POST - - 0", "HTTP/1.1 - - 1", "HEAD - - 2", "HTTP/1.1 - - 3"}, " 0!1    234!"},
+		"no IDs":         {[]string{"HTTP/1.1 - - 0", "POST - - 0", "HTTP/1.1 - - 1", "HEAD - - 2", "HTTP/1.1 - - 3"}, " 0!1    2!34!"},
 		"absent record named by the request before": {[]string{"POST a x 0", "HTTP/1.1 b - 0"}, "0  1!"},
 		"absent record named by the request after":  {[]string{"HTTP/1.1 a - 1", "POST b x 0", "HTTP/1.1 c - 1", "GET d y 1"}, "    0!123"},
 		"orphaned request before a pair":            {[]string{"POST a x 0", "HTTP/1.1 b - 0", "GET c b 0"}, "0  12 "},
@@ -69,7 +69,7 @@ func TestPairing(t *testing.T) {
 			pairer.PushItem(string(rune('0'+index)), 0, parseExchange(t, record), true)
 			popped = append(popped, popItems(&pairer))
 		}
-		pairer.ReleaseItems(pairer.CountPushed())
+		pairer.FinishStream(false)
 		require.Equal(t, testCase.expected, strings.Join(append(popped, popItems(&pairer)), " "), name)
 	}
 }

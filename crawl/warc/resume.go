@@ -100,6 +100,11 @@ func (r *Reader) findAuthenticHeader() (header, error) {
 	}
 }
 
+// IsDamagedRequest reports whether the damage that was met last starts with the header of a request.
+func (r *Reader) IsDamagedRequest() bool {
+	return strings.EqualFold(r.authenticator.damaged.getValue("WARC-Type"), typeRequest)
+}
+
 // CountUnauthenticated returns the number of records that were passed over since the
 // last damage, because they may be part of a payload.
 func (r *Reader) CountUnauthenticated() int { return r.unauthenticatedCount }

@@ -108,6 +108,10 @@ func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io
 	}
 	if file.info == nil {
 		options.VisitWARC = r.resolver.RetainRecord
+		options.OnWait = func() {
+			r.pipeline.reportMessage(file.getName() + ": WARC responses without a request record wait for the end of the input; " +
+				"to commit them while it runs, write a request record for each")
+		}
 	} else {
 		options.FindRequest = r.newRequestFinder(ctx, file)
 	}

@@ -31,8 +31,8 @@ type Config struct {
 	// Send commits one request body, with retries. Calls are concurrent. If attemptCount
 	// is 1, body is reused after the call.
 	Send func(ctx context.Context, body []byte) (response *api.IngestResponse, attemptCount int, err error)
-	// Report receives an unescaped message for each rejected record, and for each
-	// unreadable or ignored file. Calls are sequential.
+	// Report receives an unescaped message for each rejected record, for each unreadable or
+	// ignored file, and for a stream whose responses wait for its end. Calls are sequential.
 	Report func(message string)
 }
 

@@ -81,6 +81,9 @@ func newIngestBatch(body []byte) *ingestBatch {
 // outcomes in the order in which they were added. Its memory is bounded whatever the
 // size of the input.
 type pipeline struct {
+	// reportMutex keeps the calls of config.Report sequential.
+	reportMutex sync.Mutex
+
 	config Config
 	// checkpoint may be nil.
 	checkpoint *checkpoint
@@ -358,7 +361,7 @@ func (p *pipeline) settleBatch(batch *ingestBatch, summary *Summary) {
 			summary.Rejected++
 			summary.RejectedByReason[found.reason]++
 		}
-		p.config.Report(message)
+		p.reportMessage(message)
 	}
 	for _, skippedByReason := range []map[string]int64{batch.skippedByReason, batch.response.SkippedByReason} {
 		for reason, count := range skippedByReason {
@@ -371,6 +374,12 @@ func (p *pipeline) settleBatch(batch *ingestBatch, summary *Summary) {
 	summary.DroppedLinks += batch.droppedLinks + batch.response.DroppedLinks
 	summary.CommitTimestamp = max(summary.CommitTimestamp, batch.response.CommitTimestamp)
 	p.settledBytes.Store(batch.readBytes)
+}
+
+func (p *pipeline) reportMessage(message string) {
+	p.reportMutex.Lock()
+	defer p.reportMutex.Unlock()
+	p.config.Report(message)
 }
 
 // advanceFiles adds a settled batch to the progress of its files and to the checkpoint.

@@ -1,4 +1,4 @@
-package revisit
+package tempfile
 
 import (
 	"bytes"
@@ -9,17 +9,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
-
-	"github.com/cutwater/cutwater/crawl/internal/tempfile"
-	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-// spoolBufferBytes is one S2 block. An upload of a few pages stays below it, and needs no file.
-const spoolBufferBytes = 1 << 20
+// SpoolBufferBytes is one S2 block. An upload of a few pages stays below it, and needs no file.
+const SpoolBufferBytes = 1 << 20
 
-// spool is an append-only WARC stream: an S2-compressed temporary file, followed by a
-// buffer. It is safe for concurrent use.
-type spool struct {
+// Spool is an append-only byte stream: an S2-compressed temporary file, followed by a
+// buffer. The zero value is empty. It is safe for concurrent use.
+type Spool struct {
 	mutex      sync.Mutex
 	buffer     []byte
 	file       *os.File
@@ -31,21 +28,23 @@ type spool struct {
 	err error
 }
 
-func (s *spool) appendRecord(record *warc.Record) {
+// Append adds what appendData appends to its argument. OpenReader repeats its error.
+func (s *Spool) Append(appendData func(buffer []byte) []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err != nil {
-		return
+		return s.err
 	}
-	if s.buffer = record.AppendTo(s.buffer); len(s.buffer) < spoolBufferBytes {
-		return
+	if s.buffer = appendData(s.buffer); len(s.buffer) < SpoolBufferBytes {
+		return nil
 	}
 	if err := s.flushBuffer(); err != nil {
 		s.discardRecords(err)
 	}
+	return s.err
 }
 
-func (s *spool) flushBuffer() (err error) {
+func (s *Spool) flushBuffer() (err error) {
 	if s.file == nil {
 		if err := s.createFile(); err != nil {
 			return err
@@ -61,35 +60,36 @@ func (s *spool) flushBuffer() (err error) {
 	return err
 }
 
-func (s *spool) createFile() error {
+func (s *Spool) createFile() error {
 	usage, err := vfs.Default.GetDiskUsage(os.TempDir())
 	if err != nil {
 		return fmt.Errorf("%s: %w", os.TempDir(), err)
 	}
-	if s.file, err = tempfile.Create(); err != nil {
+	if s.file, err = Create(); err != nil {
 		return err
 	}
 	s.compressor, s.maxFileBytes = s2.NewWriter(s.file, s2.WriterConcurrency(1), s2.WriterFlushOnWrite()), int64(usage.AvailBytes/2)
 	return nil
 }
 
-// openReader returns the records. appendRecord must not be called after it.
-func (s *spool) openReader() (io.Reader, error) {
+// OpenReader returns the content. Append must not be called after it.
+func (s *Spool) OpenReader() (io.Reader, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.file == nil {
-		return bytes.NewReader(s.buffer), wrapStorageError(s.err)
+		return bytes.NewReader(s.buffer), s.err
 	}
 	return io.MultiReader(s2.NewReader(io.NewSectionReader(s.file, 0, s.fileBytes)), bytes.NewReader(s.buffer)), nil
 }
 
-func (s *spool) close() {
+// Close frees the content.
+func (s *Spool) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.discardRecords(os.ErrClosed)
 }
 
-func (s *spool) discardRecords(cause error) {
+func (s *Spool) discardRecords(cause error) {
 	if s.file != nil {
 		_ = s.file.Close() // The content is not needed.
 	}

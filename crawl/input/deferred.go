@@ -1,0 +1,103 @@
+package input
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"fmt"
+
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/internal/tempfile"
+	"github.com/cutwater/cutwater/crawl/warc"
+)
+
+// deferredResponses keeps the responses of a stream that have left the pairing window without
+// a request. Only the end of the stream shows that they have none. The zero value is empty.
+type deferredResponses struct {
+	spool   tempfile.Spool
+	encoder *gob.Encoder
+	count   int64
+}
+
+// deferredResponse is the stored form of a Record that has a Change or a Revisit.
+type deferredResponse struct {
+	Position          Position
+	Change            *crawl.Change
+	LinkStats         crawl.LinkStats
+	Revisit, Original []byte
+	// OutOfReachSkipReason applies if the stream has a request that may be this response's.
+	OutOfReachSkipReason string
+}
+
+// Write is the output of d.encoder.
+func (d *deferredResponses) Write(data []byte) (int, error) {
+	return len(data), d.spool.Append(func(buffer []byte) []byte { return append(buffer, data...) })
+}
+
+func (d *deferredResponses) addRecord(record Record) error {
+	stored := deferredResponse{
+		Position: record.Position, Change: record.Change, LinkStats: record.LinkStats,
+		OutOfReachSkipReason: record.exchange.ClassifyResponse(warc.RequestOutOfReach),
+	}
+	if record.Revisit != nil {
+		stored.Revisit = record.Revisit.AppendTo(nil)
+	}
+	if record.AppendOriginal != nil {
+		stored.Original = record.AppendOriginal(nil)
+	}
+	if d.encoder == nil {
+		d.encoder = gob.NewEncoder(d)
+	}
+	d.count++
+	return wrapDeferralError(d.encoder.Encode(stored))
+}
+
+// visitRecords calls handle with the outcome of each response for a request of that kind, which
+// is warc.RequestUnrecorded or warc.RequestOutOfReach.
+func (d *deferredResponses) visitRecords(ctx context.Context, request warc.RequestKind, handle func(Record) error) error {
+	if d.count == 0 {
+		return nil
+	}
+	reader, err := d.spool.OpenReader()
+	if err != nil {
+		return wrapDeferralError(err)
+	}
+	decoder := gob.NewDecoder(reader)
+	for range d.count {
+		record, err := decodeResponse(decoder, request)
+		if err != nil {
+			return wrapDeferralError(err)
+		} else if err := ctx.Err(); err != nil {
+			return err
+		} else if err := handle(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodeResponse(decoder *gob.Decoder, request warc.RequestKind) (record Record, err error) {
+	var stored deferredResponse
+	if err := decoder.Decode(&stored); err != nil {
+		return record, err
+	}
+	if request == warc.RequestOutOfReach && stored.OutOfReachSkipReason != "" {
+		return Record{Position: stored.Position, SkipReason: stored.OutOfReachSkipReason}, nil
+	}
+	record = Record{Position: stored.Position, Change: stored.Change, LinkStats: stored.LinkStats}
+	if stored.Original != nil {
+		record.AppendOriginal = func(buffer []byte) []byte { return append(buffer, stored.Original...) }
+	}
+	if stored.Revisit != nil {
+		record.SkipReason, record.Request = warc.SkipUnresolvedRevisit, request
+		record.Revisit, err = warc.NewReader(bytes.NewReader(stored.Revisit)).ReadRecord()
+	}
+	return record, err
+}
+
+func wrapDeferralError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("keep responses without request records until the stream ends: %w: %w", ErrTemporaryFile, err)
+}

@@ -1,0 +1,119 @@
+package warc
+
+// exchangeGroup is a sequence of requests and responses for one URI that name no record, and of
+// which each may belong to the same fetch as the one before it.
+//
+// Only a group that alternates and has an even length has a single pairing. In any other, a half
+// is missing or fetches overlap, so a response may answer more than one of the requests.
+type exchangeGroup struct {
+	last           *Exchange
+	exchangeCount  int
+	maxRequestKind RequestKind
+	// hasRepeatedDirection reports that two requests or two responses follow each other.
+	startsWithRequest, hasRepeatedDirection bool
+	// The order of the latest pair of the stream before the group.
+	followsRequestFirst, followsResponseFirst bool
+	// isClosed is set once no exchange can join the group.
+	isClosed bool
+}
+
+func (g *exchangeGroup) hasSinglePairing() bool {
+	return !g.hasRepeatedDirection && g.exchangeCount%2 == 0
+}
+
+// getWorstRequestKind returns the greatest kind among the requests that response may answer.
+func (g *exchangeGroup) getWorstRequestKind(response *Exchange) RequestKind {
+	if g.hasRepeatedDirection {
+		return g.maxRequestKind
+	}
+	return response.neighborKind
+}
+
+func (g *exchangeGroup) isContinuedBy(exchange *Exchange) bool {
+	// A request that is dated after a response belongs to a later fetch of the URI.
+	isLaterFetch := exchange.isRequest && !g.last.isRequest && exchange.date > g.last.date
+	return !isLaterFetch && exchange.isCloseInTime(g.last)
+}
+
+// joinGroup adds entry to the group of its URI, or to emptyGroup. entry has been matched if it
+// can be. previous is the exchange before it, or nil.
+func (p *Pairer[Item]) joinGroup(previous, entry *pairingEntry[Item], emptyGroup exchangeGroup) {
+	exchange := &entry.exchange
+	if previous != nil && previous.exchange.targetURI != exchange.targetURI {
+		p.closeRequestFirstGroup(previous.group)
+	}
+	group := p.groupByURI[exchange.targetURI]
+	isMatchedByURI := !entry.isNamed && len(exchange.concurrentIDs) == 0 && exchange.targetURI != ""
+	if group != nil && (!isMatchedByURI || !group.isContinuedBy(exchange)) {
+		p.closeGroup(group)
+		group = nil
+	}
+	if !isMatchedByURI {
+		return
+	}
+	if group == nil {
+		if p.groupByURI == nil {
+			p.groupByURI = map[string]*exchangeGroup{}
+		}
+		group = new(emptyGroup)
+		group.startsWithRequest, p.groupByURI[exchange.targetURI] = exchange.isRequest, group
+	} else if group.last.isRequest == exchange.isRequest {
+		group.hasRepeatedDirection = true
+	} else {
+		group.last.neighborKind, exchange.neighborKind = max(group.last.neighborKind, exchange.requestKind), group.last.requestKind
+	}
+	entry.group, group.last, group.maxRequestKind = group, exchange, max(group.maxRequestKind, exchange.requestKind)
+	group.exchangeCount++
+	p.markDependentResponse(entry)
+	if group.followsRequestFirst {
+		p.closeRequestFirstGroup(group)
+	}
+}
+
+// markDependentResponse decides whether the response that entry is, or was just matched with,
+// must wait for the end of its group.
+func (p *Pairer[Item]) markDependentResponse(entry *pairingEntry[Item]) {
+	group, response := entry.group, entry
+	var mayHaveOtherRequest bool
+	if !entry.exchange.isRequest {
+		// A request at the start of a stream may belong to the last response of the previous file.
+		mayHaveOtherRequest = entry.isHeld || !group.followsRequestFirst
+	} else if response = entry.earlierResponse; response != nil && response.group == group {
+		// Likewise, a response there may belong to the last request of that file.
+		response.isLeading = p.HasOtherInputs && group.exchangeCount == 2 && !group.followsRequestFirst && !group.followsResponseFirst
+		mayHaveOtherRequest = response.isLeading || group.hasRepeatedDirection
+	} else {
+		return
+	}
+	response.dependsOnGroup = response.dependsOnMethod && response.requestKind != RequestNonGET &&
+		(mayHaveOtherRequest || group.getWorstRequestKind(&response.exchange) > response.requestKind)
+}
+
+// closeRequestFirstGroup closes group, which may be nil, if each request has been followed by its response.
+func (p *Pairer[Item]) closeRequestFirstGroup(group *exchangeGroup) {
+	if group != nil && group.startsWithRequest && group.hasSinglePairing() {
+		p.closeGroup(group)
+	}
+}
+
+func (p *Pairer[Item]) closeGroup(group *exchangeGroup) {
+	if !group.isClosed {
+		group.isClosed = true
+		delete(p.groupByURI, group.last.targetURI)
+	}
+}
+
+// applyGroup returns kind, which is that of the request of entry, unless the pairing of its
+// group is ambiguous. Then the request that voids most counts.
+func (p *Pairer[Item]) applyGroup(entry *pairingEntry[Item], kind RequestKind) RequestKind {
+	group := entry.group
+	switch {
+	case !entry.dependsOnGroup || entry.isNamed || kind == RequestMissing || kind == RequestOutOfReach:
+	case group.hasSinglePairing() && (group.isClosed || !p.isInterrupted):
+	case entry.isLeading && kind == RequestPage:
+		return RequestUnrecorded // A request in another file takes precedence.
+	case group.getWorstRequestKind(&entry.exchange) > RequestPage:
+		return max(kind, group.getWorstRequestKind(&entry.exchange))
+	}
+	return kind
+}
