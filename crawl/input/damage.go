@@ -82,8 +82,12 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 		rejection = extendRejection(rejection, fmt.Sprintf("the input up to offset %d (record count: %d) is not read, because it %s", s.offset, count, reason))
 	}
 	s.recordCount++
-	record := Record{Position: Position{RecordNumber: s.recordCount, Offset: damage.offset}, Err: rejection, isDamagedRequest: damage.isRequest}
-	return s.addTask(ctx, 0, func(time.Time) Record { return record })
+	return s.addWARCRejection(ctx, Position{RecordNumber: s.recordCount, Offset: damage.offset}, rejection, damage.isRequest)
+}
+
+// addWARCRejection is addRejection for damage that starts with a request record if isRequest is set.
+func (s *splitter) addWARCRejection(ctx context.Context, position Position, err error, isRequest bool) error {
+	return s.addTask(ctx, 0, func(time.Time) Record { return Record{Position: position, Err: err, isDamagedRequest: isRequest} })
 }
 
 func extendRejection(rejection error, consequence string) error {

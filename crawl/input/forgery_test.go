@@ -158,7 +158,60 @@ func TestWrongBlockDigestCostsNoRecordThatIsShownToBeOwn(t *testing.T) {
 	}
 }
 
-// Without a digest, these bytes are also a valid file of two records.
+// formatMiscountedDownload returns a record without a block digest, whose Content-Length omits tail.
+func formatMiscountedDownload(fields, httpFields, head, tail string) string {
+	block := "HTTP/1.1 200 OK\r\nContent-Type: image/png\r\n" + httpFields + "\r\n" + head
+	return fmt.Sprintf("WARC/1.1\r\n%sWARC-Type: response\r\nWARC-Date: 2027-01-01T00:00:00Z\r\nWARC-Target-URI: https://site.example/\r\n"+
+		"Content-Length: %d\r\n\r\n%s%s\r\n\r\n", fields, len(block), block, tail)
+}
+
+func formatPayloadDigest(payload string) string {
+	return fmt.Sprintf("WARC-Payload-Digest: sha256:%x\r\n", sha256.Sum256([]byte(payload)))
+}
+
+func TestPayloadDigestOrHTTPLengthShowsTooShortLength(t *testing.T) {
+	const head = "start"
+	tail, largeHead := "\r\n\r\n"+string(formatForgedRecord())+string(formatForgedRecord()), strings.Repeat("x", 34<<20)
+	formatLength := func(body string) string { return fmt.Sprintf("Content-Length: %d\r\n", len(body)) }
+	for name, testCase := range map[string]struct {
+		download string
+		expected []string
+	}{
+		"payload digest":          {formatMiscountedDownload(formatPayloadDigest(head+tail), "", head, tail), []string{"/1"}},
+		"digest and false length": {formatMiscountedDownload(formatPayloadDigest(head+tail+"junk"), formatLength(head), head, tail+"junk"), []string{"/1"}},
+		"digest of a large block": {formatMiscountedDownload(formatPayloadDigest(largeHead+tail), "", largeHead, tail), []string{"/1"}},
+		"digest of the chunks": {formatMiscountedDownload(formatPayloadDigest(head+tail), "Transfer-Encoding: chunked\r\n",
+			fmt.Sprintf("%x\r\n%s", len(head+tail), head), tail+"\r\n0\r\n\r\n"), nil},
+		"HTTP length":          {formatMiscountedDownload("", formatLength(head+tail), head, tail), []string{"/1"}},
+		"HTTP length and junk": {formatMiscountedDownload("", formatLength(head+tail+"junk"), head, tail+"junk"), nil},
+	} {
+		for _, compress := range []func(testing.TB, []byte) []byte{compressors["plain"], storeGzip} {
+			records := readAll(t, slices.Concat(compress(t, []byte(testCase.download)), compress(t, []byte(formatWARCRecord(1)))))
+			require.Equal(t, testCase.expected, listPaths(records), name)
+			require.ErrorContains(t, records[1].Err, "continues after its Content-Length", name)
+		}
+	}
+}
+
+func TestWrongPayloadDigestOrShortBodyCostsNoLaterRecord(t *testing.T) {
+	const head = "start"
+	later := formatMiscountedDownload("", "", "\r\n\r\n"+string(formatForgedRecord()), "")
+	// This length ends where the payload of the later download continues with a record.
+	trapLength := len(head) + strings.Index(later, string(formatForgedRecord()))
+	for _, download := range []string{
+		formatMiscountedDownload(formatPayloadDigest("decoded"), "", head, ""),
+		formatMiscountedDownload("", "Content-Length: 7\r\n", head, ""),
+		formatMiscountedDownload("", "Content-Length: 100000\r\n", head, ""),
+		formatMiscountedDownload("", fmt.Sprintf("Content-Length: %d\r\n", trapLength), head, ""),
+	} {
+		records := readFromFileAndPipe(t, []byte(download+later+formatWARCRecord(1)+download+formatWARCRecord(2)))
+		require.Equal(t, []string{"/1", "/2"}, listPaths(records))
+		require.Len(t, records, 5)
+		require.EqualValues(t, len(download+later), records[2].Position.Offset)
+	}
+}
+
+// Without a digest or an HTTP Content-Length, these bytes are also a valid file of two records.
 func TestTooShortLengthThatEndsAtTerminatorInPayload(t *testing.T) {
 	payload := slices.Concat([]byte("\r\n\r\n"), formatForgedRecord())
 	records := readAll(t, slices.Concat(removeDigest(bytes.TrimSuffix(formatDownload("", nil), []byte("\r\n\r\n"))), payload, []byte("\r\n\r\n")))

@@ -130,6 +130,22 @@ func TestFirstRequestOfStreamIsLate(t *testing.T) {
 	}
 }
 
+func TestResponseToRejectedRequestIsSkipped(t *testing.T) {
+	wrongDigest := addFields("WARC-Block-Digest: md5:"+strings.Repeat("0", 32)+"\r\n", postRecord)
+	wrongChecksum := compressGzip(t, []byte(postRecord))
+	wrongChecksum[len(wrongChecksum)-6] ^= 1
+	response, nextFetch := []byte(formatWARCRecord(0)), []byte(liveFormatters["warc"](1))
+	for name, file := range map[string][]byte{
+		"zstd, request first":  slices.Concat(storeZstd(t, []byte(wrongDigest)), storeZstd(t, response), storeZstd(t, nextFetch)),
+		"zstd, response first": slices.Concat(storeZstd(t, response), storeZstd(t, []byte(wrongDigest)), storeZstd(t, nextFetch)),
+		"gzip, request first":  slices.Concat(wrongChecksum, compressGzip(t, response), compressGzip(t, nextFetch)),
+		"gzip, response first": slices.Concat(compressGzip(t, response), wrongChecksum, compressGzip(t, nextFetch)),
+		"gzip, second fetch":   slices.Concat(compressGzip(t, nextFetch), wrongChecksum, compressGzip(t, response)),
+	} {
+		require.ElementsMatch(t, []string{"invalid_compression", "request_missing", "live"}, listResponseOutcomes(readAll(t, file)), name)
+	}
+}
+
 func TestInterruptedStreamCommitsNoResponseWithoutRequest(t *testing.T) {
 	for _, text := range []string{formatWARCRecord(0), formatWARCRecord(0) + fullWindow} {
 		records, err := readStream(io.MultiReader(strings.NewReader(text), iotest.ErrReader(io.ErrClosedPipe)))

@@ -218,8 +218,9 @@ func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage
 	// A cut member whose decoder has run on into appended ones contains their magic.
 	if s.damage == nil && damage.hasKnownExtent && len(damage.content) < maxBufferedBytes &&
 		!bytes.Contains(damage.content, []byte(s.members.codec.magic)) && warc.HasOnlyWholeRecords(damage.content) {
-		s.records.SkipWholeRecords()
-		return s.reportFault(ctx, damage.newRejection(damage.isAtEnd))
+		s.records.SkipWholeRecords(damage.content)
+		s.recordCount++
+		return s.addWARCRejection(ctx, s.getPosition(), damage.newRejection(damage.isAtEnd), s.records.IsDamagedRequest())
 	}
 	s.records.SkipGap(damage.content)
 	switch {
@@ -293,8 +294,8 @@ func (s *splitter) addWARCRecord(ctx context.Context, record *warc.Record) error
 	s.recordCount++
 	position := s.getPosition()
 	if s.members != nil && s.members.codec.lacksChecksum() && record.HasWrongDigest() {
-		return s.addRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
-			"record does not match its digest, and the %s data has no checksum; pipe the input through %[1]s -dc to read it unverified", s.members.codec.name))
+		return s.addWARCRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
+			"record does not match its digest, and the %s data has no checksum; pipe the input through %[1]s -dc to read it unverified", s.members.codec.name), record.IsRequest())
 	}
 	if s.pipeline.visitWARC != nil {
 		s.pipeline.visitWARC(record)

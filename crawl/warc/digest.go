@@ -1,6 +1,7 @@
 package warc
 
 import (
+	"cmp"
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
@@ -63,10 +64,17 @@ func startVerification(fields header, block []byte) *digestVerifier {
 	_, _ = verifier.Write(response.body)
 	// Writers disagree on whether chunk framing is part of the payload.
 	if slices.Contains(response.listCodings(), "chunked") {
-		unframed := newDigestVerifier(verifier.expectedDigest)
-		if err := visitChunks(response.body, func(data []byte) { _, _ = unframed.Write(data) }); err == nil && unframed.isMatch() {
-			return unframed
-		}
+		return cmp.Or(matchUnframed(verifier.expectedDigest, response.body), verifier)
+	}
+	return verifier
+}
+
+// matchUnframed returns a verifier that has consumed the chunks of body, or nil unless they
+// are complete and have digest.
+func matchUnframed(digest string, body []byte) *digestVerifier {
+	verifier := newDigestVerifier(digest)
+	if err := visitChunks(body, func(data []byte) { _, _ = verifier.Write(data) }); err != nil || !verifier.isMatch() {
+		return nil
 	}
 	return verifier
 }
@@ -85,9 +93,9 @@ func (r *Record) HasWrongDigest() bool {
 // nor its payload digest. Its Content-Length may then end inside its payload.
 func (r *Record) hasDoubtfulEnd() bool {
 	if newDigestVerifier(r.header.getValue("WARC-Block-Digest")) == nil {
-		return false // Writers disagree on what a payload digest covers.
+		return false // Writers disagree on what a payload digest covers: see checkPreviousLength.
 	} else if r.blockLength > maxBlockBytes {
-		return r.hasWrongScannedDigest
+		return r.scannedVerifier != nil && !r.scannedVerifier.isMatch()
 	} else if !r.HasWrongDigest() {
 		return false
 	}

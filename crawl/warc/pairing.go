@@ -143,6 +143,8 @@ type Pairer[Item any] struct {
 	hasLostRequest bool
 	// hasLateRequest reports that a request has voided a provisional response.
 	hasLateRequest bool
+	// mayLackRequest reports that the request of the next exchange was due in a gap.
+	mayLackRequest bool
 	// lastEntry is that of the latest exchange.
 	lastEntry *pairingEntry[Item]
 	// isFinished is set once no record follows, and isInterrupted if the stream did not reach its end.
@@ -210,6 +212,10 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 		if last := p.lastEntry; last != nil && last.exchange.isWgetPage && !last.requestKind.IsKnown() && exchange.requestKind == RequestPage {
 			last.candidateKind, last.hasCloseCandidate, last.isHeld = max(last.candidateKind, RequestPage), true, false
 		}
+		if p.mayLackRequest && !exchange.isRequest && !exchange.isWgetPage {
+			entry.requestKind = RequestMissing // Unless it is matched.
+		}
+		p.mayLackRequest = false
 		previous := p.lastEntry
 		p.hasRequests, p.lastEntry = p.hasRequests || exchange.isRequest, entry
 		emptyGroup := exchangeGroup{followsRequestFirst: p.isRequestFirst, followsResponseFirst: p.isResponseFirst}
@@ -427,6 +433,7 @@ func (p *Pairer[Item]) visitIfDistant(entry *pairingEntry[Item]) {
 // NoteGap says that records may be missing at this point, as after a crash of the crawler.
 // isRequest says that the first of them is known to be a request.
 func (p *Pairer[Item]) NoteGap(isRequest bool) {
+	p.mayLackRequest = p.mayLackRequest || p.isRequestFirst || isRequest && !p.isResponseFirst
 	last := p.lastEntry
 	// Before the first pair, nothing else shows that the stream writes responses first.
 	if last != nil && (last.expectsRequest || isRequest && !p.hasRequests) && !last.requestKind.IsKnown() {

@@ -41,8 +41,8 @@ type Record struct {
 	// block has only the first maxHeaderBytes if blockLength > maxBlockBytes.
 	block       []byte
 	blockLength int64
-	// hasWrongScannedDigest is set only by inspectBlock, which sees all of a block past the size limit.
-	hasWrongScannedDigest bool
+	// scannedVerifier has consumed all of a block past the size limit, or is nil. Only the Reader uses it.
+	scannedVerifier *digestVerifier
 	// isFromWget reports that the latest warcinfo record names GNU Wget.
 	isFromWget bool
 }
@@ -91,8 +91,13 @@ type Reader struct {
 	replayEndOffset int64
 	isFromWget      bool
 	// previous is the latest intact record, or nil.
-	previous       *Record
-	previousOffset int64
+	previous *Record
+	// previousEndOffset is the end of its block.
+	previousOffset, previousEndOffset int64
+	// separator has the bytes that were read from there up to the end of the next version line.
+	separator []byte
+	// lookaheadBytes counts what checkPreviousLength has read.
+	lookaheadBytes int64
 }
 
 // NewReader returns a Reader for stream.
@@ -117,12 +122,12 @@ func (r *Reader) ReadRecord() (*Record, error) {
 	record, err := r.readFrame()
 	if err == nil {
 		r.authenticator.addIntactHeader(record.header)
-		r.isResynchronizing, r.previous, r.previousOffset = false, record, r.recordOffset
+		r.isResynchronizing, r.previous, r.previousOffset, r.previousEndOffset = false, record, r.recordOffset, r.getOffset()
 		if strings.EqualFold(record.header.getValue("WARC-Type"), typeWarcinfo) {
 			r.isFromWget = wgetWarcinfoPattern.Match(record.block)
 		}
 		record.isFromWget = r.isFromWget
-	} else if !wasResynchronizing && !errors.Is(err, io.EOF) {
+	} else if !wasResynchronizing && !errors.Is(err, io.EOF) && !errors.Is(err, errSkippedPayload) {
 		r.isResynchronizing, r.unauthenticatedCount = true, 0
 	}
 	return record, err
@@ -133,16 +138,22 @@ func (r *Reader) readOwnHeader() (header, error) {
 	if r.isResynchronizing {
 		return r.findAuthenticHeader()
 	}
+	r.separator = r.separator[:0]
 	if err := r.findVersionLine(); err != nil {
 		return nil, err
 	}
 	fields, text, err := r.readHeader()
 	if (err == nil || crawl.IsRejection(err) || errors.Is(err, io.ErrUnexpectedEOF)) && r.mayContinuePayload(fields) {
-		if err == nil {
-			r.pushBack(append([]byte("WARC/1.1\n"), text...)) // The search counts it.
+		if r.previous.hasDoubtfulEnd() {
+			if err == nil {
+				r.pushBack(append([]byte("WARC/1.1\n"), text...)) // The search counts it.
+			}
+			return nil, crawl.NewRejection(crawl.ReasonInvalidWARC, "the preceding record, for %.120q, does not match its WARC-Block-Digest, so its Content-Length may be too short",
+				r.previous.header.getValue("WARC-Target-URI"))
 		}
-		return nil, crawl.NewRejection(crawl.ReasonInvalidWARC, "the preceding record, for %.120q, does not match its WARC-Block-Digest, so its Content-Length may be too short",
-			r.previous.header.getValue("WARC-Target-URI"))
+		if err := r.checkPreviousLength(text); err != nil {
+			return nil, err
+		}
 	}
 	if err != nil {
 		r.authenticator.addDamagedHeader(text)
@@ -177,11 +188,14 @@ func (r *Reader) findVersionLine() error {
 		line, err := r.stream.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
 			// A version line may straddle the end of the buffer.
+			r.retainSeparator(line[:len(line)-maxVersionLineBytes])
 			r.pushBack(line[len(line)-maxVersionLineBytes:])
 		} else if err != nil && (!errors.Is(err, io.EOF) || r.isResynchronizing || isBlankLine(line)) {
 			return err
 		} else if err != nil && startsLikeVersionLine(line) {
 			return io.ErrUnexpectedEOF
+		} else {
+			r.retainSeparator(line)
 		}
 		start := findVersionLineSuffix(line)
 		junk := line
@@ -199,6 +213,12 @@ func (r *Reader) findVersionLine() error {
 			r.recordOffset += int64(start)
 			return nil
 		}
+	}
+}
+
+func (r *Reader) retainSeparator(text []byte) {
+	if !r.isResynchronizing && len(r.separator) < maxBlockBytes {
+		r.separator = append(r.separator, text...)
 	}
 }
 

@@ -70,12 +70,12 @@ func listRandomIDs(fields header) (recordIDs []string) {
 }
 
 // mayContinuePayload reports whether the header that was just read may lie in the payload of the
-// previous record. The digest is checked last, since it costs most.
+// previous record, if the Content-Length of that is too short.
 func (r *Reader) mayContinuePayload(fields header) bool {
 	if r.previous == nil || r.IsPreviousMember != nil && r.IsPreviousMember(r.previousOffset, r.recordOffset) {
 		return false
 	}
-	return !hasKnownID(fields, r.authenticator.listKnownIDs()) && r.previous.hasDoubtfulEnd()
+	return !hasKnownID(fields, r.authenticator.listKnownIDs())
 }
 
 // findAuthenticHeader consumes input up to the end of the next header that has a known ID.
@@ -102,7 +102,12 @@ func (r *Reader) findAuthenticHeader() (header, error) {
 
 // IsDamagedRequest reports whether the damage that was met last starts with the header of a request.
 func (r *Reader) IsDamagedRequest() bool {
-	return strings.EqualFold(r.authenticator.damaged.getValue("WARC-Type"), typeRequest)
+	return (&Record{header: r.authenticator.damaged}).IsRequest()
+}
+
+// IsRequest reports whether the record has the type request.
+func (r *Record) IsRequest() bool {
+	return strings.EqualFold(r.header.getValue("WARC-Type"), typeRequest)
 }
 
 // CountUnauthenticated returns the number of records that were passed over since the
@@ -121,7 +126,10 @@ func (r *Reader) SkipGap(gapStart []byte) {
 }
 
 // SkipWholeRecords is SkipGap for a gap that is known to hold only whole records.
-func (r *Reader) SkipWholeRecords() { r.source.err = nil }
+func (r *Reader) SkipWholeRecords(gapStart []byte) {
+	r.authenticator.addDamagedHeader(gapStart)
+	r.source.err = nil
+}
 
 // HasOnlyWholeRecords reports whether data is one or more records with intact framing.
 func HasOnlyWholeRecords(data []byte) bool {

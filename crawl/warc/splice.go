@@ -40,8 +40,10 @@ func inspectBlock(record *Record, start []byte, stream io.Reader) (blockContent,
 		block = io.TeeReader(rest, verifier)
 	}
 	content, err := scanInnerHeaders(io.MultiReader(bytes.NewReader(start), block), record.blockLength)
-	record.hasWrongScannedDigest = verifier != nil && !verifier.isMatch()
-	content.hasWrongDigest = content.hasHeader && record.hasWrongScannedDigest
+	if record.blockLength > maxBlockBytes {
+		record.scannedVerifier = verifier
+	}
+	content.hasWrongDigest = content.hasHeader && verifier != nil && !verifier.isMatch()
 	content.endsInsideRecord = content.endsInsideRecord && verifier == nil
 	if err == nil && rest.N > 0 {
 		err = io.EOF
