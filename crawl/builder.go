@@ -46,6 +46,10 @@ func (s *LinkStats) CountDropped() int {
 // in document order. Call Reset before each page, the first included. A
 // LinkBuilder is not safe for concurrent use.
 type LinkBuilder struct {
+	// MaxMemoryBytes, unless zero, bounds the targets and anchors of a page. Later references count as
+	// OverLimit, so the caller must not use a page that has any.
+	MaxMemoryBytes int
+
 	sourceURL string
 	links     []Link
 	// indexByTarget stays empty while targets arrive in ascending order, as they
@@ -112,6 +116,10 @@ func (b *LinkBuilder) replaceAnchor(link *Link, anchor string) {
 
 // resolveReference counts a reference that does not resolve.
 func (b *LinkBuilder) resolveReference(base *urlnorm.Base, reference string) (target string, ok bool) {
+	if b.MaxMemoryBytes > 0 && b.byteCount-len(b.links)*len(b.sourceURL) > b.MaxMemoryBytes {
+		b.stats.OverLimit++
+		return "", false
+	}
 	target, err := base.Resolve(reference)
 	switch {
 	case err == nil:

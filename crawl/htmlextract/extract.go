@@ -36,6 +36,8 @@ type Options struct {
 	// AllowSelfRedirect makes a refresh to the page's own URL a redirect like any other.
 	// Otherwise that refresh is ignored.
 	AllowSelfRedirect bool
+	// MaxMemoryBytes is that of crawl.LinkBuilder.
+	MaxMemoryBytes int
 }
 
 // ExtractPage sets the links, the content hash and the declarations of change from
@@ -115,6 +117,7 @@ type openLink struct {
 }
 
 func (e *extractor) scanDocument(pageURL string, document []byte) {
+	e.builder.MaxMemoryBytes = e.options.MaxMemoryBytes
 	e.builder.Reset(pageURL)
 	e.unread = bytes.NewReader(document)
 	e.tokenizer = html.NewTokenizer(e.unread)

@@ -1,6 +1,7 @@
 package input
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -37,6 +38,10 @@ type batch struct {
 
 // Budget bounds the goroutines and the memory of concurrent calls of ReadRecords.
 type Budget struct {
+	// MaxLinkBytes, unless zero, leaves a JSON line unparsed, as Record.Line, if its resolved links
+	// exceed both that size and the line. It also replaces maxResultBytes.
+	MaxLinkBytes int
+
 	parallelism   int
 	parserSlots   *semaphore.Weighted
 	inFlightBytes *semaphore.Weighted
@@ -154,7 +159,7 @@ func (p *pipeline) parseBatch(ctx context.Context, current *batch) {
 		record := current.tasks[index](now)
 		current.tasks[index] = nil
 		records = append(records, record)
-		if resultBytes += countLinkBytes(record.Change); resultBytes > maxResultBytes {
+		if resultBytes += countLinkBytes(record.Change); resultBytes > cmp.Or(p.MaxLinkBytes, maxResultBytes) {
 			sendRecords(records)
 			records, resultBytes = nil, 0
 		}

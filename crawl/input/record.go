@@ -31,7 +31,7 @@ type Record struct {
 	Position Position
 	// Change is the page change. The handler may keep it.
 	Change *crawl.Change
-	// Line is an unparsed line, under Options.KeepLines. It is valid until the handler returns.
+	// Line is an unparsed line, under Options.KeepLines or Budget.MaxLinkBytes. It is valid until the handler returns.
 	Line []byte
 	// SkipReason is the stable code of a valid record that describes no page
 	// change: one of the Skip constants of package warc.

@@ -331,8 +331,10 @@ func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
 				if s.pipeline.keepsLines && line[0] == '{' {
 					return Record{Position: position, Line: line}
 				}
-				change, stats, err := jsonl.ParseLine(line, now)
-				if err != nil {
+				change, stats, err := jsonl.ParseBoundedLine(line, now, s.pipeline.MaxLinkBytes)
+				if errors.Is(err, jsonl.ErrExpandedLine) {
+					return Record{Position: position, Line: line}
+				} else if err != nil {
 					return Record{Position: position, Err: err}
 				}
 				parsed := Record{Position: position, Change: &change, LinkStats: stats}

@@ -92,20 +92,42 @@ var parserPool = sync.Pool{New: func() any { return new(Parser) }}
 // clone one that outlives the change. ParseLine is safe for concurrent use. It
 // does not bound len(line); LineReader does.
 func ParseLine(line []byte, now time.Time) (crawl.Change, crawl.LinkStats, error) {
+	return ParseBoundedLine(line, now, 0)
+}
+
+// ErrExpandedLine says that a line was not parsed to its end, because its links need more
+// memory than the caller allows. It is no rejection.
+var ErrExpandedLine = errors.New("the resolved links of the line exceed maxLinkBytes")
+
+// ParseBoundedLine is ParseLine, except that it fails with ErrExpandedLine once the resolved
+// links exceed both maxLinkBytes and the line. Zero means no limit.
+func ParseBoundedLine(line []byte, now time.Time, maxLinkBytes int) (crawl.Change, crawl.LinkStats, error) {
 	parser, _ := parserPool.Get().(*Parser)
 	defer parserPool.Put(parser)
-	change, stats, err := parser.ParseLine(line, now)
+	change, stats, err := parser.ParseBoundedLine(line, now, maxLinkBytes)
 	return change.Clone(), stats, err
 }
 
 // ParseLine is like the function ParseLine, but the change aliases line and the
 // parser's memory. It is valid until line is modified or the method is called again.
 func (p *Parser) ParseLine(line []byte, now time.Time) (crawl.Change, crawl.LinkStats, error) {
-	p.lineFields = lineFields{}
+	return p.ParseBoundedLine(line, now, 0)
+}
+
+// ParseBoundedLine is to the method ParseLine what the function ParseBoundedLine is to ParseLine.
+func (p *Parser) ParseBoundedLine(line []byte, now time.Time, maxLinkBytes int) (crawl.Change, crawl.LinkStats, error) {
+	p.lineFields, p.builder.MaxMemoryBytes = lineFields{}, 0
+	if maxLinkBytes > 0 {
+		p.builder.MaxMemoryBytes = max(maxLinkBytes, len(line))
+	}
 	if err := p.decodeLine(line); err != nil {
 		return crawl.Change{}, crawl.LinkStats{}, err
 	}
-	return p.buildChange(now)
+	change, stats, err := p.buildChange(now)
+	if maxLinkBytes > 0 && stats.OverLimit > 0 {
+		return crawl.Change{}, crawl.LinkStats{}, ErrExpandedLine
+	}
+	return change, stats, err
 }
 
 func (p *Parser) decodeLine(line []byte) error {
@@ -267,7 +289,7 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 		}
 		return change, stats, nil
 	case fieldHTML:
-		stats = htmlextract.ExtractPage(&change, p.html, htmlextract.Options{})
+		stats = htmlextract.ExtractPage(&change, p.html, htmlextract.Options{MaxMemoryBytes: p.builder.MaxMemoryBytes})
 	default:
 		stats = p.builder.BuildInPlace(&change)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"strings"
 	"sync"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func measureLiveHeapBytes() int64 {
@@ -34,7 +34,7 @@ func TestRequestsThatWaitWithExpandedLinesStayWithinTheIngestLimits(t *testing.T
 
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	for index := range requestCount {
 		requests.Go(func() {
@@ -46,5 +46,24 @@ func TestRequestsThatWaitWithExpandedLinesStayWithinTheIngestLimits(t *testing.T
 	for addedBytes <= limitBytes && rpc.Sleep(ctx, 50*time.Millisecond) == nil {
 		addedBytes = measureLiveHeapBytes() - initialBytes
 	}
-	knownbug.ExpectFailure(t, "memory-budget-omits-expanded-lines", func(t require.TestingT) { require.LessOrEqual(t, addedBytes, limitBytes) })
+	require.LessOrEqual(t, addedBytes, limitBytes)
+}
+
+func TestExpandedLineKeepsAllItsLinks(t *testing.T) {
+	t.Parallel()
+	const linkCount = 400
+	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), defaultIngestLimits)
+	var links, html strings.Builder
+	for index := range linkCount {
+		fmt.Fprintf(&links, `"?d=%d",`, index)
+		fmt.Fprintf(&html, "<a href=?d=%d>", index)
+	}
+	// A leading line break selects the parallel parser.
+	for prefixIndex, prefix := range []string{"", "\n"} {
+		for fieldIndex, field := range []string{`"links":[` + links.String() + `"mailto:a"]`, `"html":"` + html.String() + `<a href=mailto:a>"`} {
+			response := gateway.ingestLines(prefix + formatLine(fmt.Sprintf("http://trap.example/%01980d", 2*prefixIndex+fieldIndex), 1, field))
+			// Only the last link is dropped, for its scheme.
+			require.Equal(t, []int64{1, 1}, []int64{response.Committed, response.DroppedLinks})
+		}
+	}
 }

@@ -139,7 +139,11 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 	}}
 	var submitErr error
 	err := readRecords(ctx, reader, body, incoming.ContentLength, limits.parseParallelism, func(record input.Record) error {
-		submitErr = s.submitRecord(ctx, record, blocked, response)
+		if record.Line == nil {
+			submitErr = s.submitRecord(ctx, record, blocked, response)
+		} else {
+			submitErr = submission.RunWithExpansionSlot(ctx, func() error { return s.submitRecord(ctx, parseExpandedLine(record), blocked, response) })
+		}
 		return submitErr
 	})
 	if err == nil {

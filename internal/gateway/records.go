@@ -19,6 +19,10 @@ import (
 // plain JSON Lines. Concurrent requests then provide the parallelism.
 const maxSequentialBodyBytes = 4 << 20
 
+// maxUnreservedLinkBytes is the size up to which the links of a line are resolved before any
+// limit has admitted them. It covers about 3,000 links.
+const maxUnreservedLinkBytes = 256 << 10
+
 // rejectedStreamTimeout bounds how long the rejected rest of a body without Content-Length is
 // read. Such a body may never end, and its client must learn that it is no longer ingested.
 const rejectedStreamTimeout = time.Minute
@@ -33,7 +37,8 @@ type sequentialParser struct {
 var sequentialParserPool = sync.Pool{New: func() any { return &sequentialParser{buffer: bufio.NewReaderSize(nil, 256<<10)} }}
 
 // readRecords is revisit.ReadStream for a request body, except that handle must not
-// keep a record's Change. Closing body must interrupt a read of reader.
+// keep a record's Change, and gets a line past maxUnreservedLinkBytes unparsed. Closing
+// body must interrupt a read of reader.
 func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentLength int64, parallelism int, handle func(input.Record) error) error {
 	if contentLength > 0 && contentLength <= maxSequentialBodyBytes {
 		defer closeOnCancel(ctx, body)()
@@ -47,7 +52,9 @@ func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentL
 			return sequential.readLines(reader, handle)
 		}
 	}
-	err := revisit.ReadStream(ctx, reader, input.NewBudget(parallelism), handle)
+	budget := input.NewBudget(parallelism)
+	budget.MaxLinkBytes = maxUnreservedLinkBytes
+	err := revisit.ReadStream(ctx, reader, budget, handle)
 	if err != nil {
 		return err
 	}
@@ -100,11 +107,22 @@ func (p *sequentialParser) readLines(reader io.Reader, handle func(input.Record)
 			return err
 		}
 		record := input.Record{Position: input.Position{Line: lines.GetLineNumber()}}
-		if change, record.LinkStats, record.Err = p.parser.ParseLine(line, time.Now()); record.Err == nil {
+		if change, record.LinkStats, record.Err = p.parser.ParseBoundedLine(line, time.Now(), maxUnreservedLinkBytes); record.Err == nil {
 			record.Change = &change
+		} else if errors.Is(record.Err, jsonl.ErrExpandedLine) {
+			record.Line, record.Err = line, nil
 		}
 		if err := handle(record); err != nil {
 			return err
 		}
 	}
+}
+
+// parseExpandedLine parses record.Line. Its parser is not pooled, since it holds megabytes.
+func parseExpandedLine(record input.Record) input.Record {
+	change, stats, err := new(jsonl.Parser).ParseLine(record.Line, time.Now())
+	if err != nil {
+		return input.Record{Position: record.Position, Err: err}
+	}
+	return input.Record{Position: record.Position, Change: &change, LinkStats: stats}
 }

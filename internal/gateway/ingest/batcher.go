@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/linkindex"
@@ -59,7 +60,9 @@ type Batcher struct {
 	ctx      context.Context
 	config   Config
 	capacity *semaphore.Weighted
-	batches  sync.WaitGroup
+	// expansionSlots bounds the calls of Submission.RunWithExpansionSlot in progress.
+	expansionSlots *semaphore.Weighted
+	batches        sync.WaitGroup
 
 	mutex sync.Mutex
 	pacer pacer
@@ -84,6 +87,7 @@ type Batcher struct {
 // NewBatcher returns a batcher that fails all its pages once ctx ends.
 func NewBatcher(ctx context.Context, config Config) *Batcher {
 	b := &Batcher{ctx: ctx, config: config, capacity: semaphore.NewWeighted(config.MaxQueuedBytes)}
+	b.expansionSlots = semaphore.NewWeighted(max(1, config.MaxQueuedBytes/crawl.MaxLinkBytesPerPage))
 	b.pacer = pacer{schedule: config.GetSchedule(), lastSend: time.Now()}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -89,6 +89,22 @@ func (s *Submission) SubmitPage(ctx context.Context, version linkindex.Version) 
 	return nil
 }
 
+// RunWithExpansionSlot calls submit, which resolves the links of a large page and submits it, once
+// few enough such pages are in memory. A timeout counts as a refusal by the expansion window.
+func (s *Submission) RunWithExpansionSlot(ctx context.Context, submit func() error) error {
+	if s.refusal != nil {
+		return nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if s.batcher.expansionSlots.Acquire(waitContext, 1) != nil {
+		s.refusal = newOverloadError("a page has very many bytes of links, and earlier large pages were not admitted within %s", admissionTimeout)
+		return ctx.Err()
+	}
+	defer s.batcher.expansionSlots.Release(1)
+	return submit()
+}
+
 func (s *Submission) acquireCapacity(ctx context.Context, page *pendingPage) error {
 	requestBytes, queueBytes := s.getCharges(page)
 	if err := s.capacity.Acquire(ctx, requestBytes); err != nil {
