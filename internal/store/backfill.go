@@ -17,7 +17,7 @@ func (l *leader) startBackfill() {
 		l.recordRequest()
 		l.startJob(&l.isBackfilling, func() {
 			for _, step := range steps {
-				l.backfillRows(step.Column, step.MaxRowCount)
+				l.backfillRows(step)
 			}
 		})
 	}
@@ -26,7 +26,8 @@ func (l *leader) startBackfill() {
 // backfillRows notifies the next rows that have the observed cell. A lock that was
 // released before the column was registered is in the engine, and any other notifies
 // by itself. After a failure, the next maintenance round starts at the same row.
-func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
+func (l *leader) backfillRows(step notification.BackfillStep) {
+	column := step.Column
 	command := &pb.BackfillCommand{Column: column}
 	if start, end := notification.GetBackfillSpan(l.shard, column.TablePrefix, column.BackfillRow); bytes.Compare(start, end) < 0 {
 		var cells []*pb.Cell
@@ -49,12 +50,15 @@ func (l *leader) backfillRows(column *pb.ObservedColumn, maxRowCount int) {
 			// A scan of one column never stops inside a row.
 			var resume mvcc.Position
 			cells, resume = reader.Scan(mvcc.ScanOptions{
-				Family: mvcc.FamilyCell, Column: scannedColumn, Timestamp: math.MaxUint64, MaxCells: maxRowCount, MaxBytes: maxResponseBytes,
+				Family: mvcc.FamilyCell, Column: scannedColumn, Timestamp: math.MaxUint64, MaxCells: step.MaxRowCount, MaxBytes: maxResponseBytes,
 			})
 			command.NextRow = resume.Row
 		})
 		if err != nil {
 			return
+		}
+		if count := queue.CountPrefix(cells, step.MaxKeyBytes, func(cell *pb.Cell) int { return len(cell.Row) }); count < len(cells) {
+			cells, command.NextRow = cells[:count], cells[count].Row
 		}
 		// A cell that is newer than the backfill's notification gets one of its own, so that its run
 		// reads a snapshot that has it. A restored cell has the timestamp of its import, not of a change.

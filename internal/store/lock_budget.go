@@ -14,9 +14,13 @@ const (
 	maxLockBytes = 128 << 20
 	// minBudgetedLockBytes exempts small prewrites, so that they never wait for large ones.
 	minBudgetedLockBytes = 16 << 10
-	// lockBudgetTimeout is how long a transaction counts. One that takes longer waits for an
-	// unavailable shard, or for a transaction that the budget delays, and must not stop the others.
+	// lockBudgetTimeout is how long a transaction counts against the limit. One that takes longer
+	// is stalled: it waits for an unavailable shard, or for a transaction that the budget delays,
+	// and must not stop the others.
 	lockBudgetTimeout = 5 * time.Second
+	// stalledLockFactor bounds all locks, those of stalled transactions included, to this
+	// multiple of the limit. The largest transaction is apart, so that one alone stops no other.
+	stalledLockFactor = 2
 )
 
 // lockBudget delays large transactions while others hold too many bytes of locks. It admits
@@ -44,7 +48,7 @@ func (b *lockBudget) admit(startTimestamp uint64, byteCount, limitBytes int64, n
 		if b.byteCount >= limitBytes {
 			b.forgetFinished(listLocking(), now)
 		}
-		if b.byteCount >= limitBytes && b.hasOlderHolder(startTimestamp) {
+		if b.byteCount >= limitBytes && b.mustDelay(startTimestamp, limitBytes, now) {
 			return false
 		}
 		holder.admissionTime = now
@@ -60,8 +64,7 @@ func (b *lockBudget) admit(startTimestamp uint64, byteCount, limitBytes int64, n
 // forgetFinished keeps a transaction for at least one round, in which it takes its first lock.
 func (b *lockBudget) forgetFinished(isLocking map[uint64]bool, now time.Time) {
 	maps.DeleteFunc(b.holders, func(startTimestamp uint64, holder lockHolder) bool {
-		age := now.Sub(holder.admissionTime)
-		isFinished := age >= lockBudgetTimeout || (age >= maintenanceInterval && !isLocking[startTimestamp])
+		isFinished := now.Sub(holder.admissionTime) >= maintenanceInterval && !isLocking[startTimestamp]
 		if isFinished {
 			b.byteCount -= holder.byteCount
 		}
@@ -69,13 +72,17 @@ func (b *lockBudget) forgetFinished(isLocking map[uint64]bool, now time.Time) {
 	})
 }
 
-func (b *lockBudget) hasOlderHolder(startTimestamp uint64) bool {
-	for other := range b.holders {
-		if other < startTimestamp {
-			return true
+// mustDelay reports whether a limit is reached by holders of which one is older than startTimestamp.
+func (b *lockBudget) mustDelay(startTimestamp uint64, limitBytes int64, now time.Time) bool {
+	var activeBytes, largestBytes int64
+	var hasOlderHolder, hasOlderActiveHolder bool
+	for other, holder := range b.holders {
+		largestBytes, hasOlderHolder = max(largestBytes, holder.byteCount), hasOlderHolder || other < startTimestamp
+		if now.Sub(holder.admissionTime) < lockBudgetTimeout {
+			activeBytes, hasOlderActiveHolder = activeBytes+holder.byteCount, hasOlderActiveHolder || other < startTimestamp
 		}
 	}
-	return false
+	return (hasOlderActiveHolder && activeBytes >= limitBytes) || (hasOlderHolder && b.byteCount-largestBytes >= stalledLockFactor*limitBytes)
 }
 
 // deferLargePrewrite reports whether the call is a prewrite that the lock budget delays. It

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: each stalled transaction stops counting after lockBudgetTimeout, but keeps its locks.
@@ -20,7 +18,16 @@ func TestLockBudgetBoundsTheLocksOfStalledTransactions(t *testing.T) {
 			isLocking[startTimestamp] = true
 		}
 	}
-	knownbug.ExpectFailure(t, "memory-budget-omits-old-locks", func(t require.TestingT) {
-		require.LessOrEqual(t, len(isLocking)*limitBytes, 4*limitBytes, "bytes of locks")
-	})
+	require.LessOrEqual(t, len(isLocking)*limitBytes, 4*limitBytes, "bytes of locks")
+
+	delete(isLocking, 0)
+	require.True(t, budget.admit(10, limitBytes, limitBytes, time.Time{}.Add(time.Hour), func() map[uint64]bool { return isLocking }), "after one has finished")
+}
+
+func TestOneStalledTransactionOfAnySizeStopsNoOther(t *testing.T) {
+	const limitBytes = 100
+	var budget lockBudget
+	listLocking := func() map[uint64]bool { return map[uint64]bool{1: true} }
+	require.True(t, budget.admit(1, 10*limitBytes, limitBytes, time.Time{}, listLocking))
+	require.True(t, budget.admit(2, limitBytes, limitBytes, time.Time{}.Add(lockBudgetTimeout), listLocking))
 }

@@ -7,13 +7,14 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-func (l *leader) maintain(now time.Time) {
+func (l *leader) maintain(now time.Time, queueMemoryLimit int64) {
 	state := l.replica.state.Load()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.concurrency.ForgetOldCommits(now)
 	l.sweepLocks(now)
 	l.notifications.Expire(now)
+	l.notifications.SetMemoryLimit(queueMemoryLimit)
 	l.startSpills()
 	l.startCoalescing()
 	if !isRestoring(state) {

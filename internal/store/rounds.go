@@ -53,11 +53,12 @@ func (s *store) getStableRoundDelay() time.Duration {
 
 // runMaintenance does the periodic work of the shards that the store leads.
 func (s *store) runMaintenance() {
+	queueMemoryLimit := s.getQueueMemoryLimit()
 	for lastFullRound := time.Now(); rpc.Sleep(s.ctx, s.getMaintenanceDelay()) == nil; {
 		now := time.Now()
 		isFullRound := now.Sub(lastFullRound) >= idleMaintenanceInterval
 		if isFullRound {
-			lastFullRound = now
+			lastFullRound, queueMemoryLimit = now, s.getQueueMemoryLimit()
 		}
 		if s.activeRoundsLeft.Load() > 0 {
 			s.activeRoundsLeft.Add(-1)
@@ -69,7 +70,7 @@ func (s *store) runMaintenance() {
 				l.activeRoundsLeft.Add(-1)
 			}
 			if (isActive || isFullRound) && !l.isFrozen {
-				l.maintain(now)
+				l.maintain(now, queueMemoryLimit)
 				l.maintainGaps()
 			}
 		}

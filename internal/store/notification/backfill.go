@@ -19,6 +19,8 @@ const (
 type BackfillStep struct {
 	Column      *pb.ObservedColumn
 	MaxRowCount int
+	// MaxKeyBytes bounds the keys of those rows.
+	MaxKeyBytes int
 }
 
 // PlanBackfills returns a step for each backfill whose queue is short.
@@ -29,7 +31,7 @@ func (s *Queues) PlanBackfills() (steps []BackfillStep) {
 			continue
 		}
 		if rowCount := s.measureBackfillCapacity(column, targetCount); rowCount > 0 {
-			steps = append(steps, BackfillStep{column, rowCount})
+			steps = append(steps, BackfillStep{column, rowCount, s.getStepKeyBytes()})
 		}
 	}
 	return steps
@@ -43,7 +45,10 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 		return targetCount
 	}
 	// Beyond this limit, further failures would make IsFull refuse writes.
-	if column.ThrottlesWrites && (len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit()) {
+	if column.ThrottlesWrites && (len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit() || q.weight > s.maxWeight/2) {
+		return 0
+	}
+	if !s.hasWeightCapacity(q) {
 		return 0
 	}
 	// Reloads of failing rows would otherwise keep the queue from ever being short enough.

@@ -27,6 +27,8 @@ type queue struct {
 	rows map[string]*notifiedRow
 	// notificationCount counts the timestamps of all rows.
 	notificationCount int
+	// weight is that of all notifications.
+	weight int
 	// keyBytes is the size of the keys of all rows, and blockedKeyBytes that of the blocked ones.
 	keyBytes, blockedKeyBytes int
 	// ready and due may still have rows that have left rows.
@@ -82,7 +84,7 @@ func (q *queue) add(notification mvcc.Notification, now time.Time) {
 		q.enqueue(row, now)
 	}
 	row.timestamps = append(row.timestamps, notification.Timestamp)
-	q.notificationCount++
+	q.notificationCount, q.weight = q.notificationCount+1, q.weight+row.getWeight(1)
 	if row.blockage != nil && row.blockage.failureCount > 0 {
 		// The observer may succeed on the new version.
 		*row.blockage = blockage{cause: row.blockage.cause}
@@ -100,12 +102,14 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 	if !slices.IsSorted(timestamps) {
 		timestamps = slices.Sorted(slices.Values(timestamps))
 	}
-	q.notificationCount -= len(row.timestamps)
+	previousCount := len(row.timestamps)
 	row.timestamps = slices.DeleteFunc(row.timestamps, func(timestamp uint64) bool {
 		_, isRemoved := slices.BinarySearch(timestamps, timestamp)
 		return isRemoved
 	})
-	if q.notificationCount += len(row.timestamps); len(row.timestamps) == 0 {
+	removedCount := previousCount - len(row.timestamps)
+	q.notificationCount, q.weight = q.notificationCount-removedCount, q.weight-row.getWeight(removedCount)
+	if len(row.timestamps) == 0 {
 		if q.rows[row.key] != nil {
 			q.keyBytes -= len(row.key)
 		}

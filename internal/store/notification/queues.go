@@ -34,6 +34,7 @@ type Queues struct {
 	Spills  *pb.SpillState
 
 	maxBacklog int
+	maxWeight  int
 	getWakeup  func(observer string) func()
 	byObserver map[string]*queue
 }
@@ -41,7 +42,7 @@ type Queues struct {
 // NewQueues returns empty queues for a shard with state. getWakeup returns the function to
 // call whenever an observer has a row to claim, which must not block.
 func NewQueues(state *pb.ShardState, maxBacklog int, getWakeup func(observer string) func()) *Queues {
-	return &Queues{Columns: state.ObservedColumns, Spills: state.Spills, maxBacklog: maxBacklog, getWakeup: getWakeup, byObserver: map[string]*queue{}}
+	return &Queues{Columns: state.ObservedColumns, Spills: state.Spills, maxBacklog: maxBacklog, maxWeight: math.MaxInt, getWakeup: getWakeup, byObserver: map[string]*queue{}}
 }
 
 // Add mirrors notifications that the shard has stored in memory.
@@ -62,7 +63,7 @@ func (s *Queues) RemoveObserver(observer string) { delete(s.byObserver, observer
 // IsFull reports whether the backlog of observer is at its limit.
 func (s *Queues) IsFull(observer string) bool {
 	q := s.byObserver[observer]
-	return q != nil && (s.hasFullBacklog(q) || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog || q.blockedKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
+	return q != nil && (s.hasFullBacklog(q) || q.weight >= s.maxWeight || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog || q.blockedKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
 }
 
 // hasFullBacklog ignores blocked rows. The keys of one backfill step never fill a backlog.
@@ -82,6 +83,9 @@ func (s *Queues) DescribeBacklog(observer string) string {
 	if q := s.byObserver[observer]; q != nil && !s.hasFullBacklog(q) {
 		for row := range q.blocked {
 			return fmt.Sprintf("observer %q is blocked on %d rows, one of them by: %s", observer, len(q.blocked), row.blockage.cause)
+		}
+		if q.weight >= s.maxWeight {
+			return fmt.Sprintf("the backlog of observer %q has used up its share of the store's --memory, %d bytes", observer, s.maxWeight*memoryPerWeight)
 		}
 	}
 	return fmt.Sprintf("observer %q has reached its backlog limit of %d rows or %d bytes of row keys", observer, s.maxBacklog, s.getKeyBytesLimit())

@@ -34,6 +34,8 @@ type SpillStep struct {
 	// Rows is sorted, and has only Row and Timestamps set.
 	Rows           []*pb.SpilledRow
 	ReloadRowCount int
+	// ReloadBytes bounds the size of those rows too.
+	ReloadBytes int
 }
 
 // PlanSpills returns a step for each queue that is too long, or short while it has spilled rows.
@@ -43,46 +45,40 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 		if FindColumn(s.Columns, observer).GetThrottlesWrites() {
 			continue
 		}
-		if rows := q.selectExcess(limit); len(rows) > 0 {
+		if rows := q.selectExcess(queueSize{limit, s.getReadyWeightLimit()}, queueSize{limit * blockedBacklogFactor, s.getBlockedWeightLimit()}); len(rows) > 0 {
 			steps = append(steps, SpillStep{Observer: observer, Rows: rows})
 		}
 	}
 	for observer := range s.Spills.GetByObserver() {
 		if q := s.byObserver[observer]; q == nil || s.hasReloadCapacity(q) {
-			steps = append(steps, SpillStep{Observer: observer, ReloadRowCount: limit / reloadDivisor})
+			stepBytes := s.getStepKeyBytes()
+			steps = append(steps, SpillStep{Observer: observer, ReloadRowCount: min(limit/reloadDivisor, stepBytes/notificationOverhead), ReloadBytes: stepBytes})
 		}
 	}
 	return steps
 }
 
 func (s *Queues) hasReloadCapacity(q *queue) bool {
-	return q.notificationCount-q.countBlockedNotifications() <= max(s.maxBacklog/reloadDivisor, 1)
+	return q.notificationCount-q.measureBlocked().count <= max(s.maxBacklog/reloadDivisor, 1) && s.hasWeightCapacity(q)
 }
 
-func (q *queue) countBlockedNotifications() (count int) {
-	for row := range q.blocked {
-		count += len(row.timestamps)
-	}
-	return count
-}
-
-// selectExcess returns unclaimed rows whose spill halves the ready or the blocked
-// notifications, if those are above their limit. Ready rows are taken from the back.
-func (q *queue) selectExcess(limit int) (selected []*pb.SpilledRow) {
-	selectRows := func(rows []*notifiedRow, excessCount int) {
+// selectExcess returns unclaimed rows whose spill leaves half of the limit of the ready or the
+// blocked notifications, if those are above it. Ready rows are taken from the back.
+func (q *queue) selectExcess(readyLimit, blockedLimit queueSize) (selected []*pb.SpilledRow) {
+	selectRows := func(rows []*notifiedRow, size, limit queueSize) {
 		for _, row := range slices.Backward(rows) {
-			if excessCount > 0 && row.claim == nil && len(row.timestamps) > 0 {
+			if (size.count > limit.count/2 || size.weight > limit.weight/2) && row.claim == nil && len(row.timestamps) > 0 {
 				selected = append(selected, &pb.SpilledRow{Row: []byte(row.key), Timestamps: slices.Clone(row.timestamps)})
-				excessCount -= len(row.timestamps)
+				size.count, size.weight = size.count-len(row.timestamps), size.weight-row.getWeight(len(row.timestamps))
 			}
 		}
 	}
-	blockedCount := q.countBlockedNotifications()
-	if count := q.notificationCount - blockedCount; count > limit {
-		selectRows(q.ready, count-limit/2)
+	blocked := q.measureBlocked()
+	if ready := (queueSize{q.notificationCount - blocked.count, q.weight - blocked.weight}); ready.count > readyLimit.count || ready.weight > readyLimit.weight {
+		selectRows(q.ready, ready, readyLimit)
 	}
-	if limit *= blockedBacklogFactor; blockedCount > limit {
-		selectRows(slices.Collect(maps.Keys(q.blocked)), blockedCount-limit/2)
+	if blocked.count > blockedLimit.count || blocked.weight > blockedLimit.weight {
+		selectRows(slices.Collect(maps.Keys(q.blocked)), blocked, blockedLimit)
 	}
 	slices.SortFunc(selected, func(first, second *pb.SpilledRow) int { return bytes.Compare(first.Row, second.Row) })
 	return selected
@@ -103,7 +99,7 @@ func BuildSpillCommand(state *pb.SpillState, reader *mvcc.Reader, step SpillStep
 		}
 	}
 	if command.IsReload && spill != nil {
-		command.Rows, command.NextRow = reader.ScanSpilledRows(step.Observer, spill.CurrentPass, step.ReloadRowCount, maxBytes)
+		command.Rows, command.NextRow = reader.ScanSpilledRows(step.Observer, spill.CurrentPass, step.ReloadRowCount, min(step.ReloadBytes, maxBytes))
 	}
 	return command
 }

@@ -1,0 +1,49 @@
+package notification
+
+// The memory of notifications is estimated from their weight, which is the length of the row
+// key and notificationOverhead for each.
+const (
+	notificationOverhead = 64
+	// memoryPerWeight covers the copies of a key in the writer, the queue and a checkpoint.
+	memoryPerWeight = 5
+	// minWeightLimit holds a full batch for a worker.
+	minWeightLimit = 1 << 20
+	// stepWeightDivisor relates the ready limit to the row keys that one reload or backfill step
+	// adds, with up to two notifications each. A queue gets a step only up to twice that weight,
+	// so no step causes a spill or a refused write.
+	stepWeightDivisor = 8
+)
+
+// SetMemoryLimit bounds the memory of each observer's queue, in addition to the backlog limit.
+func (s *Queues) SetMemoryLimit(byteCount int64) {
+	s.maxWeight = int(max(byteCount/memoryPerWeight, minWeightLimit))
+}
+
+// getReadyWeightLimit returns the weight above which rows that are not blocked are spilled.
+func (s *Queues) getReadyWeightLimit() int { return min(s.getKeyBytesLimit(), s.maxWeight/2) }
+
+// getBlockedWeightLimit returns the weight above which blocked rows are spilled.
+func (s *Queues) getBlockedWeightLimit() int {
+	return min(blockedBacklogFactor*s.getKeyBytesLimit(), s.maxWeight/2)
+}
+
+func (s *Queues) getStepKeyBytes() int { return s.getReadyWeightLimit() / stepWeightDivisor }
+
+// hasWeightCapacity reports whether q is light enough for a reload or a backfill step.
+func (s *Queues) hasWeightCapacity(q *queue) bool {
+	return q.weight-q.measureBlocked().weight <= 2*s.getStepKeyBytes()
+}
+
+// queueSize measures some notifications of a queue.
+type queueSize struct{ count, weight int }
+
+func (r *notifiedRow) getWeight(notificationCount int) int {
+	return notificationCount * (len(r.key) + notificationOverhead)
+}
+
+func (q *queue) measureBlocked() (size queueSize) {
+	for row := range q.blocked {
+		size.count, size.weight = size.count+len(row.timestamps), size.weight+row.getWeight(len(row.timestamps))
+	}
+	return size
+}
