@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,22 +54,46 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 
-	ctx, abortStart := context.WithCancelCause(ctx)
-	defer abortStart(nil)
-	cluster := &Cluster{config: config, directory: directory, ports: ports, nodes: planNodes(&config), credentials: credentials, abortStart: abortStart}
+	cluster := &Cluster{config: config, directory: directory, ports: ports, credentials: credentials}
 	cluster.stopOnce = sync.OnceValue(cluster.stopNodes)
-	for _, supervised := range cluster.nodes {
-		nodeContext, stop := context.WithCancel(context.Background())
-		supervised.stop, supervised.stopped = stop, make(chan struct{})
-		go cluster.superviseNode(nodeContext, supervised)
+	isRebuilding := isPresent(directory.getRebuildPath())
+	if err = cluster.startNodes(ctx, isRebuilding); errors.Is(err, errRolledBack) && !isRebuilding {
+		config.Logger.Warn("the data directory was rolled back, so later commits are lost and a new history starts; run verify --repair, and ingest the recent input again")
+		cluster.stopProcesses()
+		err = cluster.startNodes(ctx, true)
 	}
-	if err = cluster.waitUntilServing(ctx); err == nil {
+	if err == nil {
+		err = directory.finishRebuild()
+	}
+	if err == nil {
 		err = cluster.publishManifest()
 	}
 	if err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}
 	return cluster, nil
+}
+
+// startNodes returns once the cluster serves. No node may be running, but some may be afterwards.
+func (c *Cluster) startNodes(ctx context.Context, isRebuilding bool) error {
+	nodes := planNodes(&c.config)
+	if isRebuilding {
+		if err := c.directory.prepareRebuild(nodes); err != nil {
+			return fmt.Errorf("prepare the rebuild of the coordinators: %w", err)
+		}
+	}
+	ctx, abortStart := context.WithCancelCause(ctx)
+	defer abortStart(nil)
+	c.nodes, c.abortStart = nodes, abortStart
+	for _, supervised := range nodes {
+		if isRebuilding && supervised.process.Role == RoleCoordinator {
+			supervised.arguments = appendFlag(supervised.arguments, "rebuild-from", strings.Join(c.ListCoordinators(), ","))
+		}
+		nodeContext, stop := context.WithCancel(context.Background())
+		supervised.stop, supervised.stopped = stop, make(chan struct{})
+		go c.superviseNode(nodeContext, supervised)
+	}
+	return c.waitUntilServing(ctx)
 }
 
 // prepareLayout completes and checks config, locks its ports, and records its layout in directory.
@@ -181,6 +206,13 @@ func (c *Cluster) stopNodes() error {
 	err := c.directory.removeManifest()
 	c.mutex.Unlock()
 
+	c.stopProcesses()
+	c.ports.unlock()
+	c.directory.unlock()
+	return err
+}
+
+func (c *Cluster) stopProcesses() {
 	// Clients stop first, so that they can finish their transactions.
 	for _, stopsStorage := range []bool{false, true} {
 		var stopping []*node
@@ -195,9 +227,6 @@ func (c *Cluster) stopNodes() error {
 			c.updateNode(func() { supervised.process.Running = false })
 		}
 	}
-	c.ports.unlock()
-	c.directory.unlock()
-	return err
 }
 
 // publishManifest writes cluster.json, which updateNode keeps current from then on.

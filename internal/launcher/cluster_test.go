@@ -21,7 +21,6 @@ import (
 	"github.com/cutwater/cutwater/internal/cli"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/test/environment"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const (
@@ -244,34 +243,59 @@ func TestStartFailsIfAStartingClusterHasAPort(t *testing.T) {
 
 // The snapshot is of the running cluster, so the restart records show that it lacks writes.
 func TestClusterStartsAfterAllCoordinatorsLostWrites(t *testing.T) {
-	config, snapshotDirectory := newConfig(t, launcher.Config{}), t.TempDir()
-	cluster := startCluster(t, config)
-	coordinators := slices.DeleteFunc(cluster.ListProcesses(), func(process launcher.Process) bool { return process.Role != launcher.RoleCoordinator })
-	for _, process := range coordinators {
+	for name, testCase := range map[string]struct {
+		config         launcher.Config
+		roles          []launcher.Role
+		nextPageNumber int
+	}{
+		"only the coordinators": {launcher.Config{}, []launcher.Role{launcher.RoleCoordinator}, 3},
+		"three stores with TLS": {launcher.Config{EnableTLS: true}, []launcher.Role{launcher.RoleCoordinator, launcher.RoleStore}, 2},
+		"one store":             {launcher.Config{StoreCount: 1}, []launcher.Role{launcher.RoleCoordinator, launcher.RoleStore}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config, snapshotDirectory := newConfig(t, testCase.config), t.TempDir()
+			cluster := startCluster(t, config)
+			if config.EnableTLS {
+				t.Setenv("CUTWATER_CA_FILE", cluster.GetCredentials().CAFile)
+				t.Setenv("CUTWATER_TOKEN", cluster.GetCredentials().Token)
+			}
+			addInlink(t, cluster.GetEndpoint(), 1)
+			restored := slices.DeleteFunc(cluster.ListProcesses(), func(process launcher.Process) bool { return !slices.Contains(testCase.roles, process.Role) })
+			copyRunningNodes(t, cluster, restored, snapshotDirectory)
+			addInlink(t, cluster.GetEndpoint(), 2)
+			// Each coordinator's log gets an entry at least every 5 s.
+			time.Sleep(6 * time.Second)
+			require.NoError(t, cluster.Stop())
+			for _, process := range restored {
+				require.NoError(t, os.RemoveAll(process.DataDirectory))
+				require.NoError(t, os.Rename(filepath.Join(snapshotDirectory, process.Name), process.DataDirectory))
+			}
+			for run := range 2 {
+				cluster = startCluster(t, config)
+				addInlink(t, cluster.GetEndpoint(), testCase.nextPageNumber+run)
+				require.NoError(t, cluster.Stop())
+				require.DirExists(t, filepath.Join(config.DataDirectory, "former-coordinators", "coordinator-1"))
+			}
+		})
+	}
+}
+
+// copyRunningNodes pauses the processes, so that the copies are of one instant.
+func copyRunningNodes(t *testing.T, cluster *launcher.Cluster, processes []launcher.Process, outputDirectory string) {
+	t.Helper()
+	for _, process := range processes {
 		require.NoError(t, cluster.SignalProcess(process.Name, syscall.SIGSTOP))
+	}
+	for _, process := range processes {
 		// A write that was under way can still replace a file.
 		require.Eventually(t, func() bool {
-			path := filepath.Join(snapshotDirectory, process.Name)
+			path := filepath.Join(outputDirectory, process.Name)
 			return os.RemoveAll(path) == nil && os.CopyFS(path, os.DirFS(process.DataDirectory)) == nil
 		}, conditionTimeout, pollInterval)
 	}
-	for _, process := range coordinators {
+	for _, process := range processes {
 		require.NoError(t, cluster.SignalProcess(process.Name, syscall.SIGCONT))
 	}
-	addInlink(t, cluster.GetEndpoint(), 1)
-	// Each coordinator's log gets an entry at least every 5 s.
-	time.Sleep(6 * time.Second)
-	require.NoError(t, cluster.Stop())
-	for _, process := range coordinators {
-		require.NoError(t, os.RemoveAll(process.DataDirectory))
-		require.NoError(t, os.Rename(filepath.Join(snapshotDirectory, process.Name), process.DataDirectory))
-	}
-	config.StartTimeout = 8 * time.Second
-	reopened, err := launcher.Start(t.Context(), config)
-	if err == nil {
-		require.NoError(t, reopened.Stop())
-	}
-	knownbug.ExpectFailure(t, "up-cannot-accept-lost-writes", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestStartReportsWhyNodesFail(t *testing.T) {

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 )
 
@@ -23,6 +26,9 @@ const (
 	// from those of release 997f42e, which would need 2^22 starts to reach it.
 	trackedIncarnationFloor = 1 << 62
 )
+
+// LostWritesMessage is part of the error with which a node exits if no peer can restore its writes.
+const LostWritesMessage = "lacks writes that this node had synced"
 
 // lostWrites is the content of lostWritesFileName.
 type lostWrites struct {
@@ -131,7 +137,16 @@ func (n *Node) CheckLostWrites() error {
 		remedy = fmt.Sprintf("restore a backup or, to go on without those commits in a new history, rename %s to %s and start the store again",
 			n.GetPath(lostWritesFileName), acceptedLossFileName)
 	}
-	return fmt.Errorf("%s lacks writes that this node had synced; put the current data directory back if it exists; otherwise %s", loss.Path, remedy)
+	return fmt.Errorf("%s %s; put the current data directory back if it exists; otherwise %s", loss.Path, LostWritesMessage, remedy)
+}
+
+// AcceptLoss does for the stopped store in dataDirectory what an operator does by renaming its
+// evidence. It leaves a directory without a store as it is.
+func AcceptLoss(dataDirectory string) error {
+	if _, err := os.Stat(filepath.Join(dataDirectory, identityFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fileio.ReplaceFile(filepath.Join(dataDirectory, acceptedLossFileName), nil)
 }
 
 // HasAcceptedLoss reports whether an operator has accepted a loss of writes.
