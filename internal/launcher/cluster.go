@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -78,7 +77,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 func (c *Cluster) startNodes(ctx context.Context, isRebuilding bool) error {
 	nodes := planNodes(&c.config)
 	if isRebuilding {
-		if err := c.directory.prepareRebuild(nodes); err != nil {
+		if err := c.directory.prepareRebuild(nodes, c.ListCoordinators()); err != nil {
 			return fmt.Errorf("prepare the rebuild of the coordinators: %w", err)
 		}
 	}
@@ -86,9 +85,6 @@ func (c *Cluster) startNodes(ctx context.Context, isRebuilding bool) error {
 	defer abortStart(nil)
 	c.nodes, c.abortStart = nodes, abortStart
 	for _, supervised := range nodes {
-		if isRebuilding && supervised.process.Role == RoleCoordinator {
-			supervised.arguments = appendFlag(supervised.arguments, "rebuild-from", strings.Join(c.ListCoordinators(), ","))
-		}
 		nodeContext, stop := context.WithCancel(context.Background())
 		supervised.stop, supervised.stopped = stop, make(chan struct{})
 		go c.superviseNode(nodeContext, supervised)

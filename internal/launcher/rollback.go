@@ -2,9 +2,9 @@ package launcher
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	storednode "github.com/cutwater/cutwater/internal/node"
 )
@@ -29,28 +29,32 @@ func isPresent(path string) bool {
 
 func (d *dataDirectory) getRebuildPath() string { return filepath.Join(d.path, rebuildDirectoryName) }
 
-// prepareRebuild may be repeated after an interruption. No node may be running.
-func (d *dataDirectory) prepareRebuild(nodes []*node) error {
+// prepareRebuild changes the directories of nodes, none of which may be running, and the arguments
+// of the coordinators. It may be repeated after an interruption.
+func (d *dataDirectory) prepareRebuild(nodes []*node, coordinators []string) error {
 	if err := os.MkdirAll(d.getRebuildPath(), 0o700); err != nil {
 		return err
 	}
+	storeCount := 0
 	for _, supervised := range nodes {
-		var err error
-		switch process := supervised.process; process.Role {
-		case RoleCoordinator:
-			formerPath := filepath.Join(d.getRebuildPath(), process.Name)
-			if isPresent(formerPath) {
-				continue
-			}
-			// A coordinator without a directory gets an empty one, which marks it as done.
-			if err = os.MkdirAll(process.DataDirectory, 0o700); err == nil {
-				err = os.Rename(process.DataDirectory, formerPath)
-			}
-		case RoleStore:
-			err = storednode.AcceptLoss(process.DataDirectory)
-		default:
+		if supervised.process.Role != RoleStore {
+			continue
 		}
-		if err != nil {
+		if hasJoined, err := storednode.AcceptLoss(supervised.process.DataDirectory); err != nil {
+			return err
+		} else if hasJoined {
+			storeCount++
+		}
+	}
+	for _, supervised := range nodes[:coordinatorCount] {
+		supervised.arguments = appendFlag(supervised.arguments, "rebuild-from", strings.Join(coordinators, ","))
+		supervised.arguments = appendFlag(supervised.arguments, "rebuild-store-count", storeCount)
+		path, formerPath := supervised.process.DataDirectory, filepath.Join(d.getRebuildPath(), supervised.process.Name)
+		if isPresent(formerPath) {
+			continue
+		}
+		// A coordinator without a directory gets an empty one, which marks it as done.
+		if err := errors.Join(os.MkdirAll(path, 0o700), os.Rename(path, formerPath)); err != nil {
 			return err
 		}
 	}
@@ -59,7 +63,7 @@ func (d *dataDirectory) prepareRebuild(nodes []*node) error {
 
 // finishRebuild does nothing unless a rebuild was prepared.
 func (d *dataDirectory) finishRebuild() error {
-	if _, err := os.Lstat(d.getRebuildPath()); errors.Is(err, fs.ErrNotExist) {
+	if !isPresent(d.getRebuildPath()) {
 		return nil
 	}
 	formerPath := filepath.Join(d.path, formerDirectoryName)

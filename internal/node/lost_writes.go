@@ -141,12 +141,12 @@ func (n *Node) CheckLostWrites() error {
 }
 
 // AcceptLoss does for the stopped store in dataDirectory what an operator does by renaming its
-// evidence. It leaves a directory without a store as it is.
-func AcceptLoss(dataDirectory string) error {
-	if _, err := os.Stat(filepath.Join(dataDirectory, identityFileName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
+// evidence. It leaves the directory as it is unless the store has joined a cluster.
+func AcceptLoss(dataDirectory string) (hasJoined bool, err error) {
+	if _, err := os.Stat(filepath.Join(dataDirectory, logDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
-	return fileio.ReplaceFile(filepath.Join(dataDirectory, acceptedLossFileName), nil)
+	return true, fileio.ReplaceFile(filepath.Join(dataDirectory, acceptedLossFileName), nil)
 }
 
 // HasAcceptedLoss reports whether an operator has accepted a loss of writes.

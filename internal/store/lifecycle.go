@@ -186,7 +186,9 @@ func (s *store) findAbsorber(r *replica) *replica {
 // destroyIfStale destroys a replica that missed its own removal or merge, given
 // the coordinator's descriptor of the shard that holds its first row.
 func (s *store) destroyIfStale(r *replica, current *pb.ShardDescriptor) {
-	isAllowed := func() bool { return s.findAbsorber(r) == nil && !s.isAcceptingLoss() }
+	isAllowed := func() bool {
+		return s.findAbsorber(r) == nil && !s.isAcceptingLoss() && s.mayDropRows(r, s.CheckLostWrites() != nil)
+	}
 	switch shard := r.getShard(); {
 	case isMergedAway(shard, current):
 		s.destroyReplica(r, allReplicas, nil, isAllowed)

@@ -109,6 +109,7 @@ func (s *store) waitForSalvage() error {
 		ctx, cancel := context.WithTimeout(s.ctx, salvagePlanTimeout)
 		ranges, err := salvage.Plan(ctx, s.router)
 		cancel()
+		s.isSalvageNeeded.Store(err == nil)
 		if errors.Is(err, salvage.ErrQuorumIntact) {
 			return nil
 		} else if err == nil {

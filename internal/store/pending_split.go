@@ -31,8 +31,7 @@ func (l *leader) confirmSplit() error {
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, splitConfirmationTimeout)
 	defer cancel()
-	// This command changes nothing.
-	if _, err := l.store.router.CallRow(ctx, pending.Row, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{}}}); err != nil {
+	if _, err := l.store.router.CallRow(ctx, pending.Row, newEmptyCommandRequest()); err != nil {
 		return errPending
 	}
 	return l.proposeMaintenance(&pb.MaintenanceCommand{ConfirmedSplitIndex: pending.Index})

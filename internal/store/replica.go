@@ -26,6 +26,8 @@ type replica struct {
 	gaps   mvcc.Gaps
 	// isSalvageSource keeps a membership change from destroying the last copy of the rows.
 	isSalvageSource atomic.Bool
+	// These are for store.mayDropRows.
+	otherSuccessors, allSuccessors successorCheck
 	// moveMutex is held from the admission of a move until its step has been applied.
 	moveMutex queue.LongMutex
 

@@ -70,8 +70,10 @@ var shellWordPattern = regexp.MustCompile(`^[\w.:/@+=-]+$`)
 
 // describeMissingStore is the argument of node.Node.ReportRecoveryWaits.
 func (s *store) describeMissingStore(nodeID uint64) (name, remedy string) {
-	if nodeID == 0 && s.isAcceptingLoss() {
+	if nodeID == 0 && s.isSalvageNeeded.Load() {
 		return pb.MissingShardRecovery, "run: cutwater recover-shards --accept-data-loss"
+	} else if nodeID == 0 && s.isAcceptingLoss() {
+		return pb.MissingStoreAnswers, "start each stopped store or, if it was drained or its disk is gone, run: cutwater declare-lost NAME"
 	} else if nodeID == 0 {
 		return "the coordinators", "rebuild them with --rebuild-from if a majority of their disks is lost; during a rebuild, their leader logs what it waits for"
 	}

@@ -71,6 +71,8 @@ type store struct {
 	replayed chan struct{}
 	// lossResolved is nil unless an operator has accepted a loss. resolveAcceptedLoss closes it.
 	lossResolved chan struct{}
+	// isSalvageNeeded is set while an accepted loss waits for recover-shards, and not for a store.
+	isSalvageNeeded atomic.Bool
 
 	mutex      sync.RWMutex
 	replicas   shardmap.Map[*replica]

@@ -6,12 +6,15 @@ import "fmt"
 // writes waits for that command.
 const MissingShardRecovery = "recover-shards"
 
+// MissingStoreAnswers is RecoveryWait.MissingNode while such a store has not heard from all others.
+const MissingStoreAnswers = "the answers of all stores"
+
 // MissingUnnamedStores is RecoveryWait.MissingNode while a rebuild of the coordinators may not know of every store.
 const MissingUnnamedStores = "stores that no report names"
 
 // DescribeRemedy tells an operator how to end a RecoveryWait, and when that is safe.
 func DescribeRemedy(missingNode, remedy string) string {
-	if missingNode == MissingShardRecovery || missingNode == MissingUnnamedStores {
+	if missingNode == MissingShardRecovery || missingNode == MissingStoreAnswers || missingNode == MissingUnnamedStores {
 		return remedy
 	}
 	return fmt.Sprintf("start %s or, only if no data directory was restored from a copy, %s", missingNode, remedy)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // requireRefusal starts store on a copy of disk.
@@ -258,8 +258,57 @@ func TestCopyOfDrainedStoreKeepsReplicaThatMovedToAnotherCopy(t *testing.T) {
 		f.requireRefusal(other, disks[1])
 		restartWithDisk(drained, disks[0])
 		f.advanceTime(5 * time.Second)
-		shard := f.getLocalShard(drained, leftRow)
-		knownbug.ExpectFailure(t, "copy-of-drained-store-deletes-last-replica", func(t require.TestingT) { require.NotNil(t, shard) })
+		require.NotNil(t, f.getLocalShard(drained, leftRow))
+		f.acceptLoss(other)
+		f.recoverAfterAcceptedLoss()
+		require.Equal(t, "kept", f.getCell(leftRow))
+	})
+}
+
+// Failure: the snapshot of the left shard replaces the replica from before the split.
+func TestCopyKeepsSplitOffRowsThatMovedToAnotherCopy(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		source, leftStore, rightStore := f.StoreNodes[0], f.AddStore(), f.AddStore()
+		f.getStoreID(leftStore)
+		f.getStoreID(rightStore)
+		f.setCell(rightRow, "kept")
+		disks := f.copyStoppedStores()
+		f.splitShard(rightRow)
+		f.moveReplica(rightRow, source, rightStore)
+		f.moveReplica(leftRow, source, leftStore)
+		f.advanceTime(time.Second)
+		rightStore.Stop()
+		f.requireRefusal(rightStore, disks[2])
+		restartWithDisk(source, disks[0])
+		// Whether the move ends does not matter. It makes the leader send a snapshot.
+		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+		defer cancel()
+		_, _ = f.router.CallRow(ctx, encodeRow(leftRow), newMove(firstShardID, 0, f.getStoreID(source)))
+		f.advanceTime(5 * time.Second)
+		f.acceptLoss(rightStore)
+		f.recoverAfterAcceptedLoss()
+		require.Equal(t, "kept", f.getCell(rightRow))
+	})
+}
+
+// Failure: the wait names recover-shards, which fails for the same store.
+func TestAcceptedLossReportsWaitForStoppedStore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store, stopped := f.StoreNodes[0], f.AddStore()
+		f.getStoreID(stopped)
+		f.setCell(leftRow, "kept")
+		stopped.Stop()
+		f.restoreStoppedStore(store, func(*vfs.MemFS) *vfs.MemFS { return vfs.NewMem() })
+		f.requireRefusal(store, store.Disk)
+		f.acceptLoss(store)
+		f.advanceTime(10 * time.Second)
+		waits := f.router.IdentifyCoordinators(f.ctx)[0].RecoveryWaits
+		require.Len(t, waits, 1)
+		require.Contains(t, waits[0].Describe(), "cutwater declare-lost")
+		f.declareLost(stopped)
+		require.Equal(t, "kept", f.getCell(leftRow))
 	})
 }
 
