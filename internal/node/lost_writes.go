@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 )
 
@@ -146,7 +145,7 @@ func AcceptLoss(dataDirectory string) (hasJoined bool, err error) {
 	if _, err := os.Stat(filepath.Join(dataDirectory, logDirectoryName)); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return true, fileio.ReplaceFile(filepath.Join(dataDirectory, acceptedLossFileName), nil)
+	return true, os.WriteFile(filepath.Join(dataDirectory, acceptedLossFileName), nil, 0o600)
 }
 
 // HasAcceptedLoss reports whether an operator has accepted a loss of writes.
