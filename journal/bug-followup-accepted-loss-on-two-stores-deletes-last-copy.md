@@ -6,7 +6,7 @@
 
 **Fix.** The store makes the plan of `recover-shards` for the whole cluster, and waits until it is empty. Package `salvage` is now in the layer of the store.
 
-**Open.** A store that has no shard left of its own is not refused, so it accepts nothing and still destroys its stale replicas (`TestCopyOfDrainedStoreKeepsReplicaThatMovedToAnotherCopy`). Waiting for the same plan there would keep every rolled-back store from becoming ready while any other store is down.
+A store that has no shard left of its own accepts nothing, and needed [a fix of its own](bug-copy-of-drained-store-deletes-last-replica.md).
 
 **Test.** `TestAcceptedLossKeepsReplicaThatMovedToAnotherCopy`.
 
