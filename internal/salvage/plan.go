@@ -33,11 +33,11 @@ func (r *replica) isNewerThan(other *replica) bool {
 	return cmp.Or(cmp.Compare(r.LastTerm, other.LastTerm), cmp.Compare(r.LastIndex, other.LastIndex), cmp.Compare(r.State.AppliedIndex, other.State.AppliedIndex)) > 0
 }
 
-// hasCurrentReplica reports whether a store has the first row of p in a replica that is as new as
-// p.shard, and that has missed none of registrations.
+// hasCurrentReplica reports whether a store has the first row of p in one of replicas that has
+// missed none of registrations.
 func (p *piece) hasCurrentReplica(replicas []*replica, nodeID uint64, registrations notification.Registrations) bool {
 	return slices.ContainsFunc(replicas, func(r *replica) bool {
-		return r.nodeID == nodeID && r.State.Shard.ContainsRow(p.start) && !p.shard.Supersedes(r.State.Shard) && !r.hasMissedRegistration(registrations)
+		return r.nodeID == nodeID && r.State.Shard.ContainsRow(p.start) && !r.hasMissedRegistration(registrations)
 	})
 }
 
@@ -85,20 +85,33 @@ func planPieces(shardMap []*pb.ShardDescriptor, replicas []*replica, isLost func
 			}
 		}
 	}
+	isOutdated := map[*replica]bool{}
 	for _, r := range replicas {
 		for _, interval := range listIntervals(r.State.Shard) {
 			if interval.source == nil || r.isNewerThan(interval.source) {
 				interval.source = r
 			}
+			isOutdated[r] = isOutdated[r] || interval.shard.Supersedes(r.State.Shard)
 		}
 	}
-	last, registrations := &piece{}, joinRegistrations(replicas)
+	// A replica with a newer descriptor for any of its rows will be replaced as a whole.
+	registrations := joinRegistrations(replicas)
+	current := slices.DeleteFunc(slices.Clone(replicas), func(r *replica) bool { return isOutdated[r] })
+	hasQuorum, isSource := map[*piece]bool{}, map[*replica]bool{}
 	for _, interval := range intervals {
-		isAvailable := func(nodeID uint64) bool {
-			return !isLost(nodeID) && (!slices.Contains(rolledBackNodeIDs, nodeID) || interval.hasCurrentReplica(replicas, nodeID, registrations))
+		hasQuorum[interval] = interval.shard.GetMembership().HasQuorum(func(nodeID uint64) bool {
+			return !isLost(nodeID) && (!slices.Contains(rolledBackNodeIDs, nodeID) || interval.hasCurrentReplica(current, nodeID, registrations))
+		})
+		if !hasQuorum[interval] && interval.source != nil {
+			isSource[interval.source] = true
 		}
+	}
+	last := &piece{}
+	for _, interval := range intervals {
+		// The recovery deletes a source, so its rows need a new shard unless a newer one has them.
+		losesSource := isSource[interval.source] && !interval.shard.Supersedes(interval.source.State.Shard)
 		switch {
-		case interval.shard.GetMembership().HasQuorum(isAvailable):
+		case hasQuorum[interval] && !losesSource:
 		case len(pieces) > 0 && bytes.Equal(last.end, interval.start) && last.shard == interval.shard && last.source == interval.source:
 			last.end = interval.end
 		default:

@@ -65,3 +65,28 @@ func TestPlanPieces(t *testing.T) {
 		})
 	}
 }
+
+// Failure: the right half counts as healthy, and is deleted with the replicas from before the split.
+func TestPlanPiecesKeepsUnreportedHalfOfSplit(t *testing.T) {
+	whole := newShard(1, 1, "", "", 1, 2, 3)
+	copies := []*replica{newReplica(1, whole, 2, 9), newReplica(2, whole, 2, 8), newReplica(3, whole, 2, 8)}
+	for name, test := range map[string]struct {
+		left              *pb.ShardDescriptor
+		rolledBackNodeIDs []uint64
+		expectedStarts    []string
+	}{
+		"all stores are rolled back":      {newShard(1, 2, "", "m", 1, 2, 3), []uint64{1, 2, 3}, []string{"", "m"}},
+		"the left half has moved":         {newShard(1, 2, "", "m", 4, 5, 6), []uint64{1, 2, 3}, []string{"m"}},
+		"the left half is on lost stores": {newShard(1, 2, "", "m", 1, 7, 8), nil, []string{"", "m"}},
+		"the stores will apply the split": {newShard(1, 2, "", "m", 1, 2, 3), nil, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var starts []string
+			for _, p := range planPieces([]*pb.ShardDescriptor{test.left}, copies, func(nodeID uint64) bool { return nodeID >= 7 }, test.rolledBackNodeIDs...) {
+				require.Same(t, copies[0], p.source)
+				starts = append(starts, string(p.start))
+			}
+			require.Equal(t, test.expectedStarts, starts)
+		})
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -45,12 +44,20 @@ func (s *store) checkSuccessors(stale *pb.ShardDescriptor, includesOwnShards boo
 	ctx, cancel := context.WithTimeout(s.ctx, successorCheckTimeout)
 	defer cancel()
 	shards, err := s.router.ListShards(ctx, stale.Start, stale.End)
+	if err != nil {
+		return err
+	}
+	// The spans between the omitted shards include the gaps of the shard map.
+	start := stale.Start
 	for _, shard := range shards {
-		if err == nil && (includesOwnShards || shard.Membership.FindNode(s.GetID()) == nil) {
-			err = s.router.CallSpan(ctx, shard.Start, routing.MinRow(shard.End, stale.End), newEmptyCommandRequest(), nil)
+		if !includesOwnShards && shard.Membership.FindNode(s.GetID()) != nil {
+			if err := s.router.CallSpan(ctx, start, shard.Start, newEmptyCommandRequest(), nil); err != nil {
+				return err
+			}
+			start = shard.End
 		}
 	}
-	return err
+	return s.router.CallSpan(ctx, start, stale.End, newEmptyCommandRequest(), nil)
 }
 
 // newEmptyCommandRequest returns a request that changes nothing, and succeeds once its shard has committed it.
