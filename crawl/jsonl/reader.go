@@ -48,6 +48,9 @@ func (r *LineReader) GetLineNumber() int64 { return r.lineNumber - r.continuatio
 func (r *LineReader) ReadLine() ([]byte, error) {
 	r.continuationCount = 0
 	line, err := r.readPhysicalLine()
+	for err == nil && len(line) == 0 {
+		line, err = r.readPhysicalLine()
+	}
 	if string(line) == "{" {
 		return r.readIndentedObject()
 	} else if bytes.EqualFold(line[:min(len(line), len(warcFieldPrefix))], []byte(warcFieldPrefix)) {
@@ -63,15 +66,20 @@ func (r *LineReader) readIndentedObject() ([]byte, error) {
 	object, byteCount := []byte("{"), int64(1)
 	for isClosed := false; !isClosed; {
 		next, err := r.reader.Peek(1)
+		if err == nil && !bytes.ContainsAny(next, " \t}") {
+			break
+		}
 		var line []byte
-		if err == nil && bytes.ContainsAny(next, " \t}") {
+		if err == nil {
 			isClosed = next[0] == '}'
 			line, err = r.readPhysicalLine()
 		}
-		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
-		} else if line == nil {
+		if errors.Is(err, io.EOF) {
 			break
+		} else if err != nil {
+			return nil, err
+		} else if len(line) == 0 {
+			continue
 		}
 		if byteCount += int64(1 + len(line)); byteCount <= crawl.MaxLineBytes {
 			// A tab is invalid inside a string, as the line break was.
@@ -84,29 +92,26 @@ func (r *LineReader) readIndentedObject() ([]byte, error) {
 	return object, nil
 }
 
+// readPhysicalLine reads exactly one line, which may be blank.
 func (r *LineReader) readPhysicalLine() ([]byte, error) {
-	for {
-		r.lineNumber++
-		line, err := r.reader.ReadSlice('\n')
-		if errors.Is(err, bufio.ErrBufferFull) {
-			line, err = r.readLongLine(line)
-		}
-		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
-		}
-		// Concatenated files have a byte order mark on later lines too. jq --seq starts
-		// each record with U+001E.
-		line = bytes.Trim(bytes.TrimPrefix(line, []byte(byteOrderMark)), " \t\r\n\x1E")
-		if len(line) > crawl.MaxLineBytes {
-			return nil, newLineLengthRejection(int64(len(line)))
-		}
-		if len(line) > 0 {
-			return line, nil
-		}
-		if err != nil {
-			return nil, err
-		}
+	r.lineNumber++
+	line, err := r.reader.ReadSlice('\n')
+	if errors.Is(err, bufio.ErrBufferFull) {
+		line, err = r.readLongLine(line)
 	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	// Concatenated files have a byte order mark on later lines too. jq --seq starts
+	// each record with U+001E.
+	line = bytes.Trim(bytes.TrimPrefix(line, []byte(byteOrderMark)), " \t\r\n\x1E")
+	if len(line) > crawl.MaxLineBytes {
+		return nil, newLineLengthRejection(int64(len(line)))
+	}
+	if len(line) > 0 {
+		return line, nil
+	}
+	return nil, err
 }
 
 // readLongLine reads the rest of a line whose first chunk filled the buffer.

@@ -81,6 +81,21 @@ func TestFetchTimeForms(t *testing.T) {
 	}
 }
 
+func TestObjectThatIsCutInItsIndentationCostsNoOtherLine(t *testing.T) {
+	for text, expected := range map[string][]string{
+		"{\n  \"a\": 1,\n  \n{\"b\":1}\n":      {`{"a": 1,`, `{"b":1}`},
+		"{\n \r\n\n{\n  \"b\":1\n}\n":          {"{", `{"b":1}`},
+		"{\n  \"a\": 1,\n  \n  \"b\":1\n}\n": {`{"a": 1,"b":1}`},
+	} {
+		lines := NewLineReader(strings.NewReader(text))
+		var actual []string
+		for line, err := lines.ReadLine(); err == nil; line, err = lines.ReadLine() {
+			actual = append(actual, strings.ReplaceAll(string(line), "\t", ""))
+		}
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestIndentedObjectIsOneLineWithItsFirstNumber(t *testing.T) {
 	lines := NewLineReader(strings.NewReader("{\r\n  \"a\": {\r\n  }\r\n}\r\n {}\n{\n  \"cut\":\n{\"b\":1}\n{"))
 	textByLineNumber := map[int64]string{}

@@ -36,8 +36,11 @@ type Exchange struct {
 	isOtherDocument bool
 	// isFragment is set for a response whose HTML is not that of a whole page.
 	isFragment bool
+	// mayLackStart is set for a response that RequestResumed voids.
+	mayLackStart bool
 	// isWgetPage is set for a live page with a body that GNU Wget has recorded. It answers
-	// neither a HEAD nor a request whose method changes afterwards, as at a redirect.
+	// neither a HEAD nor a request whose method changes afterwards, as at a redirect, and
+	// is not evidently the tail of a resumed download.
 	isWgetPage bool
 	recordID   string
 	// concurrentIDs are the other records that its WARC-Concurrent-To fields name.
@@ -57,12 +60,14 @@ func (c *capture) getExchange(result Result) *Exchange {
 			exchange.concurrentIDs = append(exchange.concurrentIDs, strings.Clone(recordID))
 		}
 	}
+	exchange.mayLackStart = c.mayLackStart()
 	if exchange.isRequest {
 		exchange.requestKind = c.classifyRequest()
 	} else if change := result.Change; change != nil {
 		exchange.changesPage, exchange.isFragment = change.Kind != crawl.KindNotModified, result.isFragment
 		exchange.isOtherDocument = change.Kind == crawl.KindDeleted && hasContent(c.response.status)
-		exchange.isWgetPage = c.isFromWget && change.Kind == crawl.KindLive && c.response.bodyLength > 0
+		exchange.isWgetPage = c.isFromWget && change.Kind == crawl.KindLive && c.response.bodyLength > 0 &&
+			(!exchange.mayLackStart || !exchange.isFragment)
 	}
 	date := c.header.getValue("WARC-Date")
 	exchange.targetURI, exchange.date = strings.Clone(c.header.getURI("WARC-Target-URI")), strings.Clone(date[:min(len(date), len(exchangeDateLayout))])

@@ -97,6 +97,23 @@ func TestRequestsThatVoidAResponse(t *testing.T) {
 	}
 }
 
+func TestAnswerToResumedDownloadNeedsItsWholeLength(t *testing.T) {
+	for _, testCase := range []struct{ byteRange, response, expected string }{
+		{"bytes=100-", "200 OK\r\n\r\ntail", SkipIncomplete},
+		{"bytes=100-", "200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\ntail\r\n0\r\n\r\n", SkipIncomplete},
+		{"bytes=100-", "200 OK\r\nContent-Encoding: gzip\r\nContent-Length: 104\r\n\r\ntail", SkipIncomplete},
+		{"bytes=1-", "200 OK\r\nContent-Length: 4\r\n\r\npage", ""},
+		{"bytes=0-", "200 OK\r\n\r\npage", ""},
+		{"bytes=100-", "404 Not Found\r\n\r\ntail", ""},
+	} {
+		request := convertToExchange(t, formatRecord("WARC-Type: request\r\n"+pageFields, "GET /a/b HTTP/1.1\r\nRange: "+testCase.byteRange+"\r\n\r\n"))
+		response := strings.Replace(testCase.response, "\r\n", "\r\nContent-Type: text/html\r\n", 1)
+		record, err := NewReader(strings.NewReader(formatRecord(pageFields, "HTTP/1.1 "+response))).ReadRecord()
+		require.NoError(t, err)
+		require.Equal(t, testCase.expected, DescribeExchange(record).ClassifyResponse(request.GetRequestKind()), testCase)
+	}
+}
+
 func TestPairingWindowIsBounded(t *testing.T) {
 	response := parseExchange(t, "HTTP/1.1 a - 0")
 	for itemBytes, expectedHeldCount := range map[int]int{0: PairingWindowRecords, pairingWindowBytes / 4: 3, 2 * pairingWindowBytes: 1} {

@@ -3,6 +3,7 @@ package warc
 import (
 	"net/http"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -22,6 +23,9 @@ const (
 	RequestMissing
 	// RequestPage is a GET of the whole content of a URL.
 	RequestPage
+	// RequestResumed is a GET of the content from a later byte on. If the server sends all of
+	// it, wget omits the earlier bytes from its record.
+	RequestResumed
 	// RequestScripted is a GET that a browser made for a script or a subresource.
 	RequestScripted
 	// RequestFragment is a GET whose header asks the server for a part of a page.
@@ -36,6 +40,14 @@ func (k RequestKind) IsKnown() bool { return k >= RequestPage }
 // fragmentRequestFields are sent by pjax, htmx, Turbo and Unpoly.
 var fragmentRequestFields = []string{"X-PJAX", "HX-Request", "Turbo-Frame", "X-Up-Target"}
 
+var resumedRangePattern = regexp.MustCompile(`(?i)\Abytes=0*[1-9]`)
+
+// mayLackStart reports whether c has the content of a URL, and no Content-Length that confirms its size.
+func (c *capture) mayLackStart() bool {
+	return c.recordType == typeResponse && c.response != nil && hasContent(c.response.status) &&
+		c.response.header.getValue("Content-Length") != strconv.FormatInt(c.response.bodyLength, 10)
+}
+
 func (c *capture) classifyRequest() RequestKind {
 	fields := c.requestHeader
 	switch mode := fields.getValue("Sec-Fetch-Mode"); {
@@ -45,6 +57,8 @@ func (c *capture) classifyRequest() RequestKind {
 		return RequestFragment
 	case mode != "" && mode != "navigate":
 		return RequestScripted
+	case resumedRangePattern.MatchString(fields.getValue("Range")):
+		return RequestResumed
 	}
 	return RequestPage
 }
@@ -65,6 +79,8 @@ func (e *Exchange) ClassifyResponse(kind RequestKind) (skipReason string) {
 		return SkipNonGET
 	case (kind == RequestOutOfReach || kind == RequestMissing) && e.changesPage:
 		return SkipMissingRequest
+	case kind == RequestResumed && e.mayLackStart:
+		return SkipIncomplete
 	case kind >= RequestScripted && e.isOtherDocument:
 		return SkipNonHTML // Many sites answer a script with JSON at the URL of an HTML page.
 	case kind == RequestFragment && e.changesPage, kind == RequestScripted && e.isFragment:

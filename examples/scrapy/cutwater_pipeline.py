@@ -15,13 +15,16 @@ import uuid
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any, Self
 from weakref import WeakKeyDictionary, WeakSet
 
 import urllib3
-from scrapy import Request, signals
+from scrapy import Request, Spider, signals
 from scrapy.crawler import Crawler
+from scrapy.downloadermiddlewares.httpcache import HttpCacheMiddleware
 from scrapy.exceptions import DropItem
+from scrapy.extensions.httpcache import FilesystemCacheStorage
 from scrapy.http import Response
 
 DEFAULT_ENDPOINT = "http://127.0.0.1:7400"
@@ -38,10 +41,14 @@ RESULT_FIELDS = {"committed", "skipped", "rejected", "rejections"}
 FORWARDED_REQUEST_HEADERS = ("Sec-Fetch-Mode", "X-Requested-With", "X-PJAX", "HX-Request", "Turbo-Frame", "X-Up-Target")
 # Scrapy sets these on a response whose download ended early.
 INCOMPLETE_FLAGS = {"dataloss", "download_stopped"}
+# The coarsest modification time among file systems, that of FAT.
+MTIME_RESOLUTION_SECONDS = 2
 
 # Scrapy decompresses as much of a damaged body as it can, and reports no error. The gateway
 # therefore gets the Content-Encoding values and the body as they were downloaded.
 encoded_body_by_request: WeakKeyDictionary[Request, tuple[list[bytes], bytes]] = WeakKeyDictionary()
+# The same for the response that the HTTP cache had for a request.
+cached_body_by_request: WeakKeyDictionary[Request, tuple[list[bytes], bytes]] = WeakKeyDictionary()
 # The requests that a 304 has answered, which shows that a cached response is still current.
 revalidated_requests: WeakSet[Request] = WeakSet()
 
@@ -58,8 +65,39 @@ def record_revalidation(response: Response, request: Request) -> None:
         revalidated_requests.add(request)
         # The cache copies the fields of a 304 to its response, whose body these must still describe.
         if "cached_response" in request.meta:
-            for name in ("Content-Type", "Content-Encoding"):
+            for name in ("Content-Type", "Content-Encoding", "Content-Length"):
                 response.headers.pop(name, None)
+
+
+def is_cache_entry_cut(storage: Any, spider: Spider, request: Request, response: Response) -> bool:
+    """Scrapy writes an entry in place, so a full disk or a kill leaves a part of one that it reads as valid."""
+    if isinstance(storage, FilesystemCacheStorage):
+        last_written_path = Path(storage._get_request_path(spider, request), "request_body")
+        min_mtime = request.meta.get("cache_timestamp", 0) - MTIME_RESOLUTION_SECONDS
+        if not last_written_path.exists() or last_written_path.stat().st_mtime < min_mtime:
+            return True
+    # Older releases of Scrapy did not store INCOMPLETE_FLAGS.
+    has_body = request.method != "HEAD" and response.status not in (204, 304) and INCOMPLETE_FLAGS.isdisjoint(response.flags)
+    declared_length = response.headers.get("Content-Length") or b""
+    return has_body and declared_length.isdigit() and len(response.body) < int(declared_length)
+
+
+def check_cache_reads(spider: Spider) -> None:
+    """Make a cut entry of the HTTP cache a miss. No signal shows an entry before it is decompressed."""
+    middleware = spider.crawler.get_downloader_middleware(HttpCacheMiddleware)
+    if middleware is None:
+        return
+    storage, retrieve_response = middleware.storage, middleware.storage.retrieve_response
+
+    def retrieve_complete_response(spider: Spider, request: Request) -> Response | None:
+        response = retrieve_response(spider, request)
+        if response is None or is_cache_entry_cut(storage, spider, request, response):
+            return None
+        if encodings := response.headers.getlist("Content-Encoding"):
+            cached_body_by_request[request] = (list(encodings), response.body)
+        return response
+
+    storage.retrieve_response = retrieve_complete_response
 
 
 def format_http_header(start_line: str, values_by_name: Mapping[bytes, list[bytes]]) -> bytes:
@@ -84,12 +122,12 @@ class FetchedPage:
         fetched_at = datetime.now(UTC)
         # Scrapy has already removed the chunk framing.
         headers.pop("Transfer-Encoding", None)
-        # The flags, which the cache stores too, tell whether the body has its full length.
+        # The flags and check_cache_reads tell whether the body has its full length.
         headers.pop("Content-Length", None)
-        if "cached" not in response.flags:
-            if request in encoded_body_by_request:
-                headers["Content-Encoding"], body = encoded_body_by_request[request]
-        elif request not in revalidated_requests and "cache_timestamp" in request.meta:
+        is_cached = "cached" in response.flags
+        if encoded := (cached_body_by_request if is_cached else encoded_body_by_request).get(request):
+            headers["Content-Encoding"], body = encoded
+        if is_cached and request not in revalidated_requests and "cache_timestamp" in request.meta:
             # With the present time, an old copy would replace the pages of later crawls.
             fetched_at = datetime.fromtimestamp(request.meta["cache_timestamp"], UTC)
         request_headers = {name.encode(): request.headers.getlist(name) for name in FORWARDED_REQUEST_HEADERS}
@@ -164,6 +202,7 @@ class CutwaterPipeline:
         )
         crawler.signals.connect(retain_encoded_body, signals.response_downloaded)
         crawler.signals.connect(record_revalidation, signals.response_downloaded)
+        crawler.signals.connect(check_cache_reads, signals.spider_opened)
         crawler.signals.connect(self.report_failure, signals.spider_closed)
 
     @classmethod

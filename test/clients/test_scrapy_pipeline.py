@@ -3,6 +3,7 @@
 import gzip
 import hashlib
 import json
+import os
 import runpy
 import sys
 import tempfile
@@ -67,6 +68,10 @@ class Handler(BaseHTTPRequestHandler):
         if self.path == "/short":
             body = gzip.compress(b'<a href="/a"></a>', compresslevel=0)
             self.send_body(body, {"Content-Encoding": "gzip", "Content-Length": len(body)})
+        elif self.path.startswith("/cache-"):
+            headers = {"Content-Length": len(DOCUMENT)} if self.path == "/cache-length" else {}
+            is_compressed = self.path == "/cache-gzip"
+            self.send_body(gzip.compress(DOCUMENT) if is_compressed else DOCUMENT, {"Content-Encoding": "gzip"} if is_compressed else headers)
         elif self.path == "/revalidated" and "If-None-Match" in self.headers:
             self.send_body(b"", {"Content-Type": "text/plain", "Content-Encoding": "identity"}, 304)
         elif self.server.request_counts[self.path] == 1:
@@ -158,6 +163,24 @@ class PipelineTest(unittest.TestCase):
                 cluster.run_command("wait")
                 self.assertEqual(self.server.request_counts[path], request_count)
                 self.assertEqual(cluster.run_command("page", self.site_url + path).get("link_count"), link_count)
+
+    def test_cut_cache_entry_replaces_no_page(self) -> None:
+        cluster = self.enterContext(run_cluster())
+        # Scrapy writes request_body last. A cut entry is downloaded again, or skipped if only its gzip data shows the cut.
+        for path, damage_last_file, link_count in (
+            ("/cache-length", Path.touch, LINK_COUNT),
+            ("/cache-first-write", Path.unlink, LINK_COUNT),
+            ("/cache-overwrite", lambda last_path: os.utime(last_path, (0, 0)), LINK_COUNT),
+            ("/cache-gzip", Path.touch, None),
+        ):
+            with self.subTest(path):
+                self.crawl_with_cache(path, self.site_url, "DummyPolicy")
+                (meta_path,) = (found for found in self.work_directory.glob("cache/**/meta") if path in found.read_text())
+                os.truncate(meta_path.with_name("response_body"), 1000)
+                damage_last_file(meta_path.with_name("request_body"))
+                self.crawl_with_cache(path, cluster.endpoint, "DummyPolicy")
+                cluster.run_command("wait")
+                self.assertEqual(cluster.run_command("page", self.site_url + path).get("link_count") or None, link_count)
 
     def test_json_of_another_service_fails_spider(self) -> None:
         self.server.ingest_result = {"status": "ok"}
