@@ -12,14 +12,8 @@
 
 **Cost.** Ingest of long URLs gets 429 at a shorter backlog. A large commit can return up to 4 s later while a shard is slow.
 
-Later fixes cover [old locks](bug-memory-budget-omits-old-locks.md) and [notifications](bug-memory-budget-omits-notifications.md).
+Later fixes cover [expanded lines](bug-memory-budget-omits-expanded-lines.md), [old locks](bug-memory-budget-omits-old-locks.md) and [notifications](bug-memory-budget-omits-notifications.md).
 
 ## Open
 
 With the bound on buffers, a worker with 512 MiB reached 102%, 83% and 88% in three runs of `bench/memory.py large-pages`. That is no measured gain over the earlier 82 to 101% with one batch, so one batch of the largest pages can still pass the minimum budget slightly. That has no deterministic test.
-
-Each test below is expected to fail. The options were weighed by the code, and not built.
-
-| Name and test | How it shows | Why there is no small fix |
-|---|---|---|
-| `memory-budget-omits-expanded-lines`, `TestRequestsThatWaitWithExpandedLinesStayWithinTheIngestLimits` | 32 concurrent bodies of 4.5 MB from a crawler trap took a gateway with 1 GiB to 2,058 MiB. Each parser resolves a line's relative links before any limit sees it. | A wait after parsing holds the same memory. The parsers, which `ingest` shares, must reserve before they resolve, in an order that cannot deadlock with delivery in order. |

@@ -248,6 +248,25 @@ func TestReadingResumesOnlyAtRecordWithRandomKnownID(t *testing.T) {
 	}
 }
 
+func formatWATRecord(index int, warcinfoID string) []byte {
+	block := fmt.Sprintf(`{"Envelope":{"WARC-Header-Metadata":{"WARC-Type":"response","WARC-Date":"2027-01-01T00:00:00Z","WARC-Warcinfo-ID":%q,`+
+		`"WARC-Target-URI":"https://example.com/%d"},"Payload-Metadata":{"HTTP-Response-Metadata":{"Response-Message":{"Status":"404"}}}}}`, warcinfoID, index)
+	return fmt.Appendf(nil, "WARC/1.0\r\nWARC-Type: metadata\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(block), block)
+}
+
+func TestWATResumesAtEnvelopeWithKnownID(t *testing.T) {
+	own := formatWATRecord(2, crawlerID)
+	// The block of this header would extend over the next envelope, and its ID.
+	enclosingHeader := fmt.Appendf(nil, "WARC/1.0\r\nWARC-Type: metadata\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n", len(own)-len("\r\n\r\n"))
+	corrupt := compressGzip(t, formatWATRecord(1, crawlerID))
+	corrupt[10] |= 6 // The reserved block type.
+	records := readFromFileAndPipe(t, slices.Concat(compressGzip(t, formatWATRecord(0, crawlerID)), corrupt,
+		compressGzip(t, slices.Concat(formatWATRecord(forgedIndex, strings.Replace(crawlerID, "6f1c", "0000", 1)), enclosingHeader)),
+		compressGzip(t, own), compressGzip(t, formatWATRecord(3, crawlerID))))
+	require.Equal(t, []string{"/0", "/2", "/3"}, listPaths(records))
+	require.ErrorContains(t, records[1].Err, "record count: 2")
+}
+
 // The members after a corrupt one can be intact up to the end of the file, and still be a site's.
 func TestRejectedRestNamesItsFirstIntactRecord(t *testing.T) {
 	forged := compressGzip(t, formatForgedRecord())

@@ -83,8 +83,8 @@ func TestFetchTimeForms(t *testing.T) {
 
 func TestObjectThatIsCutInItsIndentationCostsNoOtherLine(t *testing.T) {
 	for text, expected := range map[string][]string{
-		"{\n  \"a\": 1,\n  \n{\"b\":1}\n":      {`{"a": 1,`, `{"b":1}`},
-		"{\n \r\n\n{\n  \"b\":1\n}\n":          {"{", `{"b":1}`},
+		"{\n  \"a\": 1,\n  \n{\"b\":1}\n":    {`{"a": 1,`, `{"b":1}`},
+		"{\n \r\n\n{\n  \"b\":1\n}\n":        {"{", `{"b":1}`},
 		"{\n  \"a\": 1,\n  \n  \"b\":1\n}\n": {`{"a": 1,"b":1}`},
 	} {
 		lines := NewLineReader(strings.NewReader(text))

@@ -21,13 +21,25 @@ const (
 // errSkippedPayload says that a Reader has skipped to the real end of a record, and needs no search.
 var errSkippedPayload = errors.New("the rest of its payload is not read as records")
 
+func (r *Reader) mayLookAhead() bool {
+	return r.lookaheadBytes <= maxLookaheadAmplification*r.getOffset()+lookaheadAllowanceBytes
+}
+
+// peekBytes returns the next length bytes, or fewer if the stream ends or fails.
+func (r *Reader) peekBytes(length int) []byte {
+	data, _ := readBytes(r.stream, length) // The stream repeats its error.
+	r.pushBack(data)
+	r.lookaheadBytes += int64(len(data))
+	return data
+}
+
 // checkPreviousLength returns a rejection if the previous record has no WARC-Block-Digest, and its
 // payload digest or HTTP Content-Length shows that it continues after its block. headerText is the
 // header that was just read. It may wait for up to maxBlockBytes of further input.
 func (r *Reader) checkPreviousLength(headerText []byte) error {
 	previous := r.previous
 	consumedLength := r.getOffset() - r.previousEndOffset
-	if consumedLength > int64(len(r.separator)+len(headerText)) || r.lookaheadBytes > maxLookaheadAmplification*r.getOffset()+lookaheadAllowanceBytes {
+	if consumedLength > int64(len(r.separator)+len(headerText)) || !r.mayLookAhead() {
 		return nil
 	}
 	evidence := previous.getLengthEvidence()
@@ -39,9 +51,7 @@ func (r *Reader) checkPreviousLength(headerText []byte) error {
 		lookaheadLength = evidence.missingBytes + len(terminator+"WARC/")
 	}
 	r.pushBack(slices.Concat(r.separator, headerText)[:consumedLength])
-	rest, _ := readBytes(r.stream, lookaheadLength) // The stream repeats its error.
-	r.pushBack(rest)
-	r.lookaheadBytes += int64(len(rest))
+	rest := r.peekBytes(lookaheadLength)
 
 	payloadLength, isTooShort := evidence.findRealEnd(rest)
 	if !isTooShort || payloadLength > 0 && int64(payloadLength) <= r.recordOffset-r.previousEndOffset {

@@ -96,7 +96,7 @@ type Reader struct {
 	previousOffset, previousEndOffset int64
 	// separator has the bytes that were read from there up to the end of the next version line.
 	separator []byte
-	// lookaheadBytes counts what checkPreviousLength has read.
+	// lookaheadBytes counts what peekBytes has read.
 	lookaheadBytes int64
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -80,7 +81,7 @@ func (r *Reader) mayContinuePayload(fields header) bool {
 
 // findAuthenticHeader consumes input up to the end of the next header that has a known ID.
 func (r *Reader) findAuthenticHeader() (header, error) {
-	knownIDs := r.authenticator.listKnownIDs()
+	knownIDs, envelopeIDs := r.authenticator.listKnownIDs(), listEnvelopeIDs(r.previous)
 	for {
 		if err := r.findVersionLine(); err != nil {
 			return nil, err
@@ -91,13 +92,37 @@ func (r *Reader) findAuthenticHeader() (header, error) {
 			return nil, io.EOF
 		case err != nil && !crawl.IsRejection(err):
 			return nil, err
-		case hasKnownID(fields, knownIDs):
+		case hasKnownID(fields, knownIDs), len(envelopeIDs) > 0 && r.peekEnvelopeID(fields, envelopeIDs):
 			return fields, nil
 		}
-		if r.unauthenticatedCount++; len(knownIDs) == 0 || r.unauthenticatedCount >= maxUnauthenticatedCount {
+		if r.unauthenticatedCount++; len(knownIDs)+len(envelopeIDs) == 0 || r.unauthenticatedCount >= maxUnauthenticatedCount {
 			return nil, ErrCannotResume
 		}
 	}
+}
+
+// listEnvelopeIDs returns the random IDs of the record that a WAT record describes. The WAT
+// records of a file share no ID of their own. record may be nil.
+func listEnvelopeIDs(record *Record) []string {
+	if record == nil {
+		return nil
+	}
+	envelope, err := parseEnvelope(record)
+	if envelope == nil || err != nil {
+		return nil
+	}
+	return listRandomIDs(header(envelope.WARCHeader))
+}
+
+// peekEnvelopeID reports whether the header that was just read starts a WAT record whose envelope
+// has one of knownIDs.
+func (r *Reader) peekEnvelopeID(fields header, knownIDs []string) bool {
+	blockLength, err := strconv.Atoi(fields.getValue("Content-Length"))
+	if err != nil || blockLength < 0 || blockLength > maxBlockBytes || !r.mayLookAhead() {
+		return false
+	}
+	record := &Record{header: fields, block: r.peekBytes(blockLength), blockLength: int64(blockLength)}
+	return slices.ContainsFunc(listEnvelopeIDs(record), func(recordID string) bool { return slices.Contains(knownIDs, recordID) })
 }
 
 // IsDamagedRequest reports whether the damage that was met last starts with the header of a request.
