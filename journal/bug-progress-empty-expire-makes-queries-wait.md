@@ -10,4 +10,4 @@
 
 **Test.** `TestExpiryRaisesFloorOnlyToItsDeletions`.
 
-**Cost.** A step reads two cell headers for each of its deletions and earlier tombstones. A deletion that is indexed after the lock was taken [still makes queries wait](bug-query-after-block-waits-for-older-lock.md).
+**Cost.** A step reads two cell headers for each of its deletions and earlier tombstones. A deletion that is indexed after the lock was taken [still made queries wait](bug-query-after-block-waits-for-older-lock.md).

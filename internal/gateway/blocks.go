@@ -47,7 +47,7 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 	if err := applyChange(ctx, block); err != nil {
 		return nil, err
 	}
-	timestamp, err := s.raiseFloorToPresent(ctx)
+	timestamp, err := s.cluster.AllocateTimestamp(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +55,9 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 	snapshot, err := s.cluster.NewSnapshotAt(ctx, timestamp)
 	if err == nil {
 		err = linkindex.CheckBlockState(ctx, snapshot, block, finalState)
+	}
+	if err == nil {
+		err = s.raiseFloor(ctx, timestamp)
 	}
 	if err != nil {
 		return nil, err

@@ -33,8 +33,8 @@ func (s *service) handleExpire(ctx context.Context, incoming *request) (any, err
 	}
 	result, err := s.index.ExpirePages(ctx, expiry)
 	if err == nil {
-		// A higher floor could make default queries wait for the lock of a dead writer.
-		s.floor.raise(result.VisibleTimestamp)
+		// A higher floor could make this step wait for the lock of a dead writer.
+		err = s.raiseFloor(ctx, result.VisibleTimestamp)
 	}
 	return api.ExpireResponse{Scanned: result.ScannedCount, Expired: append([]string{}, result.ExpiredURLs...), NextAfter: result.LastURL, Timestamp: result.Timestamp}, err
 }

@@ -33,10 +33,14 @@ func runFloorTest(t *testing.T, test func(context.Context, *testing.T, *clustert
 
 // readLockedKey returns the snapshot of a default query of lockedKey.
 func readLockedKey(ctx context.Context, s *service) (client.Timestamp, error) {
+	return readCell(ctx, s, lockedKey)
+}
+
+func readCell(ctx context.Context, s *service, key client.Key) (client.Timestamp, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	snapshot, err := s.readViews(ctx, api.ReadOptions{}, func(reader client.Reader) error {
-		_, err := reader.Get(ctx, lockedKey)
+		_, err := reader.Get(ctx, key)
 		return err
 	})
 	return snapshot.Timestamp, err
@@ -44,6 +48,15 @@ func readLockedKey(ctx context.Context, s *service) (client.Timestamp, error) {
 
 func blockDomain(ctx context.Context, t *testing.T, s *service) {
 	_, err := s.handleBlock(ctx, &request{parameters: url.Values{"domain": {"spam.com"}}})
+	require.NoError(t, err)
+}
+
+func indexOldPage(ctx context.Context, t *testing.T, s *service) {
+	version, err := linkindex.NewVersion(&crawl.Change{URL: "http://a.com/", FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: []crawl.Link{{URL: targetURL}}})
+	require.NoError(t, err)
+	_, err = s.index.WritePages(ctx, []linkindex.Version{version})
+	require.NoError(t, err)
+	_, err = s.handleWait(ctx, &request{})
 	require.NoError(t, err)
 }
 
@@ -69,12 +82,7 @@ func TestExpiryRaisesFloorOnlyToItsDeletions(t *testing.T) {
 			require.NoError(t, err)
 			return response.(api.ExpireResponse).Expired
 		}
-		version, err := linkindex.NewVersion(&crawl.Change{URL: "http://a.com/", FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: []crawl.Link{{URL: targetURL}}})
-		require.NoError(t, err)
-		_, err = s.index.WritePages(ctx, []linkindex.Version{version})
-		require.NoError(t, err)
-		_, err = s.handleWait(ctx, &request{})
-		require.NoError(t, err)
+		indexOldPage(ctx, t, s)
 
 		// The gateway's step is the retry of one whose response was lost.
 		result, err := s.index.ExpirePages(ctx, linkindex.Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10})
@@ -94,11 +102,52 @@ func TestExpiryRaisesFloorOnlyToItsDeletions(t *testing.T) {
 	})
 }
 
+// lockedViewKey is in a table that queries read, and its lock does not stop indexing.
+var lockedViewKey = client.Key{Table: "cm", Row: "a", Column: "c"}
+
 func TestDefaultQueryWaitsForNoLockThatIsOlderThanBlock(t *testing.T) {
+	for name, parameters := range map[string]url.Values{
+		"block": {"domain": {"a.com"}}, "unblock": {"domain": {"spam.com"}}, "expire": {"not_seen_since": {"1990-01-01T00:00:00Z"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
+				indexOldPage(ctx, t, s)
+				blockDomain(ctx, t, s)
+				lockContext, abandonLock := context.WithCancel(ctx)
+				defer abandonLock()
+				holdUndecidedLock(lockContext, t, cluster, lockedViewKey)
+				handle := map[string]func(context.Context, *request) (any, error){"block": s.handleBlock, "unblock": s.handleUnblock, "expire": s.handleExpire}[name]
+				result := make(chan error, 1)
+				go func() {
+					_, err := handle(ctx, &request{parameters: parameters})
+					result <- err
+				}()
+				time.Sleep(20 * time.Second)
+				staleTimestamp, err := readCell(ctx, s, lockedViewKey)
+				require.NoError(t, err)
+				require.Empty(t, result, "the command has returned before default queries show its change")
+
+				abandonLock()
+				require.NoError(t, <-result)
+				require.Greater(t, s.floor.load(), staleTimestamp)
+			})
+		})
+	}
+}
+
+func TestDefaultQueryWaitsForNoLockOfShardThatWasUnavailableDuringBlock(t *testing.T) {
 	runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
-		holdUndecidedLock(ctx, t, cluster, lockedKey)
-		blockDomain(ctx, t, s)
-		_, err := readLockedKey(ctx, s)
+		holdUndecidedLock(ctx, t, cluster, lockedViewKey)
+		cluster.StoreNodes[0].Stop()
+		time.Sleep(time.Second)
+		timestamp, err := s.cluster.AllocateTimestamp(ctx)
+		require.NoError(t, err)
+		require.NoError(t, s.raiseFloor(ctx, timestamp))
+		cluster.StoreNodes[0].Start()
+		_, err = readLockedKey(ctx, s)
+		require.NoError(t, err)
+
+		_, err = readCell(ctx, s, lockedViewKey)
 		knownbug.ExpectFailure(t, "query-after-block-waits-for-older-lock", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

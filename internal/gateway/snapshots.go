@@ -71,11 +71,17 @@ func (s *service) waitUntilIndexed(ctx context.Context, through client.Timestamp
 	return nil
 }
 
-// raiseFloorToPresent makes default queries reflect every commit so far.
-func (s *service) raiseFloorToPresent(ctx context.Context) (client.Timestamp, error) {
-	now, err := s.cluster.AllocateTimestamp(ctx)
-	s.floor.raise(now)
-	return now, err
+// raiseFloor makes default queries reflect every commit at or below timestamp. It first waits
+// for the locks that could commit there, so that those queries do not.
+func (s *service) raiseFloor(ctx context.Context, timestamp client.Timestamp) error {
+	if timestamp <= s.floor.load() {
+		return nil
+	}
+	if err := s.index.WaitForLocks(ctx, timestamp); err != nil {
+		return fmt.Errorf("the change is committed, but default queries may not show it until status lists no unavailable shard: %w", err)
+	}
+	s.floor.raise(timestamp)
+	return nil
 }
 
 // refuseFutureTimestamp returns client.ErrFutureTimestamp for a timestamp that the
