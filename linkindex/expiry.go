@@ -57,12 +57,18 @@ type storedDeletion struct {
 
 func (d storedDeletion) isExpiryOf(version []byte) bool {
 	fetchedAt, err := decodeFetchTime(version)
-	return err == nil && fetchedAt+1 == d.fetchedAt && crawl.Kind(version[1]&kindMask) != crawl.KindDeleted
+	return err == nil && fetchedAt < d.fetchedAt && d.fetchedAt <= getNextMicrosecond(time.Unix(0, fetchedAt)).UnixNano() && crawl.Kind(version[1]&kindMask) != crawl.KindDeleted
+}
+
+// getNextMicrosecond returns the least time after fetchedAt that is still after it in Parquet
+// and in tools that keep only microseconds.
+func getNextMicrosecond(fetchedAt time.Time) time.Time {
+	return fetchedAt.Truncate(time.Microsecond).Add(time.Microsecond)
 }
 
 // ExpirePages deletes the expired live pages and redirects of one step in a transaction,
-// and returns once the views reflect that. It is safe to repeat. Each deletion is dated a
-// nanosecond after its page, so any later fetch revives the page and a replay does not.
+// and returns once the views reflect that. It is safe to repeat. Each deletion is dated at the
+// first whole microsecond after its page, so a later fetch revives the page and a replay does not.
 // It fails with an *observer.BlockedError if a deleted page is quarantined.
 func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryResult, err error) {
 	if expiry.PageLimit <= 0 {
@@ -103,7 +109,7 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 }
 
 // addEarlierExpiries lists those of result.deletions that were committed after since, and are
-// dated a nanosecond after the version that they replaced. If that version has been collected,
+// dated just after the version that they replaced. If that version has been collected,
 // the deletion is listed, since an expiry may have written it.
 func (x *Index) addEarlierExpiries(ctx context.Context, result *ExpiryResult, since client.Timestamp) error {
 	deletionsByCommit := map[client.Timestamp][]storedDeletion{}
@@ -228,7 +234,11 @@ func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, 
 		if result.ExpiredURLs = append(result.ExpiredURLs, page.URL); e.IsDryRun {
 			continue
 		}
-		row, deletion := encodeURLKey(page.URL), &crawl.Change{URL: page.URL, FetchedAt: page.FetchedAt.Add(time.Nanosecond), Kind: crawl.KindDeleted}
+		row, deletion := encodeURLKey(page.URL), &crawl.Change{URL: page.URL, FetchedAt: getNextMicrosecond(page.FetchedAt), Kind: crawl.KindDeleted}
+		// A fetch at the cutoff must revive the page.
+		if deletion.FetchedAt.After(e.NotSeenSince) {
+			deletion.FetchedAt = e.NotSeenSince
+		}
 		transaction.Set(client.Key{Table: pageTable, Row: row, Column: sourceColumn}, encodePage(deletion))
 		transaction.LockForRead(client.Key{Table: pageTable, Row: row, Column: sightingColumn})
 	}

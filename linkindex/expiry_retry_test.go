@@ -101,3 +101,32 @@ func TestExpiryProgressesBesideConflictingWrites(t *testing.T) {
 		require.Equal(t, changes[1].URL, result.LastURL)
 	})
 }
+
+// Parquet and DuckDB keep microseconds, and a live page wins a tie with its tombstone.
+func TestExpiryDateIsAWholeMicrosecondUnlessThatFollowsTheCutoff(t *testing.T) {
+	for name, c := range map[string]struct{ fetchedAt, cutoff, expected time.Time }{
+		"whole second": {time.Unix(1, 0), time.Unix(5, 0), time.Unix(1, 1000)},
+		"nanoseconds":  {time.Unix(1, 1234), time.Unix(5, 0), time.Unix(1, 2000)},
+		"near cutoff":  {time.Unix(1, 0), time.Unix(1, 7), time.Unix(1, 7)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBlockTest(t, func(t *testing.T, f *fixture) {
+				f.startWorker()
+				page := parseChange(t, sourceA, 1, `"links":[]`)
+				page.FetchedAt = c.fetchedAt
+				expiry := Expiry{NotSeenSince: c.cutoff, PageLimit: 10, Since: f.indexChanges(page).Timestamp()}
+				// The second attempt must recognize the tombstone of the first.
+				for range 2 {
+					result, err := f.index.ExpirePages(t.Context(), expiry)
+					require.NoError(t, err)
+					require.Equal(t, []string{sourceA}, result.ExpiredURLs)
+				}
+				cell, err := f.takeSnapshot().Get(t.Context(), buildPageKey(sourceA, sourceColumn))
+				require.NoError(t, err)
+				actual, err := decodeFetchTime(cell.Value)
+				require.NoError(t, err)
+				require.Equal(t, c.expected.UnixNano(), actual)
+			})
+		})
+	}
+}
