@@ -19,14 +19,16 @@ const (
 	// maxJobPinTimeout is how long a long job may be interrupted and still resume.
 	maxJobPinTimeout = 15 * time.Minute
 	maxCursorPins    = 256
+	ageTimeout       = time.Second
 )
 
 // cursorPins keeps the snapshots of the cursors in use from garbage collection, so
 // that a listing may take longer than the retention period.
 type cursorPins struct {
 	// ctx ends when the gateway stops, and releases the pins.
-	ctx context.Context
-	pin func(context.Context, client.Timestamp) (release func(), err error)
+	ctx               context.Context
+	pin               func(context.Context, client.Timestamp) (release func(), err error)
+	allocateTimestamp func(context.Context) (client.Timestamp, error)
 
 	mutex sync.Mutex
 	// expiryBySnapshot and startBySnapshot have an entry for each goroutine that runs holdPin.
@@ -35,6 +37,7 @@ type cursorPins struct {
 
 func newCursorPins(ctx context.Context, cluster *client.Client) *cursorPins {
 	return &cursorPins{ctx: ctx, expiryBySnapshot: map[client.Timestamp]time.Time{}, startBySnapshot: map[client.Timestamp]time.Time{},
+		allocateTimestamp: cluster.AllocateTimestamp,
 		pin: func(ctx context.Context, timestamp client.Timestamp) (func(), error) {
 			return pinTimestamp(client.WithPinPurpose(ctx, "the cursor of a list or a feed"), cluster, timestamp)
 		},
@@ -87,6 +90,9 @@ func (p *cursorPins) extendExportPin(snapshot client.Timestamp) {
 // getJobDuration returns how long the job that reads snapshot has run, and at least cursorPinTimeout.
 func (p *cursorPins) getJobDuration(snapshot client.Timestamp) time.Duration {
 	age := time.Since(snapshot.Time())
+	if age > cursorPinTimeout {
+		age = p.measureAge(snapshot, min(age, maxJobPinTimeout))
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// The wall clock may be behind the timestamps.
@@ -94,6 +100,18 @@ func (p *cursorPins) getJobDuration(snapshot client.Timestamp) time.Duration {
 		age = max(age, time.Since(startTime))
 	}
 	return max(age, cursorPinTimeout)
+}
+
+// measureAge uses the oracle's clock, since the gateway's may be ahead. It returns defaultAge
+// if the oracle does not answer within ageTimeout.
+func (p *cursorPins) measureAge(snapshot client.Timestamp, defaultAge time.Duration) time.Duration {
+	ctx, cancel := context.WithTimeout(p.ctx, ageTimeout)
+	defer cancel()
+	now, err := p.allocateTimestamp(ctx)
+	if err != nil {
+		return defaultAge
+	}
+	return now.Time().Sub(snapshot.Time())
 }
 
 func (p *cursorPins) holdPin(snapshot client.Timestamp) {

@@ -64,7 +64,7 @@ func TestCursorPinsAreBoundedAndExpire(t *testing.T) {
 }
 
 func TestPinsDoNotDependOnTheClockOffset(t *testing.T) {
-	for _, offset := range []time.Duration{0, time.Hour} {
+	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			var isPinned atomic.Bool
 			pins := newCursorPins(t.Context(), nil)
@@ -72,7 +72,10 @@ func TestPinsDoNotDependOnTheClockOffset(t *testing.T) {
 				isPinned.Store(true)
 				return func() { isPinned.Store(false) }, nil
 			}
-			snapshot := client.Timestamp(time.Now().Add(offset).UnixMilli()) << pb.TimestampCounterBits
+			pins.allocateTimestamp = func(context.Context) (client.Timestamp, error) {
+				return client.Timestamp(time.Now().Add(offset).UnixMilli()) << pb.TimestampCounterBits, nil
+			}
+			snapshot, _ := pins.allocateTimestamp(t.Context())
 			const stepCount, stepDuration = 10, cursorPinTimeout / 2
 			for range stepCount {
 				pins.extendJobPin(snapshot)
@@ -92,6 +95,8 @@ func TestPinsDoNotDependOnTheClockOffset(t *testing.T) {
 			}
 			time.Sleep(exportDuration - 2*cursorPinTimeout)
 			require.True(t, isPinned.Load(), "offset %s", offset)
+			time.Sleep(exportDuration)
+			require.False(t, isPinned.Load(), "offset %s", offset)
 		})
 	}
 }
