@@ -326,3 +326,28 @@ func TestConsoleListsLargeCluster(t *testing.T) {
 		browser.checkLayout("narrow-" + cmp.Or(page, "overview"))
 	}
 }
+
+// The proxy has nginx's limit on a request line, and sees what a browser sends to a plain
+// HTTP address other than loopback.
+func TestConsoleSearchesLongURLBehindPlainProxy(t *testing.T) {
+	skipWithoutChromium(t)
+	gateway, _ := startSystem(t)
+	longURL := "http://target.com/" + strings.Repeat("t/", 2000)
+	var lines []string
+	for _, source := range buildURLs("a.com", 60) {
+		lines = append(lines, formatLine(source+strings.Repeat("s", 1800), 1, `"links":["`+longURL+`"]`))
+	}
+	gateway.indexLines(lines...)
+	browser := startBrowser(t, gateway)
+	browser.intercept.Store(new(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Del("Sec-Fetch-Site"); len(request.RequestURI) > 8<<10 {
+			writer.WriteHeader(http.StatusRequestURITooLong)
+			return
+		}
+		browser.forward.ServeHTTP(writer, request)
+	})))
+	browser.openRoute("#/search?q=" + url.QueryEscape(longURL))
+	browser.waitForText(".pager span", "^1–50 of 60$")
+	browser.activateControl("Next")
+	browser.waitForText(".pager span", "^51–60 of 60$")
+}

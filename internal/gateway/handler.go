@@ -70,12 +70,22 @@ func newHandler(current *currentService, policy accessPolicy, metrics requestMet
 		} else if asset := assets[incoming.URL.Path]; asset != nil {
 			// Assets hold no data, and a link on another site must be able to open them.
 			asset.ServeHTTP(writer, incoming)
-		} else if err := security.CheckOrigin(incoming); err != nil {
+		} else if err := security.CheckOrigin(incoming); err != nil && !isSameOriginRead(incoming) {
 			writeError(writer, newError(api.CodeForbidden, "%v", err))
 		} else {
 			transfer.ServeResponse(writer, incoming, mux)
 		}
 	})
+}
+
+// isSameOriginRead reports whether request is a POST that only reads, and that a page of another
+// origin cannot send: its header needs a preflight, which is never granted. Over plain HTTP a
+// browser sends no Sec-Fetch-Site, and behind a proxy its Origin differs from Host. Writes are
+// still refused there, since only a loopback Host rules out DNS rebinding.
+func isSameOriginRead(request *http.Request) bool {
+	isLookup := request.URL.Path == "/v1/lookup" && request.Header.Get("Content-Type") == "application/json"
+	return request.Method == http.MethodPost && request.Header.Get("Sec-Fetch-Site") == "" &&
+		(isLookup || request.Header.Get(api.HeaderQueryMethod) == http.MethodGet)
 }
 
 func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.Uploads, incoming *request) (any, *api.Error) {

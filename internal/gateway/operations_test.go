@@ -203,3 +203,15 @@ func TestBrowserRequestsFromOtherOriginsAreRefused(t *testing.T) {
 		require.Equal(t, http.StatusOK, statusCode, body)
 	}
 }
+
+func TestOnlyReadsThatNeedPreflightMayHaveAnotherOrigin(t *testing.T) {
+	gateway, _ := startSystem(t)
+	const origin, lookup = "http://proxy.example", `{"urls":["http://a.com/"]}`
+	statusCode, body := gateway.sendRaw(http.MethodPost, "/v1/lookup", lookup, "Origin", origin, "Content-Type", "application/json")
+	require.Equal(t, http.StatusOK, statusCode, body)
+	gateway.requireRefusal(api.CodeForbidden, http.MethodPost, "/v1/lookup", lookup, "Origin", origin, "Content-Type", "text/plain")
+	gateway.requireRefusal(api.CodeForbidden, http.MethodPost, "/v1/lookup", lookup, "Sec-Fetch-Site", "cross-site", "Content-Type", "application/json")
+	gateway.requireRefusal(api.CodeForbidden, http.MethodPost, "/v1/ingest", sampleLines[0], "Origin", origin, "Content-Type", "application/json")
+	gateway.requireRefusal(api.CodeForbidden, http.MethodPost, "/v1/block", "domain=a.com", "Origin", origin, api.HeaderQueryMethod, http.MethodPost)
+	gateway.requireRefusal(api.CodeMethodNotAllowed, http.MethodPost, "/v1/block", "domain=a.com", "Origin", origin, api.HeaderQueryMethod, http.MethodGet)
+}

@@ -4,6 +4,8 @@ import { formatQuery } from "./route.js";
 const REQUEST_TIMEOUT_MS = 35_000;
 // A gateway answers /v1/ready within a second, whatever the state of the cluster.
 const PROBE_TIMEOUT_MS = 2500;
+// This is half of nginx's default limit on a request line.
+const MAX_INLINE_QUERY_LENGTH = 4096;
 const TOKEN_KEY = "cutwater-token";
 
 /** Keeps the token until the tab is closed. No other origin can read it, and no request has it unless a script adds it. */
@@ -33,15 +35,23 @@ export async function probeGateway(signal) {
   }
 }
 
+/** Moves a query string that a proxy might refuse into the body, if there is no other. */
+function encodeRequest(query, body) {
+  if (body) return { query, method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
+  if (query.length <= MAX_INLINE_QUERY_LENGTH) return { query };
+  return { query: "", method: "POST", headers: { "Cutwater-Query-Method": "GET" }, body: new URLSearchParams(query) };
+}
+
 /** Calls /v1/endpoint, with POST if there is a body. The path is relative, so a proxy may add a prefix. */
 export async function callGateway(endpoint, parameters, signal, body) {
+  const { query, headers, ...request } = encodeRequest(formatQuery(parameters), body);
   let response, content;
   try {
-    response = await fetch(`v1/${endpoint}${formatQuery(parameters)}`, {
+    response = await fetch(`v1/${endpoint}${query}`, {
+      ...request,
       signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
       cache: "no-store",
-      headers: { ...(getToken() && { Authorization: `Bearer ${getToken()}` }), ...(body && { "Content-Type": "application/json" }) },
-      ...(body && { method: "POST", body: JSON.stringify(body) }),
+      headers: { ...(getToken() && { Authorization: `Bearer ${getToken()}` }), ...headers },
     });
     content = await response.json();
   } catch {
