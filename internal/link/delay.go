@@ -9,7 +9,7 @@ const (
 	// keepalives of gRPC end a connection.
 	maxDelay = 6 * time.Second
 	// routedConnectTimeout allows for the four round trips of a connection with TLS, which are
-	// those of two probes. link.dial gives up earlier on a node that sends nothing.
+	// those of two probes. watchHandshakes gives up earlier on a node that is silent.
 	routedConnectTimeout = 2 * maxDelay
 )
 

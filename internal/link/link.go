@@ -16,7 +16,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -201,37 +200,55 @@ func (l *link) getFault() *pb.LinkFault {
 }
 
 // dial connects on the current path. A change of path ends the attempt or the connection.
-// So does a node that sends no byte within rpc.ConnectTimeout and the link's extension.
-func (l *link) dial(ctx context.Context) (net.Conn, error) {
+// gRPC ends attemptContext once the handshakes have succeeded or failed.
+func (l *link) dial(attemptContext context.Context) (net.Conn, error) {
 	current := l.path.Load()
-	deadline := time.Now().Add(rpc.ConnectTimeout + l.table.GetTimeoutExtension(l.address))
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithTimeout(attemptContext, l.getConnectTimeout())
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
 	opened, err := l.table.dialPath(ctx, current.peerAddress, l.address)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(current.ctx), err)
 	}
-	closeOpened := func() { _ = opened.Close() }
-	return &connection{
-		Conn: opened, link: l, unregister: context.AfterFunc(current.ctx, closeOpened),
-		stopFirstByteTimer: sync.OnceValue(time.AfterFunc(time.Until(deadline), closeOpened).Stop),
-	}, nil
+	c := &connection{Conn: opened, link: l, unregister: context.AfterFunc(current.ctx, func() { _ = opened.Close() })}
+	go c.watchHandshakes(attemptContext)
+	return c, nil
+}
+
+func (l *link) getConnectTimeout() time.Duration {
+	return rpc.ConnectTimeout + l.table.GetTimeoutExtension(l.address)
 }
 
 // connection takes every byte that it receives for an answer.
 type connection struct {
 	net.Conn
-	link               *link
-	unregister         func() bool
-	stopFirstByteTimer func() bool
+	link       *link
+	unregister func() bool
+	// readCount counts the reads that have returned bytes.
+	readCount atomic.Int64
+}
+
+// watchHandshakes closes c if it receives nothing for a timeout before attemptContext ends. With
+// a wrong MTU, that happens after the small greeting, when the large records of TLS are lost.
+func (c *connection) watchHandshakes(attemptContext context.Context) {
+	for previousCount := int64(0); rpc.Sleep(attemptContext, c.link.getConnectTimeout()) == nil; {
+		count := c.readCount.Load()
+		if count == previousCount {
+			if count > 0 {
+				c.link.repairStall()
+			}
+			_ = c.Conn.Close()
+			return
+		}
+		previousCount = count
+	}
 }
 
 // Read implements net.Conn.
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if count > 0 {
-		c.stopFirstByteTimer()
+		c.readCount.Add(1)
 		c.link.recordAnswer()
 	} else if errors.Is(err, syscall.ETIMEDOUT) {
 		// The kernel has given up on data that this process sent.
@@ -243,6 +260,5 @@ func (c *connection) Read(buffer []byte) (int, error) {
 // Close implements net.Conn.
 func (c *connection) Close() error {
 	c.unregister()
-	c.stopFirstByteTimer()
 	return c.Conn.Close()
 }

@@ -1,7 +1,9 @@
 package protocol_test
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -9,11 +11,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -108,6 +112,54 @@ func TestCoordinatorLinkThatLosesLargePacketsIsRerouted(t *testing.T) {
 		ctx, cancel := context.WithTimeout(f.ctx, 15*time.Second)
 		defer cancel()
 		_, err := routing.CallCoordinator(ctx, router, pb.CoordinatorClient.PinSnapshot, &pb.PinRequest{PinId: 1, Holder: strings.Repeat("x", 2*pathMTUBytes)})
+		require.NoError(t, err)
+	})
+}
+
+// greetingOnlyConnection receives nothing after a node's greeting, as if the next record
+// were too large for its link.
+type greetingOnlyConnection struct {
+	net.Conn
+	receivedBytes int
+}
+
+func (c *greetingOnlyConnection) Read(buffer []byte) (int, error) {
+	const greetingBytes = 14
+	if c.receivedBytes == greetingBytes {
+		_, err := io.Copy(io.Discard, c.Conn)
+		return 0, cmp.Or(err, io.EOF)
+	}
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), greetingBytes-c.receivedBytes)])
+	c.receivedBytes += byteCount
+	return byteCount, err
+}
+
+// Failure: the greeting counts as an answer, so each attempt to connect takes the same path.
+// Like the Raft transport, the caller reports no stall.
+func TestLinkOnWhichHandshakesStallIsRerouted(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 2, ReplicaCount: 1})
+		time.Sleep(2 * time.Second)
+		require.NoError(t, f.router.Refresh(f.ctx, []byte("t:a")))
+		host, coordinatorAddress := f.network.NewHost("limited-client"), f.cluster.Coordinators()[0]
+		links := link.NewTable(f.ctx, f.cluster.NewDialOptions(link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := host.Dial(ctx, address)
+			if err != nil || address != coordinatorAddress {
+				return connection, err
+			}
+			return &greetingOnlyConnection{Conn: connection}, nil
+		})))
+		members := link.Members{Coordinators: f.cluster.Coordinators()}
+		for _, store := range f.router.GetDirectory().Stores {
+			members.Stores = append(members.Stores, store.Address)
+		}
+		links.SetMembers(members)
+		connection, err := rpc.Dial(coordinatorAddress, links.GetDialOptions())
+		require.NoError(t, err)
+		defer connection.Close()
+		ctx, cancel := context.WithTimeout(f.ctx, 8*time.Second)
+		defer cancel()
+		_, err = pb.NewCoordinatorClient(connection).Identify(ctx, &pb.Empty{}, grpc.WaitForReady(true))
 		require.NoError(t, err)
 	})
 }
