@@ -10,4 +10,4 @@
 
 **Test:** `TestTimestampPassesDelayedCoordinatorLink` and `TestClientWhoseLinksAreAllDelayedConnectsAndReads`; all six cases fail without the fix. The script passed 3 of 3 runs.
 
-**Cost:** one probe at a time on a slow link. A connection whose node falls silent in the middle of the handshake is given up after 12 s instead of 2 s.
+**Cost:** one probe at a time on a slow link. A connection whose node falls silent in the middle of the handshake is given up after 4 s instead of 2 s.

@@ -18,4 +18,4 @@ The column has no observer, so a crawl without sightings writes nothing more. Ex
 
 ## The date of the deletion
 
-A tombstone at the cutoff would also refuse every archive from before the cutoff, and a mistaken cutoff would keep them out for good. It is dated one nanosecond after the page instead.
+A tombstone at the cutoff would also refuse every archive from before the cutoff, and a mistaken cutoff would keep them out for good. It was dated one nanosecond after the page instead, and [now at the next microsecond](bug-clients2-duckdb-rewrite-revives-expired-page.md).
