@@ -16,4 +16,4 @@ The earlier verdict was that no fix exists, since the stream equals one without 
 
 **Test.** `TestFirstRequestOfStreamIsLate`, `TestInterruptedStreamCommitsNoResponseWithoutRequest` and `TestDeferredResponsesKeepTheirOutcomes` in `crawl/input`. `TestRecordsArriveWhileReaderBlocks` and `TestReaderErrorIsReturnedAfterCompleteRecords` required the bug, so their responses now have requests. `TestResponseWaitsForItsRequestWhileReaderBlocks` pauses for an hour.
 
-**Cost.** A live stream of responses without requests commits them only when it ends, and `ingest` says so once. Beyond the window it needs room in `TMPDIR`, and fails at half of the free space. In a live stream with requests, a response that is matched only by a guess waits for the window instead of a minute.
+**Cost.** A live stream of responses without requests commits them only when it ends, and `ingest` says so once. Beyond the window it needs room in `TMPDIR`, and fails at half of the free space. An upload of that kind is committed after its last byte, so a proxy waits longer for the response. In a live stream with requests, a response that is matched only by a guess waits for the window instead of a minute.
