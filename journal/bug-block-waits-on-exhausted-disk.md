@@ -1,11 +1,15 @@
-# `block` waits on an exhausted disk with a backlog
+# `block` waited on an exhausted disk with a backlog
 
-**Open.** A model testing full disks found it, with [the same hang of `expire`](bug-disks-expire-hangs-on-exhausted-disk.md).
+**Found by** a model testing full disks, with [the same hang of `expire`](bug-disks-expire-hangs-on-exhausted-disk.md).
 
-**Symptom.** While exhausted disks refuse to index a page, `block` neither returns nor deletes anything.
+**Symptom.** While exhausted disks refused to index a page, `block` neither returned nor deleted anything.
 
-**Cause.** The sweep waits for the watermark before its first batch, to limit its notifications, and before it completes. The refused page holds the watermark back.
+**Cause.** The sweep waited for the watermark before its first batch, to limit its notifications, and before it completed. The refused page held the watermark back. The sweep's cursor and the observer's tombstones were also written with `Set`, so the disk would have refused them.
 
-**Fix.** None was tried. The fix of `expire` does not carry over: the sweep must also cover the pages that are not indexed yet, and it rewrites the pages that link to blocked URLs, which takes space.
+**Fix.** While a full disk blocks rows, the sweep paces itself by the rows that workers have not tried yet, and completes once the stored rows show no matching page or link. That includes the source versions from before the block. Its cursor, the tombstones and the pages that only hide links are written as copies, which count as deletions.
 
-**Test.** `TestBlockFinishesBesideBacklogOfExhaustedDisk`, expected to fail.
+**Test.** `TestBlockFinishesBesideBacklogOfExhaustedDisk`. On three real stores with 36 MiB free, a block of half the pages ended and ingest resumed, in one run.
+
+**Cost.** In that state the block's ranges are scanned once a second at its end.
+
+**Still open.** If an indexed page links to a blocked URL and has a newer version that the disk refuses, the link is hidden only by indexing that version. The block deletes its own pages, and then waits for space. Rewriting the indexed version apart from its source was not tried. `TestBlockHidesLinkOfPageWhoseNewVersionIsRefused` is expected to fail, as `block-waits-for-refused-linking-page`.

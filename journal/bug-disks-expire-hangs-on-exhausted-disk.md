@@ -10,4 +10,4 @@
 
 **Test.** `TestExpiryFinishesBesideBacklogOfExhaustedDisk`.
 
-**Cost.** In that state a step reads its unindexed rows every 250 ms. [`block` still waits](bug-block-waits-on-exhausted-disk.md).
+**Cost.** In that state a step reads its unindexed rows every 250 ms. [`block` had the same fault](bug-block-waits-on-exhausted-disk.md).

@@ -14,4 +14,4 @@ That alone was not enough, for two reasons. The copy of a small page is written 
 
 **Test.** `TestExhaustedDiskIndexesDeletionsBesideItsBacklog`.
 
-**Cost.** While disks are exhausted, a weak observer runs once more for each row of a refused batch. A disk with less than a quarter of its reserve still needs more space from the operator, which `TestDeletionEndsStallBelowQuarterOfReserve` shows.
+**Cost.** While disks are exhausted, a weak observer runs once more for each row of a refused batch. Below a quarter of the reserve, deletions needed [a further fix](bug-disks-deletions-stall-full-disk.md).

@@ -29,20 +29,37 @@ func newQuarantineError(rows []string, progress client.Progress) error {
 // waitUntilSwept returns once the change of stored has reached all pages. Its sweep has notified
 // them at or below through. It fails with an *observer.BlockedError if one is quarantined.
 func (x *Index) waitUntilSwept(ctx context.Context, stored BlockStatus, through client.Timestamp) error {
-	progress, err := x.waitUntilProcessed(ctx, through)
-	if err != nil || progress.Processed >= through {
-		return err
-	}
-	// progress lists only some of the quarantined pages, so the stored rows decide.
-	rows, err := x.listUnsweptPages(ctx, stored)
-	if err == nil && len(rows) > 0 {
-		err = newQuarantineError(rows, progress)
-	}
-	return err
+	return pollUntil(ctx, sweepCheckInterval, func() (bool, error) {
+		progress, err := x.waitUntilAttempted(ctx, through)
+		if err != nil || progress.Processed >= through {
+			return true, err
+		}
+		// progress lists only some of the blocked pages, so the stored rows decide.
+		var sourceThrough client.Timestamp
+		isProcessed := progress.ProcessedExceptQuarantined >= through
+		if !isProcessed {
+			sourceThrough = through
+		}
+		rows, err := x.listUnsweptPages(ctx, stored, sourceThrough)
+		if err != nil || len(rows) == 0 {
+			return true, err
+		}
+		if !isProcessed {
+			// The others may only be waiting for disk space.
+			rows = slices.DeleteFunc(rows, func(row string) bool {
+				return !slices.ContainsFunc(progress.BlockedRows, func(listed client.BlockedRow) bool { return listed.Row == row && listed.Quarantined })
+			})
+		}
+		if len(rows) == 0 {
+			return false, nil
+		}
+		return true, newQuarantineError(rows, progress)
+	})
 }
 
-// listUnsweptPages returns the rows of some pages that the change of status has not reached.
-func (x *Index) listUnsweptPages(ctx context.Context, status BlockStatus) (pageRows []string, err error) {
+// listUnsweptPages returns the rows of some pages that the change of status has not reached. It
+// examines the indexed versions, and the source versions that were committed at or below sourceThrough.
+func (x *Index) listUnsweptPages(ctx context.Context, status BlockStatus, sourceThrough client.Timestamp) (pageRows []string, err error) {
 	snapshot, err := x.cluster.NewSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -61,9 +78,12 @@ func (x *Index) listUnsweptPages(ctx context.Context, status BlockStatus) (pageR
 		if err != nil {
 			return nil, err
 		}
+		if table == pageTable && sourceThrough != 0 {
+			rows.Column = ""
+		}
 		for cell, err := range snapshot.Scan(ctx, rows) {
 			isUnswept := false
-			if err == nil {
+			if err == nil && (table != pageTable || cell.Column == indexedColumn || (cell.Column == sourceColumn && cell.Timestamp <= sourceThrough)) {
 				isUnswept, err = check.isUnswept(ctx, cell)
 			}
 			if err != nil {

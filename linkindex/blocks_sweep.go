@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/observer"
 )
 
 const (
@@ -157,7 +156,7 @@ func (s *blockSweep) runStep(ctx context.Context) error {
 		if stored, err = readBlock(ctx, transaction, s.change.Block); err != nil || stored.State != s.change.State || stored.timestamp != s.cellTimestamp {
 			return err
 		}
-		return stored.advanceSweep(ctx, transaction)
+		return stored.advanceSweep(ctx, replacementWriter{transaction})
 	})
 	switch {
 	case err != nil:
@@ -180,9 +179,9 @@ func (s *blockSweep) runStep(ctx context.Context) error {
 		err = s.index.waitUntilSwept(ctx, s.change, s.cellTimestamp)
 	case len(s.pendingBatches) == 0:
 		// Another sweep may have left its batches.
-		_, err = s.index.waitUntilProcessed(ctx, s.cellTimestamp)
+		_, err = s.index.waitUntilAttempted(ctx, s.cellTimestamp)
 	case len(s.pendingBatches) == maxPendingSweepBatches:
-		_, err = s.index.waitUntilProcessed(ctx, s.pendingBatches[0])
+		_, err = s.index.waitUntilAttempted(ctx, s.pendingBatches[0])
 		s.pendingBatches = s.pendingBatches[1:]
 	}
 	return err
@@ -200,16 +199,6 @@ func (s *blockSweep) waitForOlderLists(ctx context.Context) error {
 	case <-time.After(sweepStartDelay):
 		return nil
 	}
-}
-
-// waitUntilProcessed does not wait for quarantined pages, which stay notified. If it has
-// passed over any, progress.Processed is below through.
-func (x *Index) waitUntilProcessed(ctx context.Context, through client.Timestamp) (progress client.Progress, err error) {
-	err = pollUntil(ctx, sweepPollInterval, func() (_ bool, err error) {
-		progress, err = observer.GetProgress(ctx, x.cluster, x.Observer())
-		return progress.ProcessedExceptQuarantined >= through, err
-	})
-	return progress, err
 }
 
 // advanceSweep notifies the pages of the next batch or, if none is left, ends the change.

@@ -8,8 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/test/knownbug"
 )
@@ -51,9 +53,35 @@ func TestExpiryFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
 	})
 }
 
+const spamTarget = "https://www.spam.com/a"
+
+// The blocks delete an indexed page, delete the page of the backlog, and hide one of three links.
 func TestBlockFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
+	for url, expectedLinkCount := range map[string]int{sourceA: 0, sourceB: 3, spamTarget: 2} {
+		t.Run(url, func(t *testing.T) {
+			runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture) {
+				require.NoError(t, f.index.AddBlock(ctx, Block{Kind: BlockURL, Pattern: url}))
+				snapshot, err := f.cluster.NewSnapshot(ctx)
+				require.NoError(t, err)
+				require.Len(t, requireRows(t, ScanInlinks(ctx, snapshot)), expectedLinkCount)
+				page, err := GetPage(ctx, snapshot, url)
+				require.NoError(t, err)
+				require.False(t, page.IsPending)
+				require.True(t, url == spamTarget || page.Indexed.Kind == crawl.KindDeleted)
+			})
+		})
+	}
+}
+
+// The link can be hidden only by indexing the page's new version, which adds a link.
+func TestBlockHidesLinkOfPageWhoseNewVersionIsRefused(t *testing.T) {
 	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture) {
-		err := f.index.AddBlock(ctx, Block{Kind: BlockURL, Pattern: sourceA})
-		knownbug.ExpectFailure(t, "block-waits-on-exhausted-disk", func(t require.TestingT) { require.NoError(t, err) })
+		_, err := f.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+			transaction.Set(client.Key{Table: pageTable, Row: encodeURLKey(sourceA), Column: sourceColumn}, encodePage(parseChange(t, sourceA, 2, `"links":["https://new.com/"]`)))
+			return nil
+		})
+		require.NoError(t, err)
+		err = f.index.AddBlock(ctx, Block{Kind: BlockURL, Pattern: spamTarget})
+		knownbug.ExpectFailure(t, "block-waits-for-refused-linking-page", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

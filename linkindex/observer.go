@@ -45,7 +45,7 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 	if err := x.Refresh(ctx); err != nil {
 		return err
 	}
-	if err := x.applyBlocks(ctx, transaction, cells); err != nil {
+	if err := x.applyBlocks(ctx, replacementWriter{transaction}, cells); err != nil {
 		return err
 	}
 	differ := newPageDiffer(transaction, x.metadata.Load().domains)
@@ -129,7 +129,7 @@ func (d *pageDiffer) indexPage(row string, source, indexed client.Cell) error {
 	moveClusterMember(d.transaction, url, getClusterHash(&d.indexed), getClusterHash(&d.source))
 	moveRedirect(d.transaction, url, aliasString(d.indexed.redirectTo), aliasString(d.source.redirectTo))
 	if hasHiddenLinks := d.source.hasHiddenLinks(); hasHiddenLinks && !d.indexed.hasHiddenLinks() {
-		d.transaction.Set(buildHiddenLinkKey(url), nil)
+		replacementWriter{d.transaction}.Set(buildHiddenLinkKey(url), nil)
 	} else if !hasHiddenLinks && d.indexed.hasHiddenLinks() {
 		d.transaction.Delete(buildHiddenLinkKey(url))
 	}

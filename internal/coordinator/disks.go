@@ -49,6 +49,17 @@ func (b *balancer) cancelMovesWithoutSpace(stores []placement.Store) {
 	}
 }
 
+// compareFullness orders disks by the writes that they refuse. A nil disk refuses none.
+func compareFullness(first, second *pb.DiskStatus) int {
+	getRank := func(disk *pb.DiskStatus) int {
+		if disk.GetRefusesDeletions() {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(first.GetLevel(), second.GetLevel()), cmp.Compare(getRank(first), getRank(second)))
+}
+
 // findLimitingDisk returns the fullest of disks that a shard needs for its quorum, or nil if
 // that is not full. So a minority of full disks, like one of failed stores, refuses no write.
 func findLimitingDisk(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) (limiting *pb.DiskStatus) {
@@ -64,9 +75,9 @@ func findLimitingDisk(disks map[uint64]*pb.DiskStatus, shards []placement.Shard)
 				voterDisks = append(voterDisks, disks[replica.Store])
 			}
 		}
-		slices.SortFunc(voterDisks, func(first, second *pb.DiskStatus) int { return cmp.Compare(first.Level, second.Level) })
+		slices.SortFunc(voterDisks, compareFullness)
 		for _, disk := range voterDisks[:min(voterCount/2+1, len(voterDisks))] {
-			if disk.Level > max(limiting.GetLevel(), pb.DiskStatus_LOW) {
+			if disk.Level > pb.DiskStatus_LOW && compareFullness(disk, limiting) > 0 {
 				limiting = disk
 			}
 		}

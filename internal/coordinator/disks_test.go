@@ -66,3 +66,11 @@ func TestMoveIsCancelledOnceItsTargetRunsLowOnSpace(t *testing.T) {
 	require.NoError(t, b.running[1].ctx.Err())
 	require.NoError(t, b.running[2].ctx.Err())
 }
+
+func TestLimitingDiskRefusesDeletionsOnlyIfAQuorumNeedsSuchADisk(t *testing.T) {
+	shards := []placement.Shard{{Replicas: []placement.Replica{{Store: 1}, {Store: 2}, {Store: 3}}}}
+	disks := map[uint64]*pb.DiskStatus{1: {Level: pb.DiskStatus_EXHAUSTED, RefusesDeletions: true}, 2: {Level: pb.DiskStatus_EXHAUSTED}, 3: {Level: pb.DiskStatus_EXHAUSTED}}
+	require.False(t, findLimitingDisk(disks, shards).RefusesDeletions)
+	disks[3].RefusesDeletions = true
+	require.True(t, findLimitingDisk(disks, shards).RefusesDeletions)
+}

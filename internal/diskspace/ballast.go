@@ -26,17 +26,28 @@ func (b *Budget) GetEmergencyBytes() int64 {
 	return byteCount
 }
 
+func (b *Budget) releaseBallast() {
+	b.mutex.Lock()
+	b.removeBallast()
+	b.mutex.Unlock()
+	b.refreshAvailable()
+}
+
+// removeBallast must be called with the mutex held.
+func (b *Budget) removeBallast() (isRemoved bool) {
+	b.hasBallast = false
+	b.hasBallastFile.Store(false)
+	return b.fs.Remove(b.fs.PathJoin(b.directory, ballastFileName)) == nil
+}
+
 // adjustBallast releases the ballast on a full disk, and allocates it once there is room
 // again. It reports whether it may have changed the free space. The caller holds the mutex.
 func (b *Budget) adjustBallast(availableBytes int64) (isChanged bool) {
-	path := b.fs.PathJoin(b.directory, ballastFileName)
 	switch {
 	case availableBytes < 2*minFloorBytes:
-		b.hasBallast = false
-		b.hasBallastFile.Store(false)
-		return b.fs.Remove(path) == nil
+		return b.removeBallast()
 	case !b.hasBallast && availableBytes >= minReserveBytes:
-		file, err := b.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err := b.fs.OpenReadWrite(b.fs.PathJoin(b.directory, ballastFileName), vfs.WriteCategoryUnspecified)
 		if b.hasBallast = err == nil; b.hasBallast {
 			_, _ = file.Preallocate(0, ballastBytes), file.Close()
 			b.hasBallastFile.Store(true)

@@ -32,20 +32,30 @@ const (
 	Snapshot
 	// AcceptedWork is an observer's write.
 	AcceptedWork
-	// Replication is a follower's append of entries with data, or a deletion.
+	// Replication is a follower's append of entries with data, or a deletion at any rate.
 	Replication
-	// Compaction is a merge of runs, or a collection.
+	// Compaction is a merge of runs, or a collection whose output may not fit.
 	Compaction
-	// Flush writes a memtable, after which the log can be truncated.
+	// Deletion is a deletion of the limited amount that precedes the next removal of garbage.
+	Deletion
+	// DeletionReplication replaces Replication while the cluster admits nothing but deletions.
+	DeletionReplication
+	// Flush writes a memtable, after which the log can be truncated and garbage removed.
 	Flush
+	// Reclamation is a compaction that is expected to free more than it writes. It may use the ballast.
+	Reclamation
 	// Control is a follower's append of a small entry, as after an election.
 	Control
 )
 
 // floorShares has the share of the reserve that each purpose leaves free.
 var floorShares = [...]float64{
-	Growth: 1.5, NewWork: 1, Snapshot: 1.0 / 2, AcceptedWork: 1.0 / 3, Replication: 1.0 / 4, Compaction: 1.0 / 6, Flush: 1.0 / 8, Control: 0,
+	Growth: 1.5, NewWork: 1, Snapshot: 1.0 / 2, AcceptedWork: 1.0 / 3, Replication: 1.0 / 4, Compaction: 1.0 / 6, Control: 0,
 }
+
+// fixedFloorBytes has the floors of the purposes that lead out of a full disk. They do not grow
+// with the reserve, so that a large disk that another program has nearly filled has a way out too.
+var fixedFloorBytes = [...]int64{Deletion: 24 << 20, DeletionReplication: 16 << 20, Flush: 12 << 20, Control: 0}
 
 const (
 	// The reserve is standardReserveBytes, which holds a default log, the memtables and two
@@ -88,6 +98,8 @@ type Budget struct {
 	totalsByPath atomic.Pointer[map[string]FileTotals]
 	// hasBallastFile is also set for the ballast of an earlier process.
 	hasBallastFile atomic.Bool
+	// isDeletionOnly is the last argument of SetDeletionOnly.
+	isDeletionOnly atomic.Bool
 
 	mutex      sync.Mutex
 	hasBallast bool
@@ -144,12 +156,35 @@ func (b *Budget) GetSpareBytes(purpose Purpose) int64 {
 	if b == nil {
 		return unknownBytes
 	}
-	return b.GetAvailableBytes() - purpose.GetFloorBytes(b.GetReserveBytes())
+	spareBytes := b.GetAvailableBytes() - purpose.GetFloorBytes(b.GetReserveBytes())
+	switch {
+	case purpose == Reclamation:
+		return max(spareBytes, b.GetEmergencyBytes())
+	case purpose == AcceptedWork && !b.hasBallastFile.Load():
+		// The space of a released ballast is not for a backlog.
+		return spareBytes - ballastBytes/2
+	default:
+		return spareBytes
+	}
+}
+
+// IsExhausted reports whether accepted work is refused.
+func (b *Budget) IsExhausted() bool { return b.GetSpareBytes(AcceptedWork) < 0 }
+
+// SetDeletionOnly tells whether the cluster's leaders refuse all writes but deletions.
+func (b *Budget) SetDeletionOnly(isDeletionOnly bool) { b.isDeletionOnly.Store(isDeletionOnly) }
+
+// GetReplicationPurpose returns the purpose of a follower's append of entries with data.
+func (b *Budget) GetReplicationPurpose() Purpose {
+	if b != nil && b.isDeletionOnly.Load() {
+		return DeletionReplication
+	}
+	return Replication
 }
 
 // GetFloorBytes returns the space that the purpose leaves free on a disk with reserveBytes.
 func (p Purpose) GetFloorBytes(reserveBytes int64) int64 {
-	return max(int64(floorShares[p]*float64(reserveBytes)), minFloorBytes)
+	return max(int64(floorShares[p]*float64(reserveBytes)), fixedFloorBytes[p], minFloorBytes)
 }
 
 // CheckSpace returns an error that wraps ErrNoSpace unless byteCount may be written for
@@ -162,7 +197,11 @@ func (b *Budget) CheckSpace(purpose Purpose, byteCount int64) error {
 }
 
 // AwaitSpace returns nil once CheckSpace does, and context.Canceled if ctx or Run ends first.
+// It releases the ballast instead of waiting, since garbage is removed only after a flush.
 func (b *Budget) AwaitSpace(ctx context.Context, purpose Purpose, byteCount int64) error {
+	if b.GetSpareBytes(purpose) < byteCount {
+		b.releaseBallast()
+	}
 	for b.GetSpareBytes(purpose) < byteCount {
 		if !b.awaitPoll(ctx.Done()) {
 			return context.Canceled

@@ -86,6 +86,19 @@ func TestBallastLetsANodeStartOnAFullDisk(t *testing.T) {
 	require.EqualValues(t, 1<<30-ballastBytes, budget.GetAvailableBytes())
 }
 
+func TestFlushTakesTheBallastThatABacklogCannot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newLimitedFS(1 << 30)
+		fs.newBudget()
+		fs.freeBytes.Store(12 << 20)
+		budget := fs.newBudget()
+		ctx, cancel := context.WithTimeout(t.Context(), pollInterval/2)
+		defer cancel()
+		require.NoError(t, budget.AwaitSpace(ctx, Flush, 1<<20))
+		require.ErrorIs(t, budget.CheckSpace(AcceptedWork, 0), ErrNoSpace)
+	})
+}
+
 func TestWriteWaitsForSpaceAndContinuesWhereItStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := newLimitedFS(4)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // waitForDiskRefusal repeats the first version of a page until the store refuses it.
@@ -46,14 +45,17 @@ func TestExhaustedDiskIndexesDeletionsBesideItsBacklog(t *testing.T) {
 	require.EqualValues(t, 2, gateway.getCount(targetURL, api.ReadOptions{}).Count)
 }
 
-// Flushes can take a small disk this far after its backlog has stopped.
+// The followers too must take the deletion and its effects.
 func TestDeletionEndsStallBelowQuarterOfReserve(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster := clustertest.Start(t, clustertest.Options{StoreCount: 3})
 	gateway := startGateway(t, cluster, defaultIngestLimits)
-	gateway.ingestLines(formatLine("http://a.com/", 1, linkToTarget))
-	cluster.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 30 << 20, TotalBytes: 1 << 40})
+	startWorker(t, cluster)
+	gateway.indexLines(formatLine("http://a.com/", 1, linkToTarget))
+	for _, node := range cluster.StoreNodes {
+		node.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 30 << 20, TotalBytes: 1 << 40})
+	}
 	gateway.waitForDiskRefusal(t, "http://a.com/")
-	_, err := gateway.Ingest(t.Context(), strings.NewReader(formatLine("http://a.com/", 2, `"deleted":true`)))
-	knownbug.ExpectFailure(t, "deletions-refused-below-quarter-reserve", func(t require.TestingT) { require.NoError(t, err) })
+	gateway.indexLines(formatLine("http://a.com/", 2, `"deleted":true`))
+	require.Zero(t, gateway.getCount(targetURL, api.ReadOptions{}).Count)
 }

@@ -23,6 +23,7 @@ type Compaction struct {
 	tree        *Tree
 	version     *version
 	maxRunCount int
+	purpose     diskspace.Purpose
 	// collector has no filter in a merge or a pruning.
 	collector Collector
 	// pruner is nil except in a pruning.
@@ -147,7 +148,7 @@ func (c *Compaction) startRun(ctx context.Context) (err error) {
 		err = c.finishFile()
 	}
 	if c.writer == nil {
-		c.writer = directory.newRunWriter(ctx, diskspace.Compaction, c.collector.Timestamp)
+		c.writer = directory.newRunWriter(ctx, c.purpose, c.collector.Timestamp)
 	}
 	return err
 }

@@ -158,7 +158,7 @@ func (w *FileWriter) requestSpace(byteCount int64) error {
 }
 
 func (w *FileWriter) syncOutput() error {
-	if w.purpose != diskspace.Compaction {
+	if w.purpose != diskspace.Compaction && w.purpose != diskspace.Reclamation {
 		return w.output.SyncData()
 	}
 	w.directory.compactionSyncMutex.Lock()

@@ -58,7 +58,7 @@ func (p *Partition) needsSplit(partitionBytes int64) bool {
 func (t *Tree) newCompaction(collector Collector) *Compaction {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return &Compaction{tree: t, version: t.version.retain(), maxRunCount: t.getMaxRunCount(), collector: collector}
+	return &Compaction{tree: t, version: t.version.retain(), maxRunCount: t.getMaxRunCount(), purpose: diskspace.Compaction, collector: collector}
 }
 
 // addRewrites adds a task for each partition that has inputs, until the batch is
@@ -94,7 +94,25 @@ func (t *Tree) PlanCollection(collector Collector, keys ...[]byte) *Compaction {
 			inputs[index] = partitions[index].Runs
 		}
 	}
-	return c.addRewrites(func(index int) Runs { return inputs[index] })
+	if c.addRewrites(func(index int) Runs { return inputs[index] }); c.isReclamation() {
+		c.purpose = diskspace.Reclamation
+	}
+	return c
+}
+
+// isReclamation reports whether the estimated output of a collection fits on the disk, and is
+// smaller than the files that the collection frees.
+func (c *Compaction) isReclamation() bool {
+	var outputBytes int64
+	for _, t := range c.tasks {
+		estimate := c.version.partitions[t.partitionIndex].estimate
+		if estimate == nil {
+			return false
+		}
+		outputBytes += int64((1 - estimate.byteShare) * float64(t.inputs.countDiskBytes()))
+	}
+	_, _, freedBytes := c.MeasureFiles()
+	return outputBytes < min(freedBytes, c.tree.directory.options.Disk.GetSpareBytes(diskspace.Reclamation))
 }
 
 // PlanInspection returns a compaction that writes no file. It splits the partitions that

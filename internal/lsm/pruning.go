@@ -25,6 +25,7 @@ const (
 // Write selects the files, and may find none.
 func (t *Tree) PlanPruning(collector Collector, keys ...[]byte) *Compaction {
 	c := t.newCompaction(Collector{})
+	c.purpose = diskspace.Reclamation
 	c.pruner = &pruner{collector: collector, options: &t.directory.options, partitions: c.version.partitions, keys: keys}
 	return c
 }
@@ -121,12 +122,13 @@ func (p *pruner) selectTasks(ctx context.Context) (tasks []task, err error) {
 	isSelected := map[*file]bool{}
 	var batchBytes int64
 	for _, candidate := range p.listCandidates() {
-		// A file that a split has shared stays until the other tree has rewritten its runs too.
-		purpose := diskspace.Compaction
+		disk := p.options.Disk
+		limitBytes := disk.GetSpareBytes(diskspace.Reclamation)
+		// A file that a split has shared stays until the other tree has rewritten its runs too. The
+		// remainder includes those runs, so the space for them is left after this step.
 		if candidate.runs.summarize().Total.ByteCount < candidate.file.liveBytes.Load() {
-			purpose = diskspace.AcceptedWork
+			limitBytes = max(disk.GetSpareBytes(diskspace.AcceptedWork), disk.GetSpareBytes(diskspace.Deletion)/2)
 		}
-		limitBytes := p.options.Disk.GetSpareBytes(purpose)
 		if len(isSelected) > 0 {
 			// The output must be small enough for a later pruning.
 			if limitBytes = min(MaxBatchBytes, limitBytes/2) - batchBytes; candidate.file.diskBytes > limitBytes {

@@ -98,7 +98,7 @@ func (h *Host) runLogWriter() {
 		clear(updates)
 		updates = updates[:0]
 		h.completeWrites(writes, err)
-		if bytesSinceCheckpoint >= h.config.LogRetentionBytes/retainedCheckpointCount {
+		if bytesSinceCheckpoint >= h.getRetentionBytes()/retainedCheckpointCount {
 			bytesSinceCheckpoint = 0
 			h.events.Push(h.takeCheckpoint)
 		}

@@ -66,7 +66,11 @@ func (s *Service) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.Raf
 				return
 			}
 			for _, message := range batch.Messages {
-				host.receiveMessage(batch.FromNodeId, message)
+				if message.IsSpaceRefusal {
+					host.receiveSpaceRefusal(message)
+				} else {
+					host.receiveMessage(batch.FromNodeId, message)
+				}
 			}
 		})
 	}

@@ -17,6 +17,9 @@ const (
 	logReserveDivisor, splitReserveDivisor = 4, 2
 )
 
+// pendingSpaceDivisor gives the writes that may yet take disk space their share of what is left for deletions.
+const pendingSpaceDivisor = 4
+
 // fitToDisk sets the defaults that depend on the disk.
 func (s *store) fitToDisk() {
 	reserveBytes := s.Disk.GetReserveBytes()
@@ -28,7 +31,7 @@ func (s *store) fitToDisk() {
 // getDiskLevel counts pendingBytes as written, except against the writes that use the reserve.
 func (s *store) getDiskLevel(pendingBytes int64) pb.DiskStatus_Level {
 	switch {
-	case s.Disk.GetSpareBytes(diskspace.AcceptedWork) < 0:
+	case s.Disk.IsExhausted():
 		return pb.DiskStatus_EXHAUSTED
 	case s.Disk.GetSpareBytes(diskspace.NewWork) < pendingBytes:
 		return pb.DiskStatus_FULL
@@ -54,6 +57,7 @@ func (s *store) getDiskStatus() *pb.DiskStatus {
 		SpareBytes: s.Disk.GetSpareBytes(diskspace.Growth) - memtableBytes,
 		DataBytes:  s.Disk.GetFileTotals(engineDirectoryName).ByteCount, LogBytes: s.GetLogBytes(),
 		RunFileCount: s.Disk.GetFileTotals(engineDirectoryName, runDirectoryName).FileCount, IsOverheadUnknown: s.directory == nil,
+		RefusesDeletions: !s.canStoreDeletions(),
 	}
 }
 
@@ -72,13 +76,35 @@ func (s *store) checkDisks(refusedLevel pb.DiskStatus_Level) error {
 	return failure
 }
 
-// hasSpaceForDeletions reports whether this store and the cluster's limiting disk still replicate
-// writes. A backlog stops at the level before, so it cannot take the space of the deletions that
-// would let it continue.
+// setLimitingDisk takes the disk of a pb.HeartbeatResponse.
+func (s *store) setLimitingDisk(disk *pb.DiskStatus) {
+	s.limitingDisk.Store(disk)
+	s.Disk.SetDeletionOnly(disk.GetLevel() == pb.DiskStatus_EXHAUSTED)
+}
+
+// hasSpaceForDeletions reports whether this store and the cluster's limiting disk take deletions.
+// A backlog stops at the level before, so it cannot take the space of the deletions that would let
+// it continue.
 func (s *store) hasSpaceForDeletions() bool {
-	limiting := s.limitingDisk.Load()
-	return s.Disk.GetSpareBytes(diskspace.Replication) >= 0 &&
-		(limiting == nil || limiting.AvailableBytes >= diskspace.Replication.GetFloorBytes(limiting.ReserveBytes))
+	return s.canStoreDeletions() && !s.limitingDisk.Load().GetRefusesDeletions()
+}
+
+// canStoreDeletions keeps deletions from taking the space that the removal of their garbage needs.
+// Below a quarter of the reserve, they pause once the versions above the safe point reach a share of
+// the remaining space. They continue when the safe point has passed those, and so made garbage.
+func (s *store) canStoreDeletions() bool {
+	totals := s.compactionTotals.Load()
+	if totals == nil {
+		return s.Disk.GetSpareBytes(diskspace.Replication) >= 0
+	}
+	memtableBytes := s.directory.GetMemtableBytes()
+	return memtableBytes <= s.Disk.GetSpareBytes(diskspace.Replication) ||
+		memtableBytes+totals.unexaminedBytes <= s.Disk.GetSpareBytes(diskspace.Deletion)/pendingSpaceDivisor
+}
+
+// getDiskFlushBytes returns the memory of all memtables that the disk is sure to hold.
+func (s *store) getDiskFlushBytes() int64 {
+	return max(s.Disk.GetSpareBytes(diskspace.Deletion)/pendingSpaceDivisor, smallMemtableBytes)
 }
 
 // checkCompactionGrowth refuses a written compaction that would keep the space of accepted

@@ -141,7 +141,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	h.router.BindCluster(response.ClusterId)
 	h.router.UpdateDirectory(response.Directory)
 	h.requestBarriers(response.TimestampLimit)
-	h.limitingDisk.Store(response.LimitingDisk)
+	h.setLimitingDisk(response.LimitingDisk)
 	return response, nil
 }
 

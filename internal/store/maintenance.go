@@ -23,7 +23,8 @@ func (l *leader) maintain(now time.Time, queueMemoryLimit int64) {
 	l.readMutex.Lock()
 	defer l.readMutex.Unlock()
 	l.load.update(now)
-	if len(l.rollups) > 0 && l.stableTimestamp != 0 {
+	// A rollup only makes reads faster, and so gets no space of an exhausted disk.
+	if len(l.rollups) > 0 && l.stableTimestamp != 0 && l.store.checkDisks(pb.DiskStatus_EXHAUSTED) == nil {
 		l.startJob(&l.isRollingUp, l.writeRollups)
 	}
 	if state.PendingSplit != nil {

@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -11,7 +10,6 @@ import (
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // measureRunFiles returns the size of the files in the run directory.
@@ -68,16 +66,59 @@ func TestGarbageOfSharedFilesIsFreedOnFullDisk(t *testing.T) {
 	require.Subset(t, f.listVersions("a"), expectedVersions)
 }
 
-// The flushes of deletions can leave an eighth of the reserve of 128 MiB. The live part of each
+// The reserve is 128 MiB. The live part of each
 // file has under 1 MiB.
 func TestGarbageIsFreedBelowSixthOfReserve(t *testing.T) {
 	f := startFixture(t)
 	_, maxFileBytes := f.writeGarbageToSharedFiles(t)
 	f.setAvailableBytes(17 << 20)
 	f.tasks.Go(f.runStorageJobs)
-	knownbug.ExpectFailure(t, "garbage-stays-below-sixth-of-reserve", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return f.measureRunFiles() < maxFileBytes }, 3*time.Second, 10*time.Millisecond)
-	})
+	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
+}
+
+func TestGarbageOfFilesThatTwoShardsShareIsFreedOnExhaustedDisk(t *testing.T) {
+	f := startFixture(t)
+	_, maxFileBytes := f.writeGarbageToSharedFiles(t)
+	f.splitShard("row20", 2)
+	f.setAvailableBytes(30 << 20)
+	f.tasks.Go(f.runStorageJobs)
+	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
+}
+
+// A pruning keeps tombstones, so only a collection frees these rows.
+func TestTombstonesAreCollectedBelowSixthOfReserve(t *testing.T) {
+	f := startFixture(t)
+	f.setCells("x", "a")
+	for index := range 1000 {
+		f.applyCommand("a", f.newCommit(fmt.Sprint("deleted", index), mvcc.OperationDelete, ""))
+	}
+	f.advanceSafePoint("a")
+	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	f.setAvailableBytes(17 << 20)
+	f.finishStorageJobs()
+	require.Equal(t, []string{"a=x"}, f.listVersions("a"))
+}
+
+func TestDeletionsBelowQuarterOfReserveWaitForTheSafePointAcrossRestarts(t *testing.T) {
+	f := startFixture(t)
+	f.setAvailableBytes(30 << 20)
+	f.finishStorageJobs()
+	require.True(t, f.hasSpaceForDeletions())
+	// The limit is a quarter of the 6 MiB above the floor.
+	f.setCells(newIncompressibleValue(2<<20), "a")
+	require.False(t, f.hasSpaceForDeletions())
+	f.finishStorageJobs()
+	require.Zero(t, f.directory.GetMemtableBytes(), "the disk might not hold a larger memtable")
+
+	f.cyclePower()
+	f.setAvailableBytes(30 << 20)
+	f.finishStorageJobs()
+	require.True(t, f.getDiskStatus().RefusesDeletions)
+	f.advanceSafePoint("a")
+	f.finishStorageJobs()
+	require.True(t, f.hasSpaceForDeletions())
+	f.setAvailableBytes(23 << 20)
+	require.False(t, f.hasSpaceForDeletions())
 }
 
 func TestOutputOfRunningCompactionIsOverhead(t *testing.T) {

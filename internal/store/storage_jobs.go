@@ -120,7 +120,7 @@ func (s *store) startStorageJob(slots chan struct{}, isRunning *atomic.Bool, job
 func (s *store) startFlushes(replicas []replicaStatus, slots chan struct{}) {
 	slices.SortFunc(replicas, func(first, second replicaStatus) int { return cmp.Compare(second.ActiveBytes, first.ActiveBytes) })
 	flushBytes, _ := s.getMemtableLimits()
-	excessBytes := -flushBytes
+	excessBytes := -min(flushBytes, s.getDiskFlushBytes())
 	for _, r := range replicas {
 		excessBytes += r.ActiveBytes
 	}

@@ -856,8 +856,10 @@ type DiskStatus struct {
 	OverheadBytes int64 `protobuf:"varint,160,opt,name=overhead_bytes,json=overheadBytes,proto3" json:"overhead_bytes,omitempty"`
 	// Set until the store has opened its engine, and deleted the files that a crash left.
 	IsOverheadUnknown bool `protobuf:"varint,161,opt,name=is_overhead_unknown,json=isOverheadUnknown,proto3" json:"is_overhead_unknown,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The store takes no deletion until it has removed garbage, or gets space.
+	RefusesDeletions bool `protobuf:"varint,162,opt,name=refuses_deletions,json=refusesDeletions,proto3" json:"refuses_deletions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiskStatus) Reset() {
@@ -956,6 +958,13 @@ func (x *DiskStatus) GetOverheadBytes() int64 {
 func (x *DiskStatus) GetIsOverheadUnknown() bool {
 	if x != nil {
 		return x.IsOverheadUnknown
+	}
+	return false
+}
+
+func (x *DiskStatus) GetRefusesDeletions() bool {
+	if x != nil {
+		return x.RefusesDeletions
 	}
 	return false
 }
@@ -3245,7 +3254,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fis_restoring\x18\a \x01(\bR\visRestoring\x12&\n" +
 	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\xba\x03\n" +
+	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\xe8\x03\n" +
 	"\n" +
 	"DiskStatus\x120\n" +
 	"\x05level\x18\x01 \x01(\x0e2\x1a.cutwater.DiskStatus.LevelR\x05level\x12\x1d\n" +
@@ -3260,7 +3269,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tlog_bytes\x18\a \x01(\x03R\blogBytes\x12$\n" +
 	"\x0erun_file_count\x18\b \x01(\x03R\frunFileCount\x12&\n" +
 	"\x0eoverhead_bytes\x18\xa0\x01 \x01(\x03R\roverheadBytes\x12/\n" +
-	"\x13is_overhead_unknown\x18\xa1\x01 \x01(\bR\x11isOverheadUnknown\"1\n" +
+	"\x13is_overhead_unknown\x18\xa1\x01 \x01(\bR\x11isOverheadUnknown\x12,\n" +
+	"\x11refuses_deletions\x18\xa2\x01 \x01(\bR\x10refusesDeletions\"1\n" +
 	"\x05Level\x12\x06\n" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +

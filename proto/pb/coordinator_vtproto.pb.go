@@ -284,6 +284,7 @@ func (m *DiskStatus) CloneVT() *DiskStatus {
 	r.RunFileCount = m.RunFileCount
 	r.OverheadBytes = m.OverheadBytes
 	r.IsOverheadUnknown = m.IsOverheadUnknown
+	r.RefusesDeletions = m.RefusesDeletions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1487,6 +1488,9 @@ func (this *DiskStatus) EqualVT(that *DiskStatus) bool {
 		return false
 	}
 	if this.IsOverheadUnknown != that.IsOverheadUnknown {
+		return false
+	}
+	if this.RefusesDeletions != that.RefusesDeletions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3463,6 +3467,18 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusesDeletions {
+		i--
+		if m.RefusesDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsOverheadUnknown {
 		i--
@@ -6012,6 +6028,9 @@ func (m *DiskStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverheadBytes))
 	}
 	if m.IsOverheadUnknown {
+		n += 3
+	}
+	if m.RefusesDeletions {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8742,6 +8761,26 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverheadUnknown = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16408,6 +16447,26 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOverheadUnknown = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

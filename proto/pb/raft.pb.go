@@ -431,9 +431,11 @@ type RaftMessage struct {
 	// If set, no other field is.
 	Probe *Probe `protobuf:"bytes,15,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Increasing. Set on the last of the appends that were queued together.
-	FlushId       uint64 `protobuf:"varint,20,opt,name=flush_id,json=flushId,proto3" json:"flush_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FlushId uint64 `protobuf:"varint,20,opt,name=flush_id,json=flushId,proto3" json:"flush_id,omitempty"`
+	// The sender has dropped an append of the receiver's term for lack of disk space.
+	IsSpaceRefusal bool `protobuf:"varint,160,opt,name=is_space_refusal,json=isSpaceRefusal,proto3" json:"is_space_refusal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -576,6 +578,13 @@ func (x *RaftMessage) GetFlushId() uint64 {
 		return x.FlushId
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetIsSpaceRefusal() bool {
+	if x != nil {
+		return x.IsSpaceRefusal
+	}
+	return false
 }
 
 // Probe is a heartbeat for many groups that its sender leads. The reply repeats
@@ -1204,7 +1213,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x05offer\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x05offer\x12$\n" +
 	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\"A\n" +
 	"\x18DelegateSnapshotResponse\x12%\n" +
-	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\x81\x04\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\xac\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1223,7 +1232,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x0erecovery_query\x18\r \x01(\v2\x17.cutwater.RecoveryQueryR\rrecoveryQuery\x12>\n" +
 	"\x0erecovery_reply\x18\x0e \x01(\v2\x17.cutwater.RecoveryReplyR\rrecoveryReply\x12%\n" +
 	"\x05probe\x18\x0f \x01(\v2\x0f.cutwater.ProbeR\x05probe\x12\x19\n" +
-	"\bflush_id\x18\x14 \x01(\x04R\aflushId\"W\n" +
+	"\bflush_id\x18\x14 \x01(\x04R\aflushId\x12)\n" +
+	"\x10is_space_refusal\x18\xa0\x01 \x01(\bR\x0eisSpaceRefusal\"W\n" +
 	"\x05Probe\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x19\n" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x18\n" +

@@ -176,6 +176,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RecoveryReply = m.RecoveryReply.CloneVT()
 	r.Probe = m.Probe.CloneVT()
 	r.FlushId = m.FlushId
+	r.IsSpaceRefusal = m.IsSpaceRefusal
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -620,6 +621,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.FlushId != that.FlushId {
+		return false
+	}
+	if this.IsSpaceRefusal != that.IsSpaceRefusal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1245,6 +1249,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSpaceRefusal {
+		i--
+		if m.IsSpaceRefusal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FlushId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlushId))
@@ -2056,6 +2072,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.FlushId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FlushId))
+	}
+	if m.IsSpaceRefusal {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3388,6 +3407,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpaceRefusal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpaceRefusal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5728,6 +5767,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpaceRefusal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpaceRefusal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,7 +11,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestSafePointAdvancesAlthoughEachTermIsShorterThanRetention(t *testing.T) {
@@ -101,10 +100,21 @@ func TestFullFollowersCommitEntryThatQuorumNeeds(t *testing.T) {
 }
 
 // The simulated disk gains no space from the deletion of its ballast. That stands for earlier
-// admitted entries that have taken this space. A backup waits behind the uncommitted entry.
+// admitted entries that have taken this space.
 func TestFullFollowersCommitAdmittedEntriesBeyondHalfTheBallast(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		err := startFixture(t, clustertest.Options{}).commitWhileFollowersFill(string(make([]byte, 8<<10)), 7<<20)
-		knownbug.ExpectFailure(t, "admitted-entries-exceed-ballast", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, startFixture(t, clustertest.Options{}).commitWhileFollowersFill(string(make([]byte, 8<<10)), 7<<20))
+	})
+}
+
+// Failure: the entry stays uncommitted, and so does every later one, such as the safe point of a backup.
+func TestEntryThatNoQuorumCanStoreIsWithdrawn(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.enableBalancer()
+		f.setCell(leftRow, "before")
+		require.ErrorIs(t, f.commitWhileFollowersFill(string(make([]byte, 512<<10)), 7<<20), client.ErrDiskFull)
+		require.NoError(t, f.callRow(leftRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.allocateTimestamp()}}}))
+		require.Equal(t, "before", f.getCell(leftRow))
 	})
 }

@@ -54,11 +54,12 @@ type Log struct {
 	segments     []*segment // consecutive numbers
 
 	// Only the writer uses the remaining fields.
-	tail          tailState
-	tailRecorder  TailRecorder // may be nil
-	spareSegments []uint32     // files below the first segment, kept for reuse
-	buffer        []byte
-	pendingRanges map[ID]indexRange
+	tail           tailState
+	tailRecorder   TailRecorder // may be nil
+	isShortOfSpace func() bool  // may be nil
+	spareSegments  []uint32     // files below the first segment, kept for reuse
+	buffer         []byte
+	pendingRanges  map[ID]indexRange
 }
 
 // Open recovers the log in directory, or creates an empty one, and locks the

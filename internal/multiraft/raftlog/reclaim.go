@@ -29,7 +29,7 @@ func (l *Log) reclaimSegments() error {
 		}
 	}
 	if count == 0 {
-		return nil
+		return l.trimSpareSegments()
 	}
 	return l.releaseSegments(count)
 }
@@ -37,6 +37,9 @@ func (l *Log) reclaimSegments() error {
 // isWorthRelocating reports whether to copy the stored entries out of
 // segments[0]: either they are few, or most of segments is garbage.
 func (l *Log) isWorthRelocating(segments []*segment) bool {
+	if l.hasShortage() {
+		return l.isWorthRelocatingInShortage(segments)
+	}
 	if len(segments) <= slackSegments {
 		return false
 	}
@@ -106,9 +109,9 @@ func (l *Log) releaseSegments(count int) (err error) {
 	return errors.Join(err, l.trimSpareSegments())
 }
 
-// trimSpareSegments deletes the spare files beyond a share of the log's size.
+// trimSpareSegments deletes the spare files beyond a share of the log's size, and all in a shortage.
 func (l *Log) trimSpareSegments() error {
-	for len(l.spareSegments) > 1+len(l.segments)/3 {
+	for len(l.spareSegments) > 1+len(l.segments)/3 || (len(l.spareSegments) > 0 && l.hasShortage()) {
 		if err := l.directory.fs.Remove(l.directory.getSegmentPath(l.spareSegments[0])); err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func (l *Log) commitRecord(record []byte, updates []Update, sync bool) error {
 	if cap(record) <= maxRetainedBufferBytes {
 		l.buffer = record
 	}
-	if l.tail.length >= l.limits.segmentBytes {
+	if l.tail.length >= l.getRotationBytes() {
 		if err := l.rotateSegment(); err != nil {
 			return err
 		}
