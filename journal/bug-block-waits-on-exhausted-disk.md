@@ -8,8 +8,8 @@
 
 **Fix.** While a full disk blocks rows, the sweep paces itself by the rows that workers have not tried yet, and completes once the stored rows show no matching page or link. That includes the source versions from before the block. Its cursor, the tombstones and the pages that only hide links are written as copies, which count as deletions.
 
-**Test.** `TestBlockFinishesBesideBacklogOfExhaustedDisk`. On three real stores with 36 MiB free, a block of half the pages ended and ingest resumed, in one run.
+That still left a wait if a page linked to a blocked URL and had a newer version that the disk refused. The sweep now hides the link in the indexed version itself, and leaves the newer one to the observer.
 
-**Cost.** In that state the block's ranges are scanned once a second at its end.
+**Test.** `TestBlockFinishesBesideBacklogOfExhaustedDisk` and `TestBlockHidesLinkOfPageWhoseNewVersionIsRefused`. On three real stores with 36 MiB free, a block of half the pages ended and ingest resumed, in one run.
 
-**Still open.** If an indexed page links to a blocked URL and has a newer version that the disk refuses, the link is hidden only by indexing that version. The block deletes its own pages, and then waits for space. Rewriting the indexed version apart from its source was not tried. `TestBlockHidesLinkOfPageWhoseNewVersionIsRefused` is expected to fail, as `block-waits-for-refused-linking-page`.
+**Cost.** In that state the block's ranges are scanned once a second at its end, and each scan rewrites up to 20 such pages. `unblock` adds links, and so still waits for space.

@@ -1,7 +1,9 @@
 package linkindex
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -39,4 +41,25 @@ func (x *Index) waitUntilAttempted(ctx context.Context, through client.Timestamp
 		return progress.ProcessedExceptQuarantined >= through || isStalledByFullDisk(progress, through), err
 	})
 	return progress, err
+}
+
+// blockIndexedVersions applies the blocks to the indexed version of each of rows that has a newer
+// source version. The observer would do that by indexing the source, which a full disk may refuse.
+// The pages stay notified, and a concurrent run of the observer conflicts on the indexed cell.
+func (x *Index) blockIndexedVersions(ctx context.Context, rows []string) error {
+	for _, row := range rows {
+		_, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+			rows := []string{row}
+			cells, err := readVersions(ctx, transaction, rows)
+			if err != nil || bytes.Equal(cells[0].Value, cells[1].Value) {
+				return err
+			}
+			// The indexed version stands in for the source.
+			return x.indexVersions(ctx, transaction, rows, []client.Cell{cells[1], cells[1]})
+		})
+		if err != nil && !errors.Is(err, client.ErrDiskFull) {
+			return err
+		}
+	}
+	return nil
 }

@@ -44,16 +44,17 @@ func (x *Index) waitUntilSwept(ctx context.Context, stored BlockStatus, through 
 		if err != nil || len(rows) == 0 {
 			return true, err
 		}
-		if !isProcessed {
-			// The others may only be waiting for disk space.
-			rows = slices.DeleteFunc(rows, func(row string) bool {
-				return !slices.ContainsFunc(progress.BlockedRows, func(listed client.BlockedRow) bool { return listed.Row == row && listed.Quarantined })
-			})
+		// Until all changes are processed, a page that is not listed may only be waiting for disk space.
+		quarantinedRows := slices.DeleteFunc(slices.Clone(rows), func(row string) bool {
+			return !isProcessed && !slices.ContainsFunc(progress.BlockedRows, func(listed client.BlockedRow) bool { return listed.Row == row && listed.Quarantined })
+		})
+		if len(quarantinedRows) > 0 {
+			return true, newQuarantineError(quarantinedRows, progress)
 		}
-		if len(rows) == 0 {
-			return false, nil
+		if stored.State == BlockApplying {
+			err = x.blockIndexedVersions(ctx, rows)
 		}
-		return true, newQuarantineError(rows, progress)
+		return false, err
 	})
 }
 

@@ -13,11 +13,10 @@ import (
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // runExhaustedDiskTest indexes sourceA, and leaves sourceB in a backlog that the disk refuses to index.
-func runExhaustedDiskTest(t *testing.T, test func(context.Context, *testing.T, *fixture)) {
+func runExhaustedDiskTest(t *testing.T, test func(context.Context, *testing.T, *fixture, *vfs.MemFS)) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		nodes := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
 		f := openFixture(t, nodes)
@@ -35,12 +34,12 @@ func runExhaustedDiskTest(t *testing.T, test func(context.Context, *testing.T, *
 			progress, err := observer.GetProgress(ctx, f.cluster, f.index.Observer())
 			return progress.BlockedCount == 1, err
 		}))
-		test(ctx, t, f)
+		test(ctx, t, f, nodes.StoreNodes[0].Disk)
 	})
 }
 
 func TestExpiryFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
-	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture) {
+	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture, _ *vfs.MemFS) {
 		// The second step finds only the tombstone of the first.
 		for _, expectedURLs := range [][]string{{sourceA}, nil} {
 			result, err := f.index.ExpirePages(ctx, Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10})
@@ -59,7 +58,7 @@ const spamTarget = "https://www.spam.com/a"
 func TestBlockFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
 	for url, expectedLinkCount := range map[string]int{sourceA: 0, sourceB: 3, spamTarget: 2} {
 		t.Run(url, func(t *testing.T) {
-			runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture) {
+			runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture, _ *vfs.MemFS) {
 				require.NoError(t, f.index.AddBlock(ctx, Block{Kind: BlockURL, Pattern: url}))
 				snapshot, err := f.cluster.NewSnapshot(ctx)
 				require.NoError(t, err)
@@ -73,15 +72,21 @@ func TestBlockFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
 	}
 }
 
-// The link can be hidden only by indexing the page's new version, which adds a link.
+// The page's new version adds a link, so the disk refuses to index it.
 func TestBlockHidesLinkOfPageWhoseNewVersionIsRefused(t *testing.T) {
-	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture) {
+	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture, disk *vfs.MemFS) {
 		_, err := f.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
 			transaction.Set(client.Key{Table: pageTable, Row: encodeURLKey(sourceA), Column: sourceColumn}, encodePage(parseChange(t, sourceA, 2, `"links":["https://new.com/"]`)))
 			return nil
 		})
 		require.NoError(t, err)
-		err = f.index.AddBlock(ctx, Block{Kind: BlockURL, Pattern: spamTarget})
-		knownbug.ExpectFailure(t, "block-waits-for-refused-linking-page", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, f.index.AddBlock(ctx, Block{Kind: BlockURL, Pattern: spamTarget}))
+		require.Len(t, requireRows(t, ScanInlinks(ctx, f.takeSnapshot())), 2)
+		require.Empty(t, f.verifyIndex().Differences)
+
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+		// The new version has one link, and sourceB two visible ones.
+		require.Len(t, requireRows(t, ScanInlinks(ctx, f.waitUntilIndexed(f.takeSnapshot().Timestamp()))), 3)
+		require.Empty(t, f.verifyIndex().Differences)
 	})
 }

@@ -42,6 +42,11 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 	if err != nil {
 		return err
 	}
+	return x.indexVersions(ctx, transaction, rows, cells)
+}
+
+// indexVersions is indexPages for cells, a result of readVersions.
+func (x *Index) indexVersions(ctx context.Context, transaction client.ReadWriter, rows []string, cells []client.Cell) error {
 	if err := x.Refresh(ctx); err != nil {
 		return err
 	}
