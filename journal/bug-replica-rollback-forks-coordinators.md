@@ -16,4 +16,4 @@ The coordinators allocate no ID that a store has reported, and a leader proposes
 
 **Cost.** While the group has no leader, a coordinator without a proof waits for every listed address, even one that is no member yet. While a group shrinks, it also waits until its peers have the shorter list.
 
-**Limit.** Suppose that every address of a restored list answers with a retired member or an empty node, and all have that same list. Those nodes then hold exactly what they would hold if the group had never moved. No rule among them can tell the two apart, and only a third party that all timestamps wait for could. `TestCoordinatorWithOldAddressListFormsNoQuorumWithRetiredMember` shows it, as a known bug.
+If every address of a restored list answers with a retired member or an empty node, only [the stores can tell](bug-retired-coordinator-with-old-list-forks-group.md).

@@ -74,6 +74,8 @@ type coordinator struct {
 	callers         *callerCheck
 	timestampServer *routing.TimestampServer
 
+	membershipReports membershipReports
+
 	// identity is what Identify answers.
 	identity atomic.Pointer[pb.IdentifyResponse]
 	// replicaMutex is held to start, replace or stop the replica.

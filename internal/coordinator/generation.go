@@ -35,11 +35,15 @@ func (l *leader) getStoreClusterID() uint64 {
 	return cmp.Or(l.replica.getRebuild().GetClusterId(), l.GetClusterID())
 }
 
-// checkGeneration stops the node if a store of its cluster has followed a later group.
-func (l *leader) checkGeneration(storeGeneration uint64) error {
+// checkGeneration stops the node if a store of its cluster has followed a later group, or a
+// later membership of this one.
+func (l *leader) checkGeneration(storeGeneration uint64, storeGroup *pb.CoordinatorGroup) error {
 	if storeGeneration > l.replica.getRebuild().GetGeneration() {
 		l.Fail(errSuperseded)
 		return errNotLeader
+	}
+	if err := l.checkReportedGroup(storeGroup); err != nil {
+		return err
 	}
 	l.markCurrent()
 	return nil
@@ -65,9 +69,10 @@ func (l *leader) askSilentStores() {
 	var group sync.WaitGroup
 	for _, index := range rand.Perm(len(stores))[:min(len(stores), generationCheckCount)] {
 		group.Go(func() {
-			response, _ := l.router.CallStore(ctx, stores[index].NodeId, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{}}})
+			request := &pb.DescribeRequest{CoordinatorGroup: l.replica.describeGroup()}
+			response, _ := l.router.CallStore(ctx, stores[index].NodeId, &pb.Request{Body: &pb.Request_Describe{Describe: request}})
 			if description := response.GetDescription(); description.GetClusterId() == l.getStoreClusterID() {
-				_ = l.checkGeneration(description.Generation) // Its error is for a heartbeat's sender.
+				_ = l.checkGeneration(description.Generation, description.CoordinatorGroup) // Its error is for a heartbeat's sender.
 			}
 		})
 	}

@@ -35,7 +35,8 @@ func (c *coordinator) GetPeerMembership(context.Context, *pb.Empty) (*pb.PeerMem
 }
 
 // fetchMembership is a multiraft.MembershipSource. It returns the newest membership of the peers,
-// once a confirmed leader has answered, or every address that is not declared lost.
+// once a confirmed leader has answered, or every address that is not declared lost. In the second
+// case the stores must agree.
 func (c *coordinator) fetchMembership([]uint64) (map[uint64]*pb.Membership, error) {
 	var newest *pb.Membership
 	hasAnswered := map[string]bool{c.AdvertiseAddress: true}
@@ -51,7 +52,8 @@ func (c *coordinator) fetchMembership([]uint64) (map[uint64]*pb.Membership, erro
 			}
 			isConfirmed = isConfirmed || (response.ClusterId == c.GetClusterID() && response.IsConfirmed)
 		}
-		if isConfirmed || !slices.ContainsFunc(c.config.Peers, isAwaited) {
+		if isConfirmed || (!slices.ContainsFunc(c.config.Peers, isAwaited) && c.checkMembershipWithStores(newest)) {
+			c.membershipReports.wait.Store(nil)
 			return map[uint64]*pb.Membership{groupID: newest}, nil
 		}
 		if err := rpc.Sleep(c.ctx, startupPollInterval); err != nil {

@@ -11,6 +11,9 @@ import (
 // describeMissingPeer is the argument of node.Node.ReportRecoveryWaits. A node that has
 // not answered since this one started can be at any address that is down.
 func (c *coordinator) describeMissingPeer(nodeID uint64) (addressList, remedy string) {
+	if wait := c.membershipReports.wait.Load(); wait != nil {
+		return wait.MissingNode, wait.Remedy
+	}
 	var addresses []string
 	for _, p := range c.peers.listPeers() {
 		if !p.isUp || p.identity.NodeId == nodeID {

@@ -34,9 +34,10 @@ type heartbeat struct {
 
 // Heartbeat implements pb.CoordinatorServer.
 func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	c.membershipReports.groups.Store(request.Store.GetNodeId(), request.CoordinatorGroup)
 	l, err := c.getLeader()
 	if err != nil {
-		return nil, err
+		return nil, c.attachGroup(err)
 	}
 	if err := l.adoptCluster(request); err != nil {
 		return nil, err
@@ -47,7 +48,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 			request.Store.GetName(), request.ClusterId, clusterID)
 	}
 	if request.ClusterId != 0 {
-		if err := l.checkGeneration(request.Generation); err != nil {
+		if err := l.checkGeneration(request.Generation, request.CoordinatorGroup); err != nil {
 			return nil, err
 		}
 	}
@@ -74,6 +75,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	}
 	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
 	l.addSlowStores(response, nodeID)
+	response.CoordinatorGroup = l.replica.describeGroup()
 	response.LimitingDisk, response.TimestampLimit = l.limitingDisk.Load(), l.getRequestedLimit()
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)

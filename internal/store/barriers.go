@@ -26,6 +26,8 @@ type barrierState struct {
 	// isListProven is the value of pb.StoreDescription.IsStoreListProven. It is set after the list
 	// is stored. The restart record passes it on to the next process.
 	isListProven atomic.Bool
+	// coordinatorGroup is the newest that the store knows, which may not be stored yet.
+	coordinatorGroup atomic.Pointer[pb.CoordinatorGroup]
 }
 
 // readBarriers returns the durable barriers, which are empty if there is no file.
@@ -66,7 +68,7 @@ func (h *heartbeater) runBarrierWrites() {
 func (h *heartbeater) writeBarriers() error {
 	stored, requestedLimit := h.barriers.stored.Load(), h.barriers.requestedLimit.Load()
 	next := mergeBarriers(stored, requestedLimit, h.router.GetDirectory().Stores)
-	if !next.EqualVT(stored) {
+	if next.CoordinatorGroup = h.barriers.coordinatorGroup.Load(); !next.EqualVT(stored) {
 		if err := h.WriteChecksummedFile(barriersFileName, pb.MustMarshal(next)); err != nil {
 			return err
 		}
@@ -124,6 +126,7 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 			return nil, err
 		}
 		h.barriers.stored.Store(stored)
+		h.barriers.coordinatorGroup.Store(stored.CoordinatorGroup)
 		h.barriers.isListProven.Store(h.RestartRecord.HasStoreListHash(hashStoreList(stored)))
 	}
 	if h.reported == nil {

@@ -123,7 +123,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 			reported[l.shard.Id], request.Reports = report, append(request.Reports, report)
 		}
 	}
-	response, err := routing.CallCoordinator(h.ctx, h.router, pb.CoordinatorClient.Heartbeat, request)
+	response, err := routing.CallCoordinator(h.ctx, h.router, h.sendHeartbeat, request)
 	if status.Code(err) == codes.FailedPrecondition {
 		return nil, errors.New(status.Convert(err).Message())
 	} else if errors.Is(err, routing.ErrClusterReplaced) {

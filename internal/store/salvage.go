@@ -13,7 +13,8 @@ import (
 
 func (s *store) describe(request *pb.DescribeRequest) (*pb.StoreDescription, error) {
 	description := &pb.StoreDescription{ClusterId: s.GetClusterID(), Generation: s.GetGeneration(), NodeId: s.GetID(), IsAcceptingLoss: s.isAcceptingLoss()}
-	if !request.ListsReplicas {
+	s.learnCoordinatorGroup(request.CoordinatorGroup)
+	if description.CoordinatorGroup = s.barriers.coordinatorGroup.Load(); !request.ListsReplicas {
 		return description, nil
 	}
 	if !s.hasReplayed() {

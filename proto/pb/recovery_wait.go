@@ -12,9 +12,13 @@ const MissingStoreAnswers = "the answers of all stores"
 // MissingUnnamedStores is RecoveryWait.MissingNode while a rebuild of the coordinators may not know of every store.
 const MissingUnnamedStores = "stores that no report names"
 
+// MissingCurrentCoordinators is RecoveryWait.MissingNode while the stores know a later
+// membership of the coordinators than the waiting one and its peers.
+const MissingCurrentCoordinators = "the current coordinators"
+
 // DescribeRemedy tells an operator how to end a RecoveryWait, and when that is safe.
 func DescribeRemedy(missingNode, remedy string) string {
-	if missingNode == MissingShardRecovery || missingNode == MissingStoreAnswers || missingNode == MissingUnnamedStores {
+	if missingNode == MissingShardRecovery || missingNode == MissingStoreAnswers || missingNode == MissingUnnamedStores || missingNode == MissingCurrentCoordinators {
 		return remedy
 	}
 	return fmt.Sprintf("start %s or, only if no data directory was restored from a copy, %s", missingNode, remedy)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // electionDuration is the virtual time in which a group that is able to elect a leader does so.
@@ -234,21 +233,8 @@ func TestCoordinatorWithOldAddressListExcusesNoMember(t *testing.T) {
 func TestCoordinatorWithOldAddressListFormsNoQuorumWithRetiredMember(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-		f.waitForCoordinatorMembers()
-		former := slices.Clone(f.CoordinatorNodes)
-		disks := []*vfs.MemFS{former[0].CopyDisk(), former[1].CopyDisk(), vfs.NewCrashableMem()}
-		for index := 1; index <= 2; index++ {
-			for _, node := range f.CoordinatorNodes {
-				node.Stop()
-			}
-			f.ReplaceCoordinator(index)
-			f.resizeCoordinators(f.CoordinatorNodes)
-		}
-		for _, node := range f.CoordinatorNodes {
-			node.Stop()
-		}
-		f.CoordinatorNodes = former
-		voteCount := f.countVotesAfterRestart(former, disks, func() {})
-		knownbug.ExpectFailure(t, "retired-coordinator-with-old-list-forks-group", func(t require.TestingT) { require.Zero(t, voteCount) })
+		former, disks := f.moveTwoCoordinators(func() {})
+		f.CoordinatorNodes, disks[2] = former, vfs.NewCrashableMem()
+		require.Zero(t, f.countVotesAfterRestart(former, disks, func() {}))
 	})
 }
