@@ -181,10 +181,8 @@ func (x *Index) beginBlockChange(ctx context.Context, block Block, state BlockSt
 				previousState = stored.State
 			}
 		}
-		next := storedBlock{BlockStatus: BlockStatus{block, state}, sweepTable: pageTable}
-		if state == BlockRemoving {
-			next.sweepTable = hiddenLinkTable
-		}
+		next := storedBlock{BlockStatus: BlockStatus{block, state}}
+		next.resetCursor()
 		if err != nil || previousState == state || previousState == state.getFinalState() {
 			return err
 		}

@@ -99,7 +99,7 @@ func (m *sweepMonitor) resumeIfAbandoned(ctx context.Context, block Block) error
 	var stored storedBlock
 	isAbandoned := false
 	_, err := m.index.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
-		if stored, err = readBlock(ctx, transaction, block); err != nil {
+		if stored, err = m.index.readSweptBlock(ctx, transaction, block); err != nil {
 			return err
 		}
 		if stored.timestamp != m.progressByBlock[block].cellTimestamp {
@@ -153,7 +153,7 @@ type blockSweep struct {
 func (s *blockSweep) runStep(ctx context.Context) error {
 	var stored storedBlock
 	commitTimestamp, err := s.index.cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
-		if stored, err = readBlock(ctx, transaction, s.change.Block); err != nil || stored.State != s.change.State || stored.timestamp != s.cellTimestamp {
+		if stored, err = s.index.readSweptBlock(ctx, transaction, s.change.Block); err != nil || stored.State != s.change.State || stored.timestamp != s.cellTimestamp {
 			return err
 		}
 		return stored.advanceSweep(ctx, replacementWriter{transaction})

@@ -117,6 +117,15 @@ func (x *Index) Refresh(ctx context.Context) error {
 	return x.Reload(ctx)
 }
 
+// refreshInCurrentHistory is Refresh after a timestamp, with which the client learns of a new
+// history. That history may lack the metadata.
+func (x *Index) refreshInCurrentHistory(ctx context.Context) error {
+	if _, err := x.cluster.AllocateTimestamp(ctx); err != nil {
+		return err
+	}
+	return x.Refresh(ctx)
+}
+
 // initializeMetadata returns the stored suffix list and its commit timestamp. If there
 // is no metadata, it splits the tables and registers the observer before it stores any,
 // so that a crash repeats those steps and a later Open depends on no shard but the

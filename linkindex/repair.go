@@ -49,7 +49,7 @@ func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*R
 	ctx = client.WithDrainedObservers(ctx, ObserverName)
 	result := &RepairReport{}
 	for roundCount := 0; roundCount < maxRepairRounds; {
-		verification, err := x.BeginVerification(ctx)
+		verification, err := x.beginRepairRound(ctx)
 		if err == nil {
 			verification.maxCollectedRows = maxCollectedRows
 			err = (&repairRound{Verification: verification, result: result}).repairSnapshot(ctx)
@@ -68,6 +68,21 @@ func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*R
 	var err error
 	result.Report, err = x.Verify(ctx)
 	return result, err
+}
+
+// beginRepairRound first deals with the work that is in progress, since a verification cannot
+// tell whether the rows behind its cursor are right.
+func (x *Index) beginRepairRound(ctx context.Context) (*Verification, error) {
+	if err := x.refreshInCurrentHistory(ctx); err != nil {
+		return nil, err
+	}
+	if err := x.UpgradeSchema(ctx); err != nil {
+		return nil, err
+	}
+	if err := x.restartSweepsAfterCorrections(ctx); err != nil {
+		return nil, err
+	}
+	return x.BeginVerification(ctx)
 }
 
 // repairRound corrects the differences of one snapshot.

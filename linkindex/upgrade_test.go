@@ -78,3 +78,12 @@ func TestBackfillConflictsWithChangeOfItsRedirect(t *testing.T) {
 	require.Len(t, f.getRedirectTree(f.takeSnapshot(), "t").Sources, upgradeRedirectCount-1)
 	require.Empty(t, f.verifyIndex().Differences)
 }
+
+// A recovery can lose the redirects of a batch, and keep its cursor.
+func TestRepairCorrectsRedirectsBehindTheCursorOfAnUpgrade(t *testing.T) {
+	f, cursorKey := beginUpgrade(t)
+	f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(cursorKey) })
+	f.repairIndex()
+	require.NoError(t, f.index.UpgradeSchema(t.Context()))
+	require.Len(t, f.getRedirectTree(f.takeSnapshot(), "t").Sources, upgradeRedirectCount)
+}

@@ -66,12 +66,7 @@ type VerificationProgress struct {
 
 // BeginVerification pins a new snapshot until Close.
 func (x *Index) BeginVerification(ctx context.Context) (*Verification, error) {
-	// The client learns of a new history with a timestamp. That history may lack the metadata.
-	_, err := x.cluster.AllocateTimestamp(ctx)
-	if err == nil {
-		err = x.Refresh(ctx)
-	}
-	if err != nil {
+	if err := x.refreshInCurrentHistory(ctx); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
 	watermark, err := observer.GetWatermark(ctx, x.cluster, x.Observer())
