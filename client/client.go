@@ -68,6 +68,7 @@ type Client struct {
 	// cleanupBytes is the size of the write buffers of those transactions.
 	cleanupBytes atomic.Int64
 	polls        sharedPolls
+	slowCallPin  *slowCallPin
 	// stableTimestamp is the greatest result of GetStableTimestamp.
 	stableTimestamp atomic.Uint64
 	// preferredTimestamp is that of the last call of AdvanceViews.
@@ -84,7 +85,7 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{router: router, cleanups: semaphore.NewWeighted(math.MaxInt64)}, nil
+	return &Client{router: router, cleanups: semaphore.NewWeighted(math.MaxInt64), slowCallPin: newSlowCallPin(router)}, nil
 }
 
 // Close ends all calls. Committed transactions stay committed.

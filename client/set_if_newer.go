@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -77,9 +76,11 @@ type SetResult struct {
 //
 // report gets one result for each value, as soon as its shard has answered, and is
 // called concurrently. SetIfNewer keeps no value that it has reported, and returns after
-// the last. It retries a shard that has no leader until ctx ends.
+// the last. It retries a shard that has no leader until ctx ends. It fails with
+// ErrSnapshotTooOld if a new history begins, or if the coordinators are out of reach for
+// longer than the retention.
 func (c *Client) SetIfNewer(ctx context.Context, column VersionedColumn, values []RowValue, report func([]SetResult)) {
-	s := &conditionalSet{router: c.router, column: column, report: report}
+	s := &conditionalSet{router: c.router, column: column, report: report, pin: c.slowCallPin, endPin: func() {}}
 	sorted := make([]conditionalRow, len(values))
 	for index, value := range values {
 		sorted[index] = conditionalRow{RowValue: value, index: index}
@@ -97,6 +98,7 @@ func (c *Client) SetIfNewer(ctx context.Context, column VersionedColumn, values 
 	}
 	s.writeRows(ctx, rows)
 	s.retries.Wait()
+	s.endPin()
 }
 
 func (c VersionedColumn) validateValue(value RowValue, isRepeated bool) error {
@@ -128,11 +130,13 @@ type conditionalSet struct {
 	column VersionedColumn
 	report func([]SetResult)
 	// startTimestamp is allocated before the first request, and so separates the commits of
-	// this call from those of earlier ones.
+	// this call from those of earlier ones. It is never replaced: with a later one, a value that
+	// an unanswered request has written could be written again after its deletion.
 	startTimestamp uint64
-	// renewedTimestamp replaces it in requests once garbage collection or a new history has passed it.
-	renewedTimestamp atomic.Uint64
-	retries          sync.WaitGroup
+	pin            *slowCallPin
+	// endPin ends the pin of startTimestamp.
+	endPin  func()
+	retries sync.WaitGroup
 }
 
 // conditionalRow has a nil Value once it is reported, or has passed to a retry.
@@ -152,6 +156,7 @@ func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
 			s.handleError(ctx, rows, cmp.Or(context.Cause(ctx), err))
 			return
 		}
+		s.endPin = s.pin.pinAfterDelay(ctx, s.startTimestamp)
 	}
 	call := routing.RowsCall{
 		Rows:  make([][]byte, len(rows)),
@@ -196,7 +201,7 @@ func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow
 	}
 	return &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{
 		Rows: batch, VersionOffset: uint32(s.column.VersionOffset), FormatLength: uint32(s.column.FormatLength),
-		StartTimestamp:  max(s.startTimestamp, s.renewedTimestamp.Load()),
+		StartTimestamp:  s.startTimestamp,
 		UsesDiskReserve: usesDiskReserve(ctx), IsBulk: ctx.Value(bulkPriorityKey{}) != nil,
 	}}}
 }
@@ -221,20 +226,10 @@ func (s *conditionalSet) reportOutcomes(rows []conditionalRow, response *pb.Cond
 
 // handleError deals with those of rows that are not reported.
 func (s *conditionalSet) handleError(ctx context.Context, rows []conditionalRow, err error) {
-	if code, _ := routing.GetFailureCode(err); code == pb.Failure_TOO_OLD && ctx.Err() == nil {
-		s.retries.Go(func() { s.renewTimestamp(ctx) })
-		s.startRetry(ctx, rows, pb.RenewalInterval, err)
-	} else if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
+	if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 		s.startRetry(ctx, rows, pb.RenewalInterval, err)
 	} else if failed := takeUnreported(rows); len(failed) > 0 {
 		s.failRows(failed, convertError(err))
-	}
-}
-
-// renewTimestamp leaves a failure to the next request, which is then refused again.
-func (s *conditionalSet) renewTimestamp(ctx context.Context) {
-	if timestamp, err := s.router.AllocateTimestamp(ctx); err == nil {
-		s.renewedTimestamp.Store(timestamp)
 	}
 }
 

@@ -114,7 +114,9 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 	for _, result := range setResults {
 		page := &s.pages[result.Index]
 		// A deletion may use the disk reserve only apart from the other pages.
-		if result.Outcome == client.SetUnordered || (page.winner.IsDeletion() && errors.Is(result.Err, client.ErrDiskFull)) {
+		isRefusedDeletion := page.winner.IsDeletion() && errors.Is(result.Err, client.ErrDiskFull)
+		// A page is safe to write twice, since its tombstone keeps a fetch time.
+		if result.Outcome == client.SetUnordered || isRefusedDeletion || errors.Is(result.Err, client.ErrSnapshotTooOld) {
 			s.transactions.Go(func() { s.writeInTransaction(ctx, page) })
 		} else {
 			results = page.appendResults(results, PageResult{Timestamp: result.Timestamp, IsWritten: result.Outcome == client.SetWritten, Err: result.Err})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -218,5 +219,47 @@ func TestConditionalWriteOutlastsTheRetention(t *testing.T) {
 			return nil
 		}))
 		f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(writer, encodeVersioned(1), "t:a"))
+	})
+}
+
+// Failure: the retry has a new start timestamp, above its first commit and the deletion.
+func TestConditionalWriteThatIsCutOffPastTheRetentionDoesNotCommitTwice(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{Retention: time.Second})
+		heals := make(chan func(), 1)
+		cutOnce := sync.OnceFunc(func() { heals <- f.network.Block([]string{"writer"}, []string{"coordinator-1", "store-1"}) })
+		writer := f.cluster.NewClient(link.WithDialer(f.network.NewHost("writer").Dial), interceptRequests(func(*pb.Request) responseInterceptor {
+			return func(response *pb.Response) {
+				if response.GetConditionalWrite().GetCommitTimestamp() != 0 && len(heals) == 0 {
+					cutOnce()
+					response.Failure = pb.NewFailure(pb.Failure_WRONG_STORE, "injected loss of the response")
+				}
+			}
+		}))
+		results := f.startSetIfNewer(writer, encodeVersioned(1), "t:a")
+		f.waitUntil("the value is committed", func() bool { return len(heals) > 0 })
+		_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+			transaction.Delete(parseKey("t:a"))
+			return nil
+		})
+		require.NoError(t, err)
+		time.Sleep(20 * time.Second)
+		heal := <-heals
+		heals <- heal
+		heal()
+		result := <-results
+		require.Empty(t, f.getValue("t:a"))
+		require.ErrorIs(t, result.Err, client.ErrSnapshotTooOld)
+	})
+}
+
+// Failure: each request's timestamp has been collected when the request arrives.
+func TestConditionalWriteWhoseUploadOutlastsTheRetentionCommits(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{Retention: 3 * time.Second})
+		value := encodeVersioned(1) + string(make([]byte, 15*slowLinkBytesPerSecond))
+		result := f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(f.newSlowClient(), value, "t:a"))
+		time.Sleep(2 * pb.PinTTL)
+		require.Greater(t, f.getSafePoint(), result.Timestamp, "the pin has not ended")
 	})
 }
