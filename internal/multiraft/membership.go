@@ -78,13 +78,11 @@ func (g *Group) findDeadVoter(move Move, caughtUp []uint64) *pb.Member {
 	if g.membership.CountVoters() < move.MinVoterCount {
 		return nil
 	}
-	liveVoters := slices.DeleteFunc(slices.Clone(caughtUp), func(replicaID uint64) bool { return !isVoter(g.membership.FindReplica(replicaID)) })
 	var deadVoter *pb.Member
 	for _, member := range g.membership.Members {
 		isFrom := member.NodeId == move.FromNodeID
-		// A source that has returned cannot be removed while the others have no live quorum.
-		isNeeded := slices.Contains(liveVoters, member.ReplicaId) && len(liveVoters)-1 <= (g.membership.CountVoters()-1)/2
-		isDead := (isFrom && move.IsFromDead && !isNeeded) || g.host.config.Owner.IsLost(member.NodeId)
+		// A source that has returned is removed last, or one more failure would end the quorum.
+		isDead := (isFrom && move.IsFromDead && !slices.Contains(caughtUp, member.ReplicaId)) || g.host.config.Owner.IsLost(member.NodeId)
 		if isDead && !member.IsLearner && member.ReplicaId != g.id.Replica && (deadVoter == nil || isFrom) {
 			deadVoter = member
 		}

@@ -297,3 +297,29 @@ func TestMoveEndsIfItsDeadSourceReturnsAndAnotherVoterIsGone(t *testing.T) {
 		require.Equal(t, 3, membership.CountVoters())
 	})
 }
+
+// Failure: the source was dead when the move began, and is removed first although it has returned.
+// The promotion then needs both other voters.
+func TestMovePromotesFirstIfItsDeadSourceHasReturned(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.transferLeader(leftRow, f.StoreNodes[0])
+		sourceID, target := f.getStoreID(f.StoreNodes[1]), f.AddStore()
+		targetID := f.getStoreID(target)
+		// The third voter fails silently once the learner has answered, and so still counts as live.
+		var hasFailed atomic.Bool
+		f.addFilter(func(m message) bool {
+			if m.from == target.Name && m.isInGroup(firstShardID) && m.hasType(raftpb.MsgAppResp) {
+				hasFailed.Store(true)
+			}
+			return hasFailed.Load() && m.involvesNode(f.StoreNodes[2].Name)
+		})
+		move := newMove(firstShardID, sourceID, targetID)
+		move.GetMove().IsFromDead, move.GetMove().MinVoterCount = true, 3
+		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+		defer cancel()
+		_, err := f.router.CallRow(ctx, encodeRow(leftRow), move)
+		require.NoError(t, err)
+		f.setCell(leftRow, "committed by the leader and the new voter")
+	})
+}

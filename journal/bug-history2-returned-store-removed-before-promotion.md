@@ -1,0 +1,13 @@
+# A store that has returned is removed before its replacement votes
+
+**Who found it:** a model checking recorded histories.
+
+**How it showed:** a dead store returned during the rebuild of its replicas. Another voter then failed silently just before a transfer ended, and up to 5 of 10 shards lost their quorum for good.
+
+**Cause:** [a dead source is removed first](bug-replica-failed-replacement-loses-quorum.md), and the move kept the state that the source had at its start. The source committed its own removal, and the promotion then needed the failed voter.
+
+**Fix:** a source that keeps up with the leader is removed last, as in a drain.
+
+**Test:** `TestMovePromotesFirstIfItsDeadSourceHasReturned`.
+
+**Cost:** none.
