@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"net/http/httptrace"
 	"runtime"
 	"slices"
 	"strings"
@@ -23,7 +24,8 @@ import (
 
 const (
 	defaultIngestConcurrency = 16
-	// ingestRequestTimeout bounds one attempt, so that a dead connection is replaced.
+	// ingestRequestTimeout bounds an attempt from the end of its upload, which may take any time
+	// while it progresses.
 	ingestRequestTimeout = 2 * time.Minute
 )
 
@@ -77,7 +79,7 @@ func sendIngestRequest(ctx context.Context, connection *connection, body []byte,
 	attemptCount := 0
 	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestResponse, error) {
 		attemptCount++
-		requestContext, cancel := context.WithTimeout(ctx, ingestRequestTimeout)
+		requestContext, cancel := withResponseTimeout(ctx, ingestRequestTimeout)
 		defer cancel()
 		response, err := connection.gateway.IngestWithPriority(requestContext, body, priority)
 		if err != nil && requestContext.Err() != nil {
@@ -88,6 +90,18 @@ func sendIngestRequest(ctx context.Context, connection *connection, body []byte,
 		return response, err
 	})
 	return response, attemptCount, err
+}
+
+// withResponseTimeout returns a context that ends if timeout passes after a request has been
+// written, and before the next one starts.
+func withResponseTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(timeout, cancel)
+	context.AfterFunc(ctx, func() { timer.Stop() })
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(httptrace.GotConnInfo) { timer.Stop() },
+		WroteRequest: func(httptrace.WroteRequestInfo) { timer.Reset(timeout) },
+	}), cancel
 }
 
 func ingestFiles(ctx context.Context, connection *connection, arguments []string, stdin io.Reader, options ingestOptions) (err error) {
