@@ -33,6 +33,8 @@ type leader struct {
 	markCurrent func()
 	// surveyWaits is what the survey of a rebuild lacks, and nil unless that is running.
 	surveyWaits atomic.Pointer[[]*pb.RecoveryWait]
+	// lostSplitRemedies has, by node ID, the message with which a store is to exit.
+	lostSplitRemedies sync.Map
 
 	// limitSignal is signalled when a store reports a timestamp limit above the committed one.
 	limitSignal chan struct{}

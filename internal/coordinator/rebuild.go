@@ -214,7 +214,7 @@ func (l *leader) finishRebuild() error {
 			break
 		}
 		if pollCount%pollsPerWarning == 0 {
-			l.Logger.Warn("rebuild is waiting for the leader of a shard", "row", pb.FormatRowKey(row), "store_count", len(l.replica.getDirectory().GetStores()))
+			l.Logger.Warn("rebuild is waiting for the leader of a shard; if its stores are lost, run cutwater recover-shards, and if they run on old copies, first restart each with a file LOST_WRITES.accepted in its data directory", "row", pb.FormatRowKey(row), "store_count", len(l.replica.getDirectory().GetStores()))
 		}
 		if rpc.Sleep(l.ctx, pollInterval) != nil {
 			return errTermEndedInRebuild

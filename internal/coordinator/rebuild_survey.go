@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -95,8 +94,11 @@ func (l *leader) attemptSurvey() (waits []*pb.RecoveryWait, err error) {
 			storeCount++
 		}
 	}
-	if remedy := checkStoreCount(storeCount, l.getRebuildStoreCount(), shards, descriptions); remedy != nil {
-		waits = append(waits, &pb.RecoveryWait{WaitingNode: l.Name, MissingNode: pb.MissingUnnamedStores, ReplicaCount: 1, Remedy: remedy.Error()})
+	if remedy := describeStoreCountRemedy(storeCount, l.getRebuildStoreCount(), shards, descriptions); remedy != "" {
+		return []*pb.RecoveryWait{{WaitingNode: l.Name, MissingNode: pb.MissingUnnamedStores, ReplicaCount: 1, Remedy: remedy}}, nil
+	}
+	for _, nodeID := range listStoresThatLostSplits(descriptions) {
+		waits = append(waits, l.markLostSplit(findStore(stores, nodeID)))
 	}
 	return waits, nil
 }
@@ -110,19 +112,19 @@ func (c *coordinator) getRebuildStoreCount() int {
 	return storeCount
 }
 
-// checkStoreCount fails, with the remedy, unless reportedCount stores are known to be all.
+// describeStoreCountRemedy returns "" if reportedCount stores are known to be all.
 // expectedCount is Config.RebuildStoreCount.
-func checkStoreCount(reportedCount, expectedCount int, shards []*pb.ShardDescriptor, descriptions map[uint64]*pb.StoreDescription) error {
+func describeStoreCountRemedy(reportedCount, expectedCount int, shards []*pb.ShardDescriptor, descriptions map[uint64]*pb.StoreDescription) string {
 	switch {
 	case reportedCount < expectedCount:
-		return fmt.Errorf("start all stores: %d with data have reported, and --rebuild-store-count is %d", reportedCount, expectedCount)
+		return fmt.Sprintf("start all stores: %d with data have reported, and --rebuild-store-count is %d", reportedCount, expectedCount)
 	case len(shards) == 0:
-		return errors.New("start the stores: none has reported a replica")
+		return "start the stores: none has reported a replica"
 	case expectedCount == 0 && slices.ContainsFunc(shards, func(shard *pb.ShardDescriptor) bool { return hasUnprovenQuorum(shard, descriptions) }):
-		return fmt.Errorf("start all stores, and restart the coordinators with --rebuild-store-count N, where N counts every store that still has its data, running or not: "+
+		return fmt.Sprintf("start all stores, and restart the coordinators with --rebuild-store-count N, where N counts every store that still has its data, running or not: "+
 			"%d have reported, but those of some shard cannot prove that they are no old copies", reportedCount)
 	default:
-		return nil
+		return ""
 	}
 }
 

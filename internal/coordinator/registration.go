@@ -16,6 +16,9 @@ var errHeartbeatPrecedesLoss = errors.New("the heartbeat may be older than the l
 
 // registerStore records a new or changed store.
 func (l *leader) registerStore(request *pb.HeartbeatRequest) error {
+	if err := l.checkLostSplit(request); err != nil {
+		return err
+	}
 	store, isEmpty := request.Store, request.ClusterId == 0
 	l.directoryMutex.Lock()
 	defer l.directoryMutex.Unlock()

@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// If one store has a part of a split shard and no store has the rest, while a quorum still has
+// the unsplit shard, that quorum runs on old copies. No registry can refuse them, since the
+// newest descriptor of the rest is their own. So those stores exit, and the survey waits until
+// the loss is accepted on each, which holds their replicas back until recover-shards has replaced them.
+
+// listStoresThatLostSplits returns, in ascending order, the voters of such quorums that are not accepting their loss.
+func listStoresThatLostSplits(descriptions map[uint64]*pb.StoreDescription) []uint64 {
+	var shards []*pb.ShardDescriptor
+	// epochs has, by shard ID and node ID, that of the store's replica.
+	epochs := map[uint64]map[uint64]uint64{}
+	for nodeID, description := range descriptions {
+		for _, described := range description.Replicas {
+			shard := described.State.Shard
+			if shards = append(shards, shard); epochs[shard.Id] == nil {
+				epochs[shard.Id] = map[uint64]uint64{}
+			}
+			epochs[shard.Id][nodeID] = shard.Epoch
+		}
+	}
+	// In this order the registry keeps the rest of each descriptor that is replaced in part.
+	slices.SortFunc(shards, func(first, second *pb.ShardDescriptor) int { return cmp.Compare(first.Epoch, second.Epoch) })
+	var newest shardRegistry
+	newest.addShards(shards...)
+	hasLostSplit := map[uint64]bool{}
+	for _, shard := range shards {
+		parts := newest.ListOverlapping(shard)
+		if len(parts) == 1 || !slices.ContainsFunc(parts, func(part *pb.ShardDescriptor) bool { return !part.Supersedes(shard) }) {
+			continue
+		}
+		isUnsplit := func(nodeID uint64) bool {
+			epoch, hasReplica := epochs[shard.Id][nodeID]
+			return hasReplica && epoch <= shard.Epoch
+		}
+		if !shard.Membership.HasQuorum(isUnsplit) {
+			continue
+		}
+		for _, member := range shard.Membership.Members {
+			if !member.IsLearner && isUnsplit(member.NodeId) && !descriptions[member.NodeId].IsAcceptingLoss {
+				hasLostSplit[member.NodeId] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(hasLostSplit))
+}
+
+// markLostSplit has the next heartbeat of a store refused, and returns the wait for that store.
+func (l *leader) markLostSplit(store *pb.StoreRecord) *pb.RecoveryWait {
+	remedy := fmt.Sprintf("store %q lacks a split that another store has, so a quorum of that shard runs on old copies; put the current data directories back and repeat the rebuild or, "+
+		"to go on without their last commits, start each such store with an empty file LOST_WRITES.accepted in its data directory, and run: cutwater recover-shards --accept-data-loss", store.GetName())
+	l.lostSplitRemedies.Store(store.GetNodeId(), remedy)
+	return &pb.RecoveryWait{WaitingNode: l.Name, MissingNode: pb.MissingShardRecovery, ReplicaCount: 1, Remedy: remedy}
+}
+
+// checkLostSplit stops a store that markLostSplit has marked. The first heartbeat of a process,
+// which has no directory yet, only clears the mark: the survey has not seen that process.
+func (l *leader) checkLostSplit(request *pb.HeartbeatRequest) error {
+	if remedy, isMarked := l.lostSplitRemedies.LoadAndDelete(request.Store.GetNodeId()); isMarked && request.DirectoryVersion != 0 {
+		return status.Error(codes.FailedPrecondition, remedy.(string))
+	}
+	return nil
+}
