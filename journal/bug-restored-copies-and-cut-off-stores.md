@@ -24,8 +24,6 @@ Two stores that were cut off from the coordinators kept their quorum. A client t
 
 **Cost.** Each start of a store takes one more write by the coordinators and one of `IDENTITY`. Each process makes one lookup for each new history.
 
-## What stays open
+## What this left open
 
-**A snapshot with memory of a node's latest run** (`TestStoreOnSnapshotWithMemoryElectsNoLeaderThatLacksCommits`). Let A and B commit an entry, B return to the snapshot, and A stop. B and C now hold exactly what they would hold if the entry had never been sent, and in that case they must elect a leader. A resumed process does not even start again. Only a third party that witnesses every commit could tell the two apart, and that is a larger quorum. Dropping the proof instead would make every restart wait for all peers, and still not cover a resumed process. Coordinators keep their incarnation across runs with a proof: they have several witnesses, of which a short run reaches only some, so renewing it would cost the next run its proof.
-
-**`declare-lost` after a reboot on a copy of the latest run** (`TestRebootedStoreOnCopyOfItsLastRunExcusesNoLostStore`). The disk is one that a power loss could have left, and the only other holder of the entry is gone. Refusing would refuse every `declare-lost` after a power failure, which is what the command is for. Two of three disks are then damaged, which is beyond the promise. The same holds for a restored coordinator with `--declare-lost`.
+A snapshot with memory of a node's latest run, and `declare-lost` after a reboot on a copy of that run, were taken to be indistinguishable from plain faults. That holds only among the replicas: see [commit-registry.md](commit-registry.md). Coordinators keep their incarnation across runs with a proof: they have several witnesses, of which a short run reaches only some, so renewing it would cost the next run its proof.

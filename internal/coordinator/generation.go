@@ -36,13 +36,16 @@ func (l *leader) getStoreClusterID() uint64 {
 }
 
 // checkGeneration stops the node if a store of its cluster has followed a later group, or a
-// later membership of this one.
-func (l *leader) checkGeneration(storeGeneration uint64, storeGroup *pb.CoordinatorGroup) error {
+// later membership of this one, or has seen a commit that it lacks.
+func (l *leader) checkGeneration(storeGeneration uint64, storeGroup *pb.CoordinatorGroup, position *pb.CoordinatorPosition) error {
 	if storeGeneration > l.replica.getRebuild().GetGeneration() {
 		l.Fail(errSuperseded)
 		return errNotLeader
 	}
 	if err := l.checkReportedGroup(storeGroup); err != nil {
+		return err
+	}
+	if err := l.checkReportedPosition(position); err != nil {
 		return err
 	}
 	l.markCurrent()
@@ -72,7 +75,7 @@ func (l *leader) askSilentStores() {
 			request := &pb.DescribeRequest{CoordinatorGroup: l.replica.describeGroup()}
 			response, _ := l.router.CallStore(ctx, stores[index].NodeId, &pb.Request{Body: &pb.Request_Describe{Describe: request}})
 			if description := response.GetDescription(); description.GetClusterId() == l.getStoreClusterID() {
-				_ = l.checkGeneration(description.Generation, description.CoordinatorGroup) // Its error is for a heartbeat's sender.
+				_ = l.checkGeneration(description.Generation, description.CoordinatorGroup, description.CoordinatorPosition) // Its error is for a heartbeat's sender.
 			}
 		})
 	}

@@ -47,6 +47,7 @@ func (r *replica) forgetMergedShards(successor *pb.ShardDescriptor) {
 	for _, shard := range r.shards.ListOverlapping(successor) {
 		if shard.Id != successor.Id && successor.ContainsRow(shard.Start) {
 			delete(r.state.ShardTerms, shard.Id)
+			delete(r.state.ShardCommits, shard.Id)
 		}
 	}
 }

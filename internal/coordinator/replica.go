@@ -102,6 +102,7 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 		state.Collector = command.Collector
 	}
 	r.applyShardTerms(command.ShardTerms)
+	r.applyCommits(command.Commits)
 	raiseIncarnation(&state.StoreIncarnations, command.StoreIncarnation)
 	if command.Rebuild != nil {
 		r.applyRebuild(command.Rebuild)

@@ -48,7 +48,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 			request.Store.GetName(), request.ClusterId, clusterID)
 	}
 	if request.ClusterId != 0 {
-		if err := l.checkGeneration(request.Generation, request.CoordinatorGroup); err != nil {
+		if err := l.checkGeneration(request.Generation, request.CoordinatorGroup, request.CoordinatorPosition); err != nil {
 			return nil, err
 		}
 	}
@@ -74,6 +74,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 		queue.Signal(l.limitSignal)
 	}
 	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
+	response.CoordinatorPosition = l.replica.getPosition()
 	l.addSlowStores(response, nodeID)
 	response.CoordinatorGroup = l.replica.describeGroup()
 	response.LimitingDisk, response.TimestampLimit = l.limitingDisk.Load(), l.getRequestedLimit()

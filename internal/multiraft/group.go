@@ -95,11 +95,12 @@ type Group struct {
 	heldBatchCount int
 	// wonTerm is the last term that the replica has led since it started.
 	wonTerm uint64
-	// heldVoteRequests wait until registeredTerm has reached their term, and registeredVersion
-	// that of the membership.
+	// heldVoteRequests wait until registeredTerm has reached their term, registeredVersion that of
+	// the membership, and candidacy is admitted.
 	registeredTerm, registeredVersion          uint64
 	isRegisteringTerm, isRegisteringMembership bool
 	heldVoteRequests                           []*pb.RaftMessage
+	candidacy                                  candidacy
 	// registrationTicks is how long a candidate has waited for the present registration.
 	registrationTicks int
 	// lateRegistrationCount counts the registrations that have ended after their timeout since
@@ -296,8 +297,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		}
 		g.postponeCampaign(message)
 		g.leaderCommitIndex = max(g.leaderCommitIndex, message.Commit)
-		// The only errors are for messages that Raft ignores.
-		_ = g.node.Step(decodeMessage(message))
+		g.stepMessage(decodeMessage(message))
 	}
 }
 
@@ -311,6 +311,7 @@ func (g *Group) send(message *pb.RaftMessage) {
 
 // process hands Raft the queued proposals and reads, and dispatches its output.
 func (g *Group) process() {
+	g.advanceCommitGate()
 	g.updateLeadership()
 	for g.node.HasReady() {
 		ready := g.node.Ready()
@@ -361,7 +362,7 @@ func (g *Group) process() {
 func (g *Group) deliver(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetTo() == g.id.Replica {
-			_ = g.node.Step(response)
+			g.stepMessage(response)
 		} else {
 			g.send(encodeMessage(response))
 		}

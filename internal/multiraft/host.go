@@ -87,6 +87,11 @@ type Config struct {
 	Disk *diskspace.Budget
 	// TermRegistry may be nil. A restarted replica then needs more peers to recover.
 	TermRegistry TermRegistry
+	// CommitRegistry may be nil. A rollback that a replica cannot detect may then lose commits.
+	CommitRegistry CommitRegistry
+	// FailWithLostWrites stops the node, whose disk the CommitRegistry has shown to be rolled
+	// back. It must not block.
+	FailWithLostWrites func(cause error)
 	// MembershipSource may be nil if no membership ever changes.
 	MembershipSource MembershipSource
 	// RegistersMemberships is set if each call of MembershipSource first makes the applied
@@ -109,6 +114,7 @@ type Host struct {
 	writes             *queue.Queue[logWrite]
 	registrations      *queue.Queue[registration]
 	membershipRequests *queue.Queue[membershipRequest]
+	commitRequests     *queue.Queue[commitRequest]
 	closing            chan struct{}
 	// tasks counts snapshot transfers and truncations; loops, the permanent goroutines.
 	tasks, loops sync.WaitGroup
@@ -141,6 +147,7 @@ func NewHost(config Config) *Host {
 		writes:             queue.New[logWrite](),
 		registrations:      queue.New[registration](),
 		membershipRequests: queue.New[membershipRequest](),
+		commitRequests:     queue.New[commitRequest](),
 		closing:            make(chan struct{}),
 		syncDurations:      newSyncDurationHistogram(),
 		groups:             map[uint64]*Group{},
@@ -153,6 +160,7 @@ func NewHost(config Config) *Host {
 	h.loops.Go(h.runLogWriter)
 	h.loops.Go(h.runRegistrar)
 	h.loops.Go(h.runMembershipRequests)
+	h.loops.Go(h.runCommitRequests)
 	return h
 }
 

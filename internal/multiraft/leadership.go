@@ -19,6 +19,7 @@ type leadership struct {
 	queued, appended []*proposal
 	// hasPendingChange is set from the append of a membership change until its result.
 	hasPendingChange bool
+	gate             commitGate
 
 	// Confirmations wait for a round, then for its quorum, then for an apply.
 	queuedReads, confirmingReads []func(error)
@@ -141,7 +142,7 @@ func (g *Group) updateLeadership() {
 	}
 	if g.leadership == nil || g.leadership.term != status.GetTerm() {
 		g.endLeadership()
-		g.leadership, g.wonTerm = &leadership{term: status.GetTerm()}, status.GetTerm()
+		g.leadership, g.wonTerm = &leadership{term: status.GetTerm(), gate: g.newCommitGate()}, status.GetTerm()
 		g.probe.BecomeLeader(g.wonTerm)
 	}
 	l := g.leadership

@@ -134,7 +134,7 @@ func (g *Group) answerRecoveryQueries() {
 		reply.HasLostWrites = !reply.IsRecovered && g.host.hasLostWrites()
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == replicaID && g.leadership != nil {
-				reply.MatchIndex = progress.Match
+				reply.MatchIndex = max(progress.Match, g.leadership.gate.acknowledged[id])
 			}
 		})
 		g.writeLog(logWrite{onDone: func() {

@@ -45,13 +45,14 @@ func (h *Host) runRegistrar() {
 	}
 }
 
-// holdVoteRequest reports whether message must wait for the registration of its term or of
-// the membership. It is sent later, unless a request of a later term replaces it.
+// holdVoteRequest reports whether message must wait for the registration of its term, the
+// membership or the candidacy. It is sent later, unless that is refused or a later term replaces it.
 func (g *Group) holdVoteRequest(message *pb.RaftMessage) bool {
 	if message.Type != int32(raftpb.MsgVote) {
 		return false
 	}
-	if hasTerm, hasMembership := g.registerTerm(message.Term), g.registerMembership(); hasTerm && hasMembership {
+	hasTerm, hasMembership, isAdmitted := g.registerTerm(message.Term), g.registerMembership(), g.registerCandidacy(message)
+	if hasTerm && hasMembership && isAdmitted {
 		return false
 	}
 	if len(g.heldVoteRequests) > 0 && g.heldVoteRequests[0].Term < message.Term {

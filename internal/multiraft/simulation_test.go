@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -47,13 +48,13 @@ func TestRandomFaultsWithRestartRecordsKeepOneHistory(t *testing.T) {
 	})
 }
 
-func runRandomFaults(t *testing.T, injectFault func(*simulation)) {
+func runRandomFaults(t *testing.T, injectFault func(*simulation), options ...func(*simulation)) {
 	t.Parallel()
 	for seed := range *simulationSeedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				s := startSimulation(t, seed, []int{3, 5}[seed%2])
+				s := startSimulation(t, seed, []int{3, 5}[seed%2], options...)
 				for range 60 {
 					injectFault(s)
 					advanceClock(time.Duration(s.random.ExpFloat64() * float64(time.Second)))
@@ -123,6 +124,7 @@ type simulation struct {
 	isCut             map[[2]uint64]bool
 	disorderPercent   int
 	registeredTerms   map[uint64]uint64
+	registeredCommit  *pb.ShardCommit
 	entryTerms        map[uint64]uint64
 	leaderNodeIDs     map[uint64]uint64
 	acknowledgedIndex uint64
@@ -151,11 +153,13 @@ type simulatedNode struct {
 	// not running. witnessedIncarnation stands for the coordinators.
 	memory, otherMemory  *vfs.MemFS
 	witnessedIncarnation uint64
+	// savedIncarnation is witnessedIncarnation as of the last snapshot with memory.
+	savedIncarnation uint64
 	// stallEnd, unless nil, blocks each fsync until the process has ended.
 	stallEnd atomic.Pointer[chan struct{}]
 }
 
-func startSimulation(t *testing.T, seed uint64, nodeCount int) *simulation {
+func startSimulation(t *testing.T, seed uint64, nodeCount int, options ...func(*simulation)) *simulation {
 	s := &simulation{
 		testCluster: &testCluster{t: t}, random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*bufconn.Listener{},
 		membership: pb.NewMembership([]uint64{1, 2, 3, 4, 5}[:nodeCount]),
@@ -163,6 +167,9 @@ func startSimulation(t *testing.T, seed uint64, nodeCount int) *simulation {
 	}
 	s.requestInterval.Store(int64(50 * time.Millisecond))
 	s.setFilter(s.interceptMessage)
+	for _, applyOption := range options {
+		applyOption(s)
+	}
 	for _, member := range s.membership.Members {
 		n := &simulatedNode{connectedOwner: connectedOwner{isolatedOwner{t: t}}, simulation: s, id: member.NodeId, lifecycle: make(chan struct{}, 1)}
 		n.disk, n.oldDisk = simulatedDisk{vfs.NewCrashableMem(), InitialPosition}, simulatedDisk{vfs.NewCrashableMem(), InitialPosition}
@@ -303,6 +310,9 @@ func (n *simulatedNode) start() {
 	require.NoError(s.t, err)
 	log, err := raftlog.Open(errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(n.delaySync)), "log", raftlog.WithTailRecorder(record.TrackLog(restart.RaftLog)))
 	require.NoError(s.t, err)
+	if stored := s.getRegisteredCommit(); stored != nil && HasForgottenCommit(log, n.id, stored) {
+		require.NoError(s.t, record.DiscardProof(errors.New("the log lacks a registered commit")))
+	}
 	require.NoError(s.t, record.ResolveClaim(n.witnessedIncarnation))
 	require.NoError(s.t, record.Register(func(incarnation uint64) (uint64, error) {
 		n.witnessedIncarnation = max(n.witnessedIncarnation, incarnation)
@@ -312,6 +322,8 @@ func (n *simulatedNode) start() {
 	host := NewHost(Config{
 		ClusterID: 1, NodeID: n.id, Log: log, RestartRecord: record, LogRetentionBytes: 4 << 10, Owner: n, DialOptions: s.getDialOptions(s.listeners), Logger: slog.New(slog.DiscardHandler),
 		TermRegistry: func(terms map[uint64]uint64) (map[uint64]uint64, error) { return s.registerTerms(ctx, terms) },
+		// A node that has lost writes runs on, and so tries to lead again.
+		CommitRegistry: s.getCommitRegistry(ctx), FailWithLostWrites: func(error) {},
 	})
 	n.host.Store(host)
 	n.startReplica(host)

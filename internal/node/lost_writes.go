@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // The restart record, a tail mark or the coordinators can show that a log lacks synced writes. That
@@ -109,6 +112,29 @@ func (n *Node) TrackIncarnations(witness restart.Witness) restart.Witness {
 		}
 		return witnessed, err
 	}
+}
+
+// CheckHeldCommits records lost writes if the Raft log lacks one of commits that the node has
+// acknowledged. Call it before ResolveRestartClaim.
+func (n *Node) CheckHeldCommits(commits []*pb.ShardCommit) error {
+	for _, commit := range commits {
+		if multiraft.HasForgottenCommit(n.log, n.GetID(), commit) {
+			return n.recordForgottenCommit(fmt.Errorf("the log lacks entry %d of shard %d, which the node has acknowledged", commit.Index, commit.ShardId))
+		}
+	}
+	return nil
+}
+
+func (n *Node) recordForgottenCommit(cause error) error {
+	return cmp.Or(n.recordLostWrites(n.GetPath(logDirectoryName), 0), n.RestartRecord.DiscardProof(cause))
+}
+
+// FailWithLostWrites is Fail for a cause that shows lost writes, whose evidence it first stores in
+// the background.
+func (n *Node) FailWithLostWrites(cause error) {
+	go n.lostWritesFailure.Do(func() {
+		n.Fail(errors.Join(fmt.Errorf("the node lacks writes that it had synced: %w", cause), n.recordForgottenCommit(cause)))
+	})
 }
 
 func (n *Node) discardLostWrites() error {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,6 +71,8 @@ type Node struct {
 	Server *grpc.Server
 	// RestartRecord is for the role to register with its witnesses, before NewHost.
 	RestartRecord *restart.Record
+	// CommitRegistry is for a role that has one to set, before NewHost.
+	CommitRegistry multiraft.CommitRegistry
 	// Disk is the space budget of the data directory. FS keeps it current.
 	Disk *diskspace.Budget
 
@@ -84,7 +87,8 @@ type Node struct {
 	recoveryWaits atomic.Pointer[[]*pb.RecoveryWait]
 	isStopping    atomic.Bool
 	// lostWrites is nil unless a log is known or suspected to lack synced writes.
-	lostWrites atomic.Pointer[lostWrites]
+	lostWrites        atomic.Pointer[lostWrites]
+	lostWritesFailure sync.Once
 	// readiness is the last result of AwaitReadiness's check.
 	readiness atomic.Pointer[error]
 }
@@ -211,7 +215,7 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry, m
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
 		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, Disk: n.Disk,
 		MembershipSource: memberships, RegistersMemberships: registry != nil, CheckLostWrites: n.CheckLostWrites,
-		TakeLongestRead: n.readTimer.takeLongestRead,
+		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: n.CommitRegistry, FailWithLostWrites: n.FailWithLostWrites,
 	})
 }
 

@@ -109,6 +109,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		Disk:             h.getDiskStatus(),
 		Barriers:         barriers,
 	}
+	request.CoordinatorPosition = h.coordinatorPosition.Load()
 	if request.IsCatchingUp = h.CheckReadiness() != nil; !request.IsCatchingUp {
 		request.AppendDelaysUs = h.host.TakeAppendDelays()
 	}
@@ -140,6 +141,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	}
 	h.router.BindCluster(response.ClusterId)
 	h.router.UpdateDirectory(response.Directory)
+	h.coordinatorPosition.Store(cmp.Or(response.CoordinatorPosition, request.CoordinatorPosition))
 	h.requestBarriers(response.TimestampLimit)
 	h.setLimitingDisk(response.LimitingDisk)
 	return response, nil

@@ -94,6 +94,9 @@ func (s *store) resolveAcceptedLoss() {
 		err = s.startHistory()
 	}
 	if err == nil {
+		err = s.abandonHeldCommits()
+	}
+	if err == nil {
 		err = s.FinishAcceptedLoss()
 	}
 	if err == nil {

@@ -20,6 +20,9 @@ func (s *store) registerIncarnation() error {
 	})
 	witnessed, err := witness(0)
 	if err == nil {
+		err = s.detectForgottenCommits()
+	}
+	if err == nil {
 		err = s.ResolveRestartClaim(witnessed)
 	}
 	if err == nil {

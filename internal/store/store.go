@@ -85,6 +85,8 @@ type store struct {
 	heartbeatSignal, stableSignal, storageSignal chan struct{}
 	// limitingDisk is that of the last pb.HeartbeatResponse.
 	limitingDisk atomic.Pointer[pb.DiskStatus]
+	// coordinatorPosition is that of the last pb.HeartbeatResponse that had one.
+	coordinatorPosition atomic.Pointer[pb.CoordinatorPosition]
 	// leaderList is current while its changeCount equals leaderChangeCount.
 	leaderList        atomic.Pointer[leaderList]
 	leaderChangeCount atomic.Uint64
@@ -153,6 +155,7 @@ func (s *store) run() (err error) {
 	if err := s.recordFirstNewShard(); err != nil {
 		return err
 	}
+	s.CommitRegistry = s.registerCommits
 	s.host = s.NewHost(s, s.registerTerms, s.registerShards)
 	defer s.host.Close()
 

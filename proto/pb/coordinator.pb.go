@@ -971,6 +971,8 @@ func (x *DiskStatus) GetRefusesDeletions() bool {
 
 type HeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last response.
+	CoordinatorPosition *CoordinatorPosition `protobuf:"bytes,210,opt,name=coordinator_position,json=coordinatorPosition,proto3" json:"coordinator_position,omitempty"`
 	// Zero for a store that has not joined a cluster.
 	ClusterId        uint64       `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Store            *StoreRecord `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
@@ -1035,6 +1037,13 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
 	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HeartbeatRequest) GetCoordinatorPosition() *CoordinatorPosition {
+	if x != nil {
+		return x.CoordinatorPosition
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -1164,9 +1173,11 @@ func (x *HeartbeatRequest) GetCoordinatorGroup() *CoordinatorGroup {
 }
 
 type HeartbeatResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader's last applied entry.
+	CoordinatorPosition *CoordinatorPosition `protobuf:"bytes,210,opt,name=coordinator_position,json=coordinatorPosition,proto3" json:"coordinator_position,omitempty"`
+	ClusterId           uint64               `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Term                uint64               `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Set if the caller's version is not current.
 	Directory *Directory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The shards that hold leaderless_rows.
@@ -1217,6 +1228,13 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
 	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HeartbeatResponse) GetCoordinatorPosition() *CoordinatorPosition {
+	if x != nil {
+		return x.CoordinatorPosition
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -2694,6 +2712,8 @@ type CoordinatorState struct {
 	Shards           []*ShardDescriptor `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
 	// By shard ID, the greatest term in which a replica has asked for votes.
 	ShardTerms map[uint64]uint64 `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By shard ID.
+	ShardCommits map[uint64]*ShardCommit `protobuf:"bytes,210,rep,name=shard_commits,json=shardCommits,proto3" json:"shard_commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Unset in a cluster's first group.
 	Rebuild *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// By node ID, the greatest incarnation that a store has registered.
@@ -2806,6 +2826,13 @@ func (x *CoordinatorState) GetShards() []*ShardDescriptor {
 func (x *CoordinatorState) GetShardTerms() map[uint64]uint64 {
 	if x != nil {
 		return x.ShardTerms
+	}
+	return nil
+}
+
+func (x *CoordinatorState) GetShardCommits() map[uint64]*ShardCommit {
+	if x != nil {
+		return x.ShardCommits
 	}
 	return nil
 }
@@ -3000,19 +3027,20 @@ func (x *Rebuild) GetIsComplete() bool {
 
 // CoordinatorCommand is an entry of the coordinator's Raft log.
 type CoordinatorCommand struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	TimestampCeiling      uint64                 `protobuf:"varint,1,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
-	AllocatesShardId      bool                   `protobuf:"varint,2,opt,name=allocates_shard_id,json=allocatesShardId,proto3" json:"allocates_shard_id,omitempty"`
-	Stores                []*StoreRecord         `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	FirstShard            *ShardDescriptor       `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
-	Shards                []*ShardDescriptor     `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	ShardTerms            map[uint64]uint64      `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Rebuild               *Rebuild               `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	StoreIncarnation      *IncarnationRequest    `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
-	TimestampLimit        uint64                 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
-	HistoryStartTimestamp uint64                 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	RegisteredShards      []*ShardDescriptor     `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
-	Collector             *CollectorState        `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
+	state                 protoimpl.MessageState  `protogen:"open.v1"`
+	TimestampCeiling      uint64                  `protobuf:"varint,1,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
+	AllocatesShardId      bool                    `protobuf:"varint,2,opt,name=allocates_shard_id,json=allocatesShardId,proto3" json:"allocates_shard_id,omitempty"`
+	Stores                []*StoreRecord          `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	FirstShard            *ShardDescriptor        `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	Shards                []*ShardDescriptor      `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	ShardTerms            map[uint64]uint64       `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Commits               *RegisterCommitsRequest `protobuf:"bytes,210,opt,name=commits,proto3" json:"commits,omitempty"`
+	Rebuild               *Rebuild                `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	StoreIncarnation      *IncarnationRequest     `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
+	TimestampLimit        uint64                  `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	HistoryStartTimestamp uint64                  `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	RegisteredShards      []*ShardDescriptor      `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
+	Collector             *CollectorState         `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -3089,6 +3117,13 @@ func (x *CoordinatorCommand) GetShardTerms() map[uint64]uint64 {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetCommits() *RegisterCommitsRequest {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
 func (x *CoordinatorCommand) GetRebuild() *Rebuild {
 	if x != nil {
 		return x.Rebuild
@@ -3142,7 +3177,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	mi := &file_cutwater_coordinator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3189,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	mi := &file_cutwater_coordinator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3223,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
+	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
 	"\x05Empty\"\xc0\x03\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
@@ -3275,8 +3310,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +
 	"\x04FULL\x10\x02\x12\r\n" +
-	"\tEXHAUSTED\x10\x03\"\xd9\a\n" +
-	"\x10HeartbeatRequest\x12\x1d\n" +
+	"\tEXHAUSTED\x10\x03\"\xac\b\n" +
+	"\x10HeartbeatRequest\x12Q\n" +
+	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12+\n" +
 	"\x05store\x18\x02 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12+\n" +
@@ -3304,8 +3340,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\xba\x04\n" +
-	"\x11HeartbeatResponse\x12\x1d\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\x8d\x05\n" +
+	"\x11HeartbeatResponse\x12Q\n" +
+	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x121\n" +
@@ -3440,7 +3477,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xf1\a\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x9d\t\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -3455,7 +3492,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"firstShard\x121\n" +
 	"\x06shards\x18\t \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12K\n" +
 	"\vshard_terms\x18( \x03(\v2*.cutwater.CoordinatorState.ShardTermsEntryR\n" +
-	"shardTerms\x12+\n" +
+	"shardTerms\x12R\n" +
+	"\rshard_commits\x18\xd2\x01 \x03(\v2,.cutwater.CoordinatorState.ShardCommitsEntryR\fshardCommits\x12+\n" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12`\n" +
 	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12'\n" +
@@ -3464,7 +3502,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aV\n" +
+	"\x11ShardCommitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01\x1aD\n" +
 	"\x16StoreIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
@@ -3487,7 +3528,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\xf6\x05\n" +
+	"isComplete\"\xb3\x06\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3496,7 +3537,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"firstShard\x121\n" +
 	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12M\n" +
 	"\vshard_terms\x18( \x03(\v2,.cutwater.CoordinatorCommand.ShardTermsEntryR\n" +
-	"shardTerms\x12+\n" +
+	"shardTerms\x12;\n" +
+	"\acommits\x18\xd2\x01 \x01(\v2 .cutwater.RegisterCommitsRequestR\acommits\x12+\n" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12I\n" +
 	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
@@ -3505,7 +3547,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa1\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf9\n" +
 	"\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
@@ -3520,7 +3562,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
 	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x128\n" +
 	"\tAdmitMove\x12\x1a.cutwater.AdmitMoveRequest\x1a\x0f.cutwater.Empty\x12;\n" +
-	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x12H\n" +
+	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x12V\n" +
+	"\x0fRegisterCommits\x12 .cutwater.RegisterCommitsRequest\x1a!.cutwater.RegisterCommitsResponse\x12H\n" +
 	"\x0eRegisterShards\x12\x1a.cutwater.RegisteredShards\x1a\x1a.cutwater.RegisteredShards\x12>\n" +
 	"\x11GetPeerMembership\x12\x0f.cutwater.Empty\x1a\x18.cutwater.PeerMembership\x124\n" +
 	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x12W\n" +
@@ -3541,7 +3584,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),           // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                   // 1: cutwater.Empty
@@ -3589,127 +3632,139 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	nil,                             // 43: cutwater.PeerIncarnations.IncarnationsEntry
 	nil,                             // 44: cutwater.StoreStatus.EventsEntry
 	nil,                             // 45: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 46: cutwater.CoordinatorState.StoreIncarnationsEntry
-	(*CollectorState_Sample)(nil),   // 47: cutwater.CollectorState.Sample
-	nil,                             // 48: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*CoordinatorGroup)(nil),        // 49: cutwater.CoordinatorGroup
-	(*ShardLocation)(nil),           // 50: cutwater.ShardLocation
-	(*History)(nil),                 // 51: cutwater.History
-	(*ShardDescriptor)(nil),         // 52: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 53: cutwater.Membership
-	(*LinkFault)(nil),               // 54: cutwater.LinkFault
-	(*TimestampRequest)(nil),        // 55: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 56: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 57: cutwater.TimestampResponse
+	nil,                             // 46: cutwater.CoordinatorState.ShardCommitsEntry
+	nil,                             // 47: cutwater.CoordinatorState.StoreIncarnationsEntry
+	(*CollectorState_Sample)(nil),   // 48: cutwater.CollectorState.Sample
+	nil,                             // 49: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*CoordinatorGroup)(nil),        // 50: cutwater.CoordinatorGroup
+	(*ShardLocation)(nil),           // 51: cutwater.ShardLocation
+	(*History)(nil),                 // 52: cutwater.History
+	(*ShardDescriptor)(nil),         // 53: cutwater.ShardDescriptor
+	(*CoordinatorPosition)(nil),     // 54: cutwater.CoordinatorPosition
+	(*Membership)(nil),              // 55: cutwater.Membership
+	(*LinkFault)(nil),               // 56: cutwater.LinkFault
+	(*RegisterCommitsRequest)(nil),  // 57: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),             // 58: cutwater.ShardCommit
+	(*TimestampRequest)(nil),        // 59: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 60: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 61: cutwater.TimestampResponse
+	(*RegisterCommitsResponse)(nil), // 62: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	30, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	49, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	50, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
 	4,  // 4: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	50, // 5: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	51, // 5: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	6,  // 6: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	51, // 7: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	52, // 8: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	52, // 7: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	53, // 8: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,  // 9: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	4,  // 10: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	10, // 11: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	40, // 12: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	41, // 13: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,  // 14: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	30, // 15: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	11, // 16: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,  // 17: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	49, // 18: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	6,  // 19: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	52, // 20: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	52, // 21: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	11, // 22: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
-	49, // 23: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	15, // 24: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,  // 25: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	6,  // 26: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	51, // 27: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	42, // 28: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	52, // 29: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	53, // 30: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	43, // 31: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	33, // 32: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	34, // 33: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	35, // 34: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	32, // 35: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	17, // 36: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	54, // 37: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	51, // 38: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,  // 39: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 40: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 41: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	44, // 42: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	11, // 43: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 44: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	10, // 45: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	53, // 46: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	6,  // 47: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	52, // 48: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	52, // 49: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	45, // 50: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	38, // 51: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	46, // 52: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	52, // 53: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	37, // 54: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	47, // 55: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,  // 56: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	52, // 57: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	52, // 58: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	48, // 59: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	38, // 60: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	27, // 61: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	52, // 62: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	37, // 63: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	1,  // 64: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	55, // 65: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	7,  // 66: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 67: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	12, // 68: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	14, // 69: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	17, // 70: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	18, // 71: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	19, // 72: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	20, // 73: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	22, // 74: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	21, // 75: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	24, // 76: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	25, // 77: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 78: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	56, // 79: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	27, // 80: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	27, // 81: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 82: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 83: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	57, // 84: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	8,  // 85: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	9,  // 86: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	13, // 87: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	16, // 88: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 89: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 90: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 91: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 92: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	23, // 93: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 94: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	24, // 95: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	25, // 96: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	26, // 97: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 98: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	28, // 99: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	28, // 100: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	31, // 101: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	83, // [83:102] is the sub-list for method output_type
-	64, // [64:83] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	54, // 10: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	4,  // 11: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	10, // 12: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	40, // 13: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	41, // 14: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,  // 15: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	30, // 16: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	11, // 17: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,  // 18: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	50, // 19: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	54, // 20: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	6,  // 21: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	53, // 22: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	53, // 23: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	11, // 24: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
+	50, // 25: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	15, // 26: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,  // 27: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	6,  // 28: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	52, // 29: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	42, // 30: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	53, // 31: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	55, // 32: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	43, // 33: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	33, // 34: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	34, // 35: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	35, // 36: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	32, // 37: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	17, // 38: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	56, // 39: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	52, // 40: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,  // 41: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 42: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 43: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	44, // 44: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	11, // 45: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 46: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	10, // 47: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	55, // 48: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	6,  // 49: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	53, // 50: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	53, // 51: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	45, // 52: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	46, // 53: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	38, // 54: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	47, // 55: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	53, // 56: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	37, // 57: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	48, // 58: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,  // 59: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	53, // 60: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	53, // 61: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	49, // 62: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	57, // 63: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	38, // 64: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	27, // 65: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	53, // 66: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	37, // 67: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	58, // 68: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	1,  // 69: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	59, // 70: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	7,  // 71: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 72: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	12, // 73: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	14, // 74: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	17, // 75: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	18, // 76: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	19, // 77: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	20, // 78: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	22, // 79: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	21, // 80: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	24, // 81: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	57, // 82: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	25, // 83: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 84: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	60, // 85: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	27, // 86: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	27, // 87: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 88: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 89: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	61, // 90: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	8,  // 91: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	9,  // 92: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	13, // 93: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	16, // 94: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 95: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 96: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 97: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 98: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	23, // 99: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 100: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	24, // 101: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	62, // 102: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	25, // 103: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	26, // 104: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 105: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	28, // 106: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	28, // 107: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	31, // 108: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	89, // [89:109] is the sub-list for method output_type
+	69, // [69:89] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -3717,6 +3772,7 @@ func file_cutwater_coordinator_proto_init() {
 	if File_cutwater_coordinator_proto != nil {
 		return
 	}
+	file_cutwater_commit_registry_proto_init()
 	file_cutwater_link_proto_init()
 	file_cutwater_raft_proto_init()
 	file_cutwater_shard_proto_init()
@@ -3728,7 +3784,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

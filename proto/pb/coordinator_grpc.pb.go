@@ -32,6 +32,7 @@ const (
 	Coordinator_FenceStores_FullMethodName              = "/cutwater.Coordinator/FenceStores"
 	Coordinator_AdmitMove_FullMethodName                = "/cutwater.Coordinator/AdmitMove"
 	Coordinator_RegisterTerms_FullMethodName            = "/cutwater.Coordinator/RegisterTerms"
+	Coordinator_RegisterCommits_FullMethodName          = "/cutwater.Coordinator/RegisterCommits"
 	Coordinator_RegisterShards_FullMethodName           = "/cutwater.Coordinator/RegisterShards"
 	Coordinator_GetPeerMembership_FullMethodName        = "/cutwater.Coordinator/GetPeerMembership"
 	Coordinator_ReportLinks_FullMethodName              = "/cutwater.Coordinator/ReportLinks"
@@ -65,6 +66,8 @@ type CoordinatorClient interface {
 	AdmitMove(ctx context.Context, in *AdmitMoveRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error)
+	// Records candidates, and commits that only a quorum holds: see multiraft.CommitRegistry.
+	RegisterCommits(ctx context.Context, in *RegisterCommitsRequest, opts ...grpc.CallOption) (*RegisterCommitsResponse, error)
 	// Records applied descriptors. Returns for each, in order, the newest that has held its first row.
 	RegisterShards(ctx context.Context, in *RegisteredShards, opts ...grpc.CallOption) (*RegisteredShards, error)
 	// Any coordinator answers it, for a peer that recovers.
@@ -220,6 +223,16 @@ func (c *coordinatorClient) RegisterTerms(ctx context.Context, in *ShardTerms, o
 	return out, nil
 }
 
+func (c *coordinatorClient) RegisterCommits(ctx context.Context, in *RegisterCommitsRequest, opts ...grpc.CallOption) (*RegisterCommitsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RegisterCommitsResponse)
+	err := c.cc.Invoke(ctx, Coordinator_RegisterCommits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) RegisterShards(ctx context.Context, in *RegisteredShards, opts ...grpc.CallOption) (*RegisteredShards, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RegisteredShards)
@@ -305,6 +318,8 @@ type CoordinatorServer interface {
 	AdmitMove(context.Context, *AdmitMoveRequest) (*Empty, error)
 	// Raises the registered terms of shards, and returns them.
 	RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error)
+	// Records candidates, and commits that only a quorum holds: see multiraft.CommitRegistry.
+	RegisterCommits(context.Context, *RegisterCommitsRequest) (*RegisterCommitsResponse, error)
 	// Records applied descriptors. Returns for each, in order, the newest that has held its first row.
 	RegisterShards(context.Context, *RegisteredShards) (*RegisteredShards, error)
 	// Any coordinator answers it, for a peer that recovers.
@@ -365,6 +380,9 @@ func (UnimplementedCoordinatorServer) AdmitMove(context.Context, *AdmitMoveReque
 }
 func (UnimplementedCoordinatorServer) RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterTerms not implemented")
+}
+func (UnimplementedCoordinatorServer) RegisterCommits(context.Context, *RegisterCommitsRequest) (*RegisterCommitsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RegisterCommits not implemented")
 }
 func (UnimplementedCoordinatorServer) RegisterShards(context.Context, *RegisteredShards) (*RegisteredShards, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterShards not implemented")
@@ -628,6 +646,24 @@ func _Coordinator_RegisterTerms_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_RegisterCommits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RegisterCommitsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).RegisterCommits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_RegisterCommits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).RegisterCommits(ctx, req.(*RegisterCommitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_RegisterShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RegisteredShards)
 	if err := dec(in); err != nil {
@@ -790,6 +826,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RegisterTerms",
 			Handler:    _Coordinator_RegisterTerms_Handler,
+		},
+		{
+			MethodName: "RegisterCommits",
+			Handler:    _Coordinator_RegisterCommits_Handler,
 		},
 		{
 			MethodName: "RegisterShards",

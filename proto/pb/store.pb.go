@@ -2655,6 +2655,8 @@ func (x *CoordinatorGroup) GetMembershipVersion() uint64 {
 
 type StoreDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in HeartbeatRequest.
+	CoordinatorPosition *CoordinatorPosition `protobuf:"bytes,210,opt,name=coordinator_position,json=coordinatorPosition,proto3" json:"coordinator_position,omitempty"`
 	// Both are as in NodeIdentity.
 	ClusterId  uint64                `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Generation uint64                `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -2701,6 +2703,13 @@ func (x *StoreDescription) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
 func (*StoreDescription) Descriptor() ([]byte, []int) {
 	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *StoreDescription) GetCoordinatorPosition() *CoordinatorPosition {
+	if x != nil {
+		return x.CoordinatorPosition
+	}
+	return nil
 }
 
 func (x *StoreDescription) GetClusterId() uint64 {
@@ -4180,7 +4189,7 @@ var File_cutwater_store_proto protoreflect.FileDescriptor
 
 const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14cutwater/store.proto\x12\bcutwater\x1a\x13cutwater/scan.proto\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\x94\x01\n" +
+	"\x14cutwater/store.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/scan.proto\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\x94\x01\n" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -4400,8 +4409,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\x9a\x03\n" +
-	"\x10StoreDescription\x12\x1d\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xed\x03\n" +
+	"\x10StoreDescription\x12Q\n" +
+	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
 	"\n" +
@@ -4607,10 +4617,11 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*ShardDescriptor)(nil),               // 61: cutwater.ShardDescriptor
 	(*BulkScanResponse)(nil),              // 62: cutwater.BulkScanResponse
 	(*CutRangeResponse)(nil),              // 63: cutwater.CutRangeResponse
-	(*ShardState)(nil),                    // 64: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 65: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 66: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 67: cutwater.TimestampResponse
+	(*CoordinatorPosition)(nil),           // 64: cutwater.CoordinatorPosition
+	(*ShardState)(nil),                    // 65: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 66: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 67: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 68: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
@@ -4679,34 +4690,35 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	11, // 63: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
 	23, // 64: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
 	27, // 65: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	29, // 66: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	27, // 67: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	64, // 68: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	61, // 69: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	61, // 70: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	51, // 71: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	55, // 72: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	25, // 73: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	38, // 74: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 75: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	37, // 76: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	51, // 77: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	37, // 78: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	37, // 79: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	55, // 80: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	61, // 81: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	65, // 82: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	46, // 83: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	56, // 84: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 85: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	66, // 86: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 87: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	67, // 88: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	87, // [87:89] is the sub-list for method output_type
-	85, // [85:87] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	64, // 66: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	29, // 67: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	27, // 68: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	65, // 69: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	61, // 70: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	61, // 71: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	51, // 72: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	55, // 73: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	25, // 74: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	38, // 75: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 76: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	37, // 77: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	51, // 78: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	37, // 79: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	37, // 80: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	55, // 81: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	61, // 82: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	66, // 83: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	46, // 84: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	56, // 85: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 86: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	67, // 87: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 88: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	68, // 89: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	88, // [88:90] is the sub-list for method output_type
+	86, // [86:88] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -4714,6 +4726,7 @@ func file_cutwater_store_proto_init() {
 	if File_cutwater_store_proto != nil {
 		return
 	}
+	file_cutwater_commit_registry_proto_init()
 	file_cutwater_scan_proto_init()
 	file_cutwater_shard_proto_init()
 	file_cutwater_timestamp_proto_init()

@@ -959,6 +959,7 @@ func (m *StoreDescription) CloneVT() *StoreDescription {
 		return (*StoreDescription)(nil)
 	}
 	r := new(StoreDescription)
+	r.CoordinatorPosition = m.CoordinatorPosition.CloneVT()
 	r.ClusterId = m.ClusterId
 	r.Generation = m.Generation
 	r.NodeId = m.NodeId
@@ -3308,6 +3309,9 @@ func (this *StoreDescription) EqualVT(that *StoreDescription) bool {
 		return false
 	}
 	if this.IsStoreListProven != that.IsStoreListProven {
+		return false
+	}
+	if !this.CoordinatorPosition.EqualVT(that.CoordinatorPosition) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6390,6 +6394,18 @@ func (m *StoreDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoordinatorPosition != nil {
+		size, err := m.CoordinatorPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.IsStoreListProven {
 		i--
 		if m.IsStoreListProven {
@@ -8827,6 +8843,10 @@ func (m *StoreDescription) SizeVT() (n int) {
 	}
 	if m.IsStoreListProven {
 		n += 3
+	}
+	if m.CoordinatorPosition != nil {
+		l = m.CoordinatorPosition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15077,6 +15097,42 @@ func (m *StoreDescription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStoreListProven = bool(v != 0)
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CoordinatorPosition == nil {
+				m.CoordinatorPosition = &CoordinatorPosition{}
+			}
+			if err := m.CoordinatorPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23808,6 +23864,42 @@ func (m *StoreDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStoreListProven = bool(v != 0)
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CoordinatorPosition == nil {
+				m.CoordinatorPosition = &CoordinatorPosition{}
+			}
+			if err := m.CoordinatorPosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -200,6 +200,10 @@ func TestFlushWithoutSpaceLosesNothing(t *testing.T) {
 					f.waitUntil("a write has failed", hasFailed.Load)
 					require.Never(t, store.HasExited, fullDiskDuration, time.Second)
 					stopLoad()
+					if losesPower {
+						// What the store commits after the copy must reach no one.
+						f.markCrashed(store.Name)
+					}
 					diskAtPowerLoss := store.CopyDisk()
 					hasSpace.Store(true)
 					f.waitUntil("the write is repeated", isRepeated.Load)

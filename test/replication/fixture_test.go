@@ -52,7 +52,7 @@ type fixture struct {
 }
 
 // startFixture starts three stores by default.
-func startFixture(t *testing.T, options clustertest.Options) *fixture {
+func startFixture(t *testing.T, options clustertest.Options, dialOptions ...grpc.DialOption) *fixture {
 	t.Helper()
 	f := &fixture{t: t, network: &network{filters: map[int]func(message) bool{}}}
 	var cancel context.CancelFunc
@@ -65,7 +65,8 @@ func startFixture(t *testing.T, options clustertest.Options) *fixture {
 	if options.StoreCount == 0 {
 		options.StoreCount = 3
 	}
-	options.GetDialOptions, options.GetServerOptions = f.getDialOptions, f.getServerOptions
+	options.GetDialOptions = func(nodeName string) []grpc.DialOption { return append(f.getDialOptions(nodeName), dialOptions...) }
+	options.GetServerOptions = f.getServerOptions
 	options.Network = &memnet.Network{}
 	f.Cluster = clustertest.Start(t, options)
 	f.connectClients()

@@ -5,16 +5,14 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const lostWritesPath = "/data/LOST_WRITES"
@@ -56,6 +54,14 @@ func (f *fixture) restoreStoppedStore(store *clustertest.Node, chooseMemory func
 	store.Disk, store.Memory = disk, chooseMemory(memory)
 }
 
+// restoreRunningStore copies the store, commits "lost" in the same run, and restores the disk.
+func (f *fixture) restoreRunningStore(store *clustertest.Node, memory *vfs.MemFS) {
+	disk := store.CopyDisk()
+	f.setCell(leftRow, "lost")
+	store.Kill()
+	store.Disk, store.Memory = disk, memory
+}
+
 func (f *fixture) getHistoryStart() uint64 {
 	f.t.Helper()
 	response, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.LocateShards, &pb.LocateShardsRequest{Limit: 1})
@@ -71,6 +77,15 @@ func TestSoleReplicaWithLostWritesServesOnlyInNewHistory(t *testing.T) {
 		"zeroed tail": func(f *fixture, store *clustertest.Node) string {
 			f.setCell(leftRow, "lost")
 			return f.zeroLogTail(store, "lost")
+		},
+		"copy of the running store after a reboot": func(f *fixture, store *clustertest.Node) string {
+			f.restoreRunningStore(store, vfs.NewMem())
+			return logDirectory
+		},
+		"copy of the running store with its restart record": func(f *fixture, store *clustertest.Node) string {
+			synctest.Wait()
+			f.restoreRunningStore(store, f.copyMemory(store))
+			return logDirectory
 		},
 		"copy of the stopped store": func(f *fixture, store *clustertest.Node) string {
 			f.restoreStoppedStore(store, func(*vfs.MemFS) *vfs.MemFS { return store.Memory })
@@ -173,51 +188,71 @@ func TestStoreWithLostWritesExcusesNoLostStore(t *testing.T) {
 	})
 }
 
-// requireCommitOrOutage is the check of a known bug: a read must fail, or return the last commit.
-func (f *fixture) requireCommitOrOutage(bugName string) {
-	time.Sleep(electionDuration)
-	ctx, cancel := context.WithTimeout(f.ctx, electionDuration)
-	defer cancel()
-	var cell client.Cell
-	snapshot, err := f.client.NewSnapshot(ctx)
-	if err == nil {
-		cell, err = snapshot.Get(ctx, client.Key{Table: tableName, Row: leftRow, Column: plainColumn})
-	}
-	knownbug.ExpectFailure(f.t, bugName, func(t require.TestingT) {
-		if err == nil {
-			require.Equal(t, "committed", string(cell.Value))
-		}
-	})
+// requireOutage fails if leftRow is served.
+func (f *fixture) requireOutage() {
+	f.t.Helper()
+	f.advanceTime(electionDuration)
+	require.Error(f.t, f.readWithTimeout(leftRow, electionDuration))
 }
 
-// After a reboot, nothing tells a copy of a running store from its disk after a power loss.
+// Failure: after a reboot, the copy of a running store looks like its disk after a power loss.
 func TestRebootedStoreOnCopyOfItsLastRunExcusesNoLostStore(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		restartWithDisk(f.StoreNodes[1], f.commitWithoutThirdStore())
-		f.requireCommitOrOutage("declare-lost-after-restored-copy")
-	})
+	t.Parallel()
+	for expected, endOutage := range map[string]func(f *fixture){
+		"committed": func(f *fixture) { f.StoreNodes[0].Start() },
+		"kept":      func(f *fixture) { f.acceptLoss(f.StoreNodes[1]) },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.setCell(leftRow, "kept")
+				restartWithDisk(f.StoreNodes[1], f.commitWithoutThirdStore())
+				f.requireOutage()
+				require.ErrorContains(t, f.waitForExit(f.StoreNodes[1]), "lacks writes")
+				endOutage(f)
+				require.Equal(t, expected, f.getCell(leftRow))
+			})
+		})
+	}
 }
 
 // The disk and the restart record are copied together from a running store, as by a snapshot of
 // a virtual machine with its memory.
 func TestStoreOnSnapshotWithMemoryElectsNoLeaderThatLacksCommits(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		leader, restored := f.StoreNodes[0], f.StoreNodes[1]
-		f.transferLeader(leftRow, leader)
-		f.workload.verifyReplicas()
-		synctest.Wait()
-		disk, memory := restored.CopyDisk(), f.copyMemory(restored)
-		reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
-		f.setCell(leftRow, "committed")
-		leader.Kill()
-		restored.Kill()
-		reconnect()
-		restored.Disk, restored.Memory = disk, memory
-		restored.Start()
-		f.requireCommitOrOutage("snapshot-with-memory-loses-commits")
-	})
+	t.Parallel()
+	// A resumed process does not ask the coordinators what it has acknowledged.
+	for name, isResumed := range map[string]bool{"restarted": false, "resumed": true} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{}, grpc.WithChainUnaryInterceptor(func(
+					ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+				) error {
+					if commits, _ := request.(*pb.RegisterCommitsRequest); isResumed && commits.GetHolderNodeId() != 0 {
+						return nil
+					}
+					return invoke(ctx, method, request, response, connection, options...)
+				}))
+				leader, restored := f.StoreNodes[0], f.StoreNodes[1]
+				f.transferLeader(leftRow, leader)
+				f.workload.verifyReplicas()
+				synctest.Wait()
+				disk, memory := restored.CopyDisk(), f.copyMemory(restored)
+				reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
+				f.setCell(leftRow, "committed")
+				leader.Kill()
+				restored.Kill()
+				reconnect()
+				restored.Disk, restored.Memory = disk, memory
+				restored.Start()
+				f.requireOutage()
+				if isResumed {
+					require.ErrorContains(t, f.waitForExit(restored), "has forgotten the commit")
+				}
+				leader.Start()
+				require.Equal(t, "committed", f.getCell(leftRow))
+			})
+		})
+	}
 }
 
 // Failure: the only coordinator forgets its last commits, and allocates a shard ID again.

@@ -105,7 +105,10 @@ func TestCoordinatorsAllocateNoReportedShardID(t *testing.T) {
 		coordinator := f.CoordinatorNodes[0]
 		disk := coordinator.CopyDisk()
 		right := f.splitShard(boundaryRow)
+		// A store that kept running would expose the rollback.
+		stopNodes(f.StoreNodes)
 		restartWithDisk(coordinator, disk)
+		startNodes(f.StoreNodes)
 		f.waitUntil("the split is reported", func() bool { return len(f.getStatus().Shards) == 2 })
 		require.Greater(t, f.allocateShardID(), right.Id)
 	})

@@ -92,6 +92,7 @@ func TestPowerLossAfterRemovalLeavesShardAvailable(t *testing.T) {
 
 		remaining, disks := excludeNode(f.StoreNodes, removed), map[*clustertest.Node]*vfs.MemFS{}
 		for _, node := range remaining {
+			f.markCrashed(node.Name)
 			disks[node] = node.CopyDisk()
 		}
 		for _, node := range remaining {
@@ -113,6 +114,7 @@ func TestOnlyReplicaSurvivesPowerLossAfterMove(t *testing.T) {
 		source, target := f.StoreNodes[0], f.AddStore()
 		f.moveReplica(leftRow, source, target)
 		f.waitUntil("the replica is destroyed", func() bool { return f.getLocalShard(source, leftRow) == nil })
+		f.markCrashed(target.Name)
 		restartWithDisk(target, target.CopyDisk())
 		require.Equal(t, "value", f.getCell(leftRow))
 	})

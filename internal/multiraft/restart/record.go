@@ -211,6 +211,13 @@ func (r *Record) CheckProof() error {
 	return errNoRecord
 }
 
+// DiscardProof drops the claim or the proof of a directory that is known to be rolled back.
+func (r *Record) DiscardProof(cause error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.rejectClaim(cause)
+}
+
 // rejectClaim may be interrupted: its cause then holds at the next start too.
 func (r *Record) rejectClaim(cause error) error {
 	r.isClaimPending, r.proofFailure = false, cause

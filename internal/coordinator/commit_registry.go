@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// RegisterCommits implements pb.CoordinatorServer, and is the stores' multiraft.CommitRegistry.
+func (c *coordinator) RegisterCommits(_ context.Context, request *pb.RegisterCommitsRequest) (*pb.RegisterCommitsResponse, error) {
+	l, err := c.getLeader()
+	if err == nil {
+		// A read is proposed too, so that a deposed leader cannot answer it.
+		err = l.propose(&pb.CoordinatorCommand{Commits: request}, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.RegisterCommitsResponse{Commits: l.replica.listCommits(request)}, nil
+}
+
+func (r *replica) listCommits(request *pb.RegisterCommitsRequest) (commits []*pb.ShardCommit) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, registration := range request.Registrations {
+		stored := r.state.ShardCommits[registration.ShardId]
+		if stored == nil {
+			stored = &pb.ShardCommit{ShardId: registration.ShardId}
+		}
+		commits = append(commits, stored)
+	}
+	return append(commits, r.listHeldCommits(request.HolderNodeId)...)
+}
+
+// listHeldCommits returns none for a nodeID of zero. The caller holds r.mutex.
+func (r *replica) listHeldCommits(nodeID uint64) (commits []*pb.ShardCommit) {
+	if nodeID == 0 {
+		return nil
+	}
+	for _, stored := range r.state.ShardCommits {
+		if stored.FindHolder(nodeID) != nil {
+			commits = append(commits, stored)
+		}
+	}
+	return commits
+}
+
+// applyCommits replaces records and never modifies them. request may be nil.
+func (r *replica) applyCommits(request *pb.RegisterCommitsRequest) {
+	if r.state.ShardCommits == nil {
+		r.state.ShardCommits = map[uint64]*pb.ShardCommit{}
+	}
+	for _, registration := range request.GetRegistrations() {
+		if stored := r.state.ShardCommits[registration.ShardId]; stored.Admits(registration) {
+			r.state.ShardCommits[registration.ShardId] = stored.NewSuccessor(registration)
+		}
+	}
+	if request.GetIsLossAccepted() {
+		for _, stored := range r.listHeldCommits(request.HolderNodeId) {
+			r.state.ShardCommits[stored.ShardId] = &pb.ShardCommit{ShardId: stored.ShardId, GrantedTerm: stored.GrantedTerm, Nonce: stored.Nonce}
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package multiraft
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Two quorums may share only one replica, which can be rolled back without any sign of it. So an
+// entry commits only once one voter more than a quorum has it, or a registry outside the group has
+// its position. The registry gives each term to one candidate, whose log must reach that position,
+// and then refuses the positions of earlier terms.
+
+// commitRegistrationDelay is how long a leader waits for a voter that has kept up so far. It
+// exceeds the usual difference between two fsyncs, so that a healthy group registers little.
+const commitRegistrationDelay = 25 * time.Millisecond
+
+// A CommitRegistry durably applies each request as pb.ShardCommit.Admits decides, and returns, in
+// the same order, the records that it then holds. It fails only when the node stops.
+type CommitRegistry func(requests []*pb.CommitRegistration) ([]*pb.ShardCommit, error)
+
+// commitRequest is one group's part in a call of the CommitRegistry.
+type commitRequest struct {
+	group        *Group
+	registration *pb.CommitRegistration
+	onDone       func(stored *pb.ShardCommit)
+}
+
+// commitGate keeps acknowledgements from a leader's Raft until they may commit an entry.
+type commitGate struct {
+	// acknowledged has the greatest index of each replica in this term.
+	acknowledged  map[uint64]uint64
+	releasedIndex uint64
+	// registered is the last position that the leader has registered, or else that before its term.
+	registered    raftlog.Position
+	isRegistering bool
+	// timer is nil unless the leader waits for one more acknowledgement of timerIndex.
+	timer                    *time.Timer
+	timerIndex, overdueIndex uint64
+}
+
+// candidacy is the state of a replica's last registration as a candidate.
+type candidacy struct {
+	term                      uint64
+	isRegistering, isAdmitted bool
+}
+
+func (h *Host) runCommitRequests() {
+	for {
+		select {
+		case <-h.commitRequests.Ready():
+		case <-h.closing:
+			return
+		}
+		var registrations []*pb.CommitRegistration
+		requests := h.commitRequests.Take()
+		for _, request := range requests {
+			registrations = append(registrations, request.registration)
+		}
+		records, err := h.config.CommitRegistry(registrations)
+		if err != nil {
+			return
+		}
+		for index, request := range requests {
+			request.group.post(func() { request.onDone(records[index]) })
+		}
+	}
+}
+
+// callCommitRegistry registers a commit of index by holders or, if index is zero, a candidacy.
+func (g *Group) callCommitRegistry(term, index uint64, previous raftlog.Position, holders []*pb.Member, onDone func(stored *pb.ShardCommit, isAdmitted bool)) {
+	registration := &pb.CommitRegistration{
+		ShardId: g.id.Group, Nonce: rand.Uint64() | 1, Term: term, Index: index, PreviousTerm: previous.Term, PreviousIndex: previous.Index, Holders: holders,
+	}
+	g.host.commitRequests.Push(commitRequest{g, registration, func(stored *pb.ShardCommit) { onDone(stored, stored.Nonce == registration.Nonce) }})
+}
+
+func (g *Group) newCommitGate() commitGate {
+	last := g.getLogState().Last
+	return commitGate{acknowledged: map[uint64]uint64{}, releasedIndex: last.Index, registered: last}
+}
+
+// stepMessage gives Raft a message of a replica, this one included, unless the commitGate holds it.
+func (g *Group) stepMessage(message *raftpb.Message) {
+	l := g.leadership
+	if l != nil && g.host.config.CommitRegistry != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == l.term {
+		from := message.GetFrom()
+		l.gate.acknowledged[from] = max(l.gate.acknowledged[from], message.GetIndex())
+		if message.GetIndex() > l.gate.releasedIndex && isVoter(g.membership.FindReplica(from)) {
+			return
+		}
+	}
+	// The only errors are for messages that Raft ignores.
+	_ = g.node.Step(message)
+}
+
+// advanceCommitGate releases what more than a quorum has acknowledged, and registers what only a quorum has.
+func (g *Group) advanceCommitGate() {
+	l := g.leadership
+	if l == nil || g.host.config.CommitRegistry == nil {
+		return
+	}
+	// The zero stands for the additional voter that a group of one or two lacks.
+	gate, indexes := &l.gate, make([]uint64, 1, 8)
+	for _, member := range g.membership.Members {
+		if !member.IsLearner {
+			indexes = append(indexes, gate.acknowledged[member.ReplicaId])
+		}
+	}
+	slices.Sort(indexes)
+	quorumRank := len(indexes) / 2
+	quorumIndex, redundantIndex := indexes[quorumRank], indexes[quorumRank-1]
+	g.releaseAcknowledgements(redundantIndex)
+	switch {
+	case quorumIndex <= gate.releasedIndex || gate.isRegistering:
+	case redundantIndex < gate.releasedIndex || gate.overdueIndex > gate.releasedIndex:
+		g.registerCommit(quorumIndex)
+	case gate.timer == nil:
+		gate.timerIndex = quorumIndex
+		gate.timer = time.AfterFunc(commitRegistrationDelay, func() { g.post(func() { gate.overdueIndex = quorumIndex }) })
+	}
+}
+
+// releaseAcknowledgements lets Raft commit the entries up to index.
+func (g *Group) releaseAcknowledgements(index uint64) {
+	l := g.leadership
+	previousIndex := l.gate.releasedIndex
+	if index <= previousIndex {
+		return
+	}
+	if l.gate.releasedIndex = index; l.gate.timer != nil && index >= l.gate.timerIndex {
+		l.gate.timer.Stop()
+		l.gate.timer = nil
+	}
+	for _, member := range g.membership.Members {
+		if acknowledged := l.gate.acknowledged[member.ReplicaId]; acknowledged > previousIndex {
+			_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &member.ReplicaId, Term: &l.term, Index: new(min(acknowledged, index))})
+		}
+	}
+}
+
+func (g *Group) registerCommit(index uint64) {
+	l := g.leadership
+	holders := slices.DeleteFunc(slices.Clone(g.membership.Members), func(member *pb.Member) bool { return l.gate.acknowledged[member.ReplicaId] < index })
+	l.gate.isRegistering = true
+	g.callCommitRegistry(l.term, index, l.gate.registered, holders, func(stored *pb.ShardCommit, isAdmitted bool) {
+		switch {
+		case g.leadership != l:
+		case isAdmitted:
+			l.gate.isRegistering, l.gate.registered = false, raftlog.Position{Term: l.term, Index: index}
+			g.releaseAcknowledgements(index)
+		case stored.GrantedTerm <= l.term && !l.gate.registered.IsAtLeast(getRegisteredPosition(stored)):
+			// No other replica has led since, so this process has been resumed from a snapshot.
+			g.reportForgottenCommit(stored)
+		default:
+			g.raiseTerm(max(stored.GrantedTerm, l.term+1))
+			g.campaignTicks = electionTicks
+		}
+	})
+}
+
+// registerCandidacy reports whether the registry has given the term of request, a vote request, to
+// this replica. Otherwise it starts the registration, unless that has been refused.
+func (g *Group) registerCandidacy(request *pb.RaftMessage) (isAdmitted bool) {
+	c := &g.candidacy
+	if g.host.config.CommitRegistry == nil || (c.term == request.Term && c.isAdmitted) {
+		return true
+	}
+	if c.isRegistering || c.term >= request.Term {
+		return false
+	}
+	*c = candidacy{term: request.Term, isRegistering: true}
+	last := raftlog.Position{Term: request.LogTerm, Index: request.Index}
+	g.callCommitRegistry(request.Term, 0, last, nil, func(stored *pb.ShardCommit, isAdmitted bool) {
+		c.isRegistering, c.isAdmitted = false, isAdmitted
+		if !isAdmitted {
+			g.heldVoteRequests = slices.DeleteFunc(g.heldVoteRequests, func(held *pb.RaftMessage) bool { return held.Term <= c.term })
+			g.handleRefusedCandidacy(stored)
+		}
+		g.releaseVoteRequests()
+	})
+	return false
+}
+
+func (g *Group) handleRefusedCandidacy(stored *pb.ShardCommit) {
+	switch {
+	case HasForgottenCommit(g.host.config.Log, g.host.config.NodeID, stored):
+		g.reportForgottenCommit(stored)
+	case !g.getLogState().Last.IsAtLeast(getRegisteredPosition(stored)):
+		var nodeIDs []string
+		for _, holder := range stored.Holders {
+			nodeIDs = append(nodeIDs, fmt.Sprintf("%016x at %s", holder.NodeId, g.host.config.Owner.ResolveAddress(holder.NodeId)))
+		}
+		g.logger.Warn("replica lacks a committed entry, and so may not lead; if this repeats, start or restart the nodes that acknowledged it",
+			"index", stored.Index, "nodes", nodeIDs)
+	case stored.GrantedTerm > g.term:
+		g.raiseTerm(stored.GrantedTerm)
+		g.campaignTicks = electionTicks
+	}
+}
+
+func (g *Group) reportForgottenCommit(stored *pb.ShardCommit) {
+	g.host.config.FailWithLostWrites(fmt.Errorf("the replica of group %d has forgotten the commit of entry %d in term %d; start it again", g.id.Group, stored.Index, stored.Term))
+}
+
+func getRegisteredPosition(stored *pb.ShardCommit) raftlog.Position {
+	return raftlog.Position{Term: stored.Term, Index: stored.Index}
+}
+
+// HasForgottenCommit reports whether log has a replica of nodeID that acknowledged the entry of
+// stored, and now ends before it.
+func HasForgottenCommit(log *raftlog.Log, nodeID uint64, stored *pb.ShardCommit) bool {
+	holder := stored.FindHolder(nodeID)
+	state, exists := log.GetState(raftlog.ID{Group: stored.ShardId, Replica: holder.GetReplicaId()})
+	return holder != nil && exists && !state.Last.IsAtLeast(getRegisteredPosition(stored))
+}

@@ -1,0 +1,25 @@
+package pb
+
+import "cmp"
+
+// Admits reports whether request may replace the record, which is nil for a shard without one.
+func (c *ShardCommit) Admits(request *CommitRegistration) bool {
+	if cmp.Or(cmp.Compare(request.PreviousTerm, c.GetTerm()), cmp.Compare(request.PreviousIndex, c.GetIndex())) < 0 {
+		return false
+	}
+	return request.Term > c.GetGrantedTerm() || (request.Term == c.GetGrantedTerm() && request.Index != 0)
+}
+
+// NewSuccessor returns the record that results from request, which the record admits.
+func (c *ShardCommit) NewSuccessor(request *CommitRegistration) *ShardCommit {
+	next := &ShardCommit{ShardId: request.ShardId, GrantedTerm: request.Term, Nonce: request.Nonce, Term: c.GetTerm(), Index: c.GetIndex(), Holders: c.GetHolders()}
+	if request.Index != 0 {
+		next.Term, next.Index, next.Holders = request.Term, request.Index, request.Holders
+	}
+	return next
+}
+
+// FindHolder returns the holder on a node, or nil.
+func (c *ShardCommit) FindHolder(nodeID uint64) *Member {
+	return (&Membership{Members: c.Holders}).FindNode(nodeID)
+}

@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+// rollBackCoordinatorWithMemory returns a shard ID whose allocation only the leader, which it
+// kills, still has. beforeKill runs after that allocation.
+func (f *fixture) rollBackCoordinatorWithMemory(beforeKill func()) (shardID uint64) {
+	f.waitForCoordinatorRecovery()
+	leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+	followers := excludeNode(f.CoordinatorNodes, leader)
+	restored, reconnect := followers[0], f.isolateReplica(coordinatorGroupID, followers[1].Name)
+	synctest.Wait()
+	disk, memory := restored.CopyDisk(), f.copyMemory(restored)
+	shardID = f.allocateShardID()
+	beforeKill()
+	leader.Kill()
+	restored.Kill()
+	reconnect()
+	restored.Disk, restored.Memory = disk, memory
+	restored.Start()
+	return shardID
+}
+
+// Failure: the group goes on without commits of which a store has heard.
+func TestCoordinatorsExitIfStoreKnowsForgottenCommit(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		coordinatorCount int
+		rollBack         func(*fixture)
+	}{
+		"snapshot with memory": {3, func(f *fixture) { f.rollBackCoordinatorWithMemory(func() { f.advanceTime(2 * time.Second) }) }},
+		"sole coordinator after a reboot": {1, func(f *fixture) {
+			disk := f.CoordinatorNodes[0].CopyDisk()
+			f.allocateShardID()
+			f.advanceTime(2 * time.Second)
+			restartWithDisk(f.CoordinatorNodes[0], disk)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{CoordinatorCount: test.coordinatorCount, StoreCount: 1})
+				f.setCell(leftRow, "value")
+				test.rollBack(f)
+				f.advanceTime(electionDuration)
+				index := slices.IndexFunc(f.CoordinatorNodes, (*clustertest.Node).HasExited)
+				require.GreaterOrEqual(t, index, 0)
+				require.ErrorContains(t, f.CoordinatorNodes[index].WaitForExit(), "--rebuild-from")
+				f.RebuildCoordinators()
+				require.Equal(t, "value", f.getCell(leftRow))
+			})
+		})
+	}
+}
+
+// No store hears of the commit, so the nodes that run hold what they would hold without it.
+func TestRestoredCoordinatorAllocatesNoShardIDTwice(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		coordinatorCount int
+		rollBack         func(*fixture) (shardID uint64)
+	}{
+		"snapshot with memory": {3, func(f *fixture) uint64 { return f.rollBackCoordinatorWithMemory(func() {}) }},
+		"sole coordinator after a reboot": {1, func(f *fixture) uint64 {
+			node := f.CoordinatorNodes[0]
+			disk, shardID := node.CopyDisk(), f.allocateShardID()
+			node.Kill()
+			node.Disk, node.Memory = disk, vfs.NewMem()
+			node.Start()
+			return shardID
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{CoordinatorCount: test.coordinatorCount, StoreCount: 1})
+				f.StoreNodes[0].Stop()
+				shardID := test.rollBack(f)
+				f.advanceTime(electionDuration)
+				response, err := routing.CallCoordinator(f.newDeadline(electionDuration), f.router, pb.CoordinatorClient.AllocateShardID, &pb.Empty{})
+				knownbug.ExpectFailure(t, "restored-coordinator-forgets-last-commits", func(t require.TestingT) {
+					require.True(t, err != nil || response.ShardId > shardID, "shard ID %d was allocated twice", shardID)
+				})
+			})
+		})
+	}
+}
