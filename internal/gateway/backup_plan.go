@@ -37,7 +37,7 @@ func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any,
 	}
 	shared := sharedBackupPlan{since, snapshot, make([]plan.Span, 1)}
 	if !partition.IsWhole() {
-		shared, err = plan.LoadOrStore(ctx, s.cluster, fmt.Sprintf("backup/%s/%d", minimum, partition.Count), func() (sharedBackupPlan, error) {
+		shared, err = plan.LoadOrStore(ctx, s.cluster, plan.Kind{Name: "backup", PlansPerJob: 1}, fmt.Sprintf("%s/%d", minimum, partition.Count), func() (sharedBackupPlan, error) {
 			if partition.Index > 0 {
 				return shared, newError(api.CodeOverloaded, "partition 1/%d with min_snapshot %s has not chosen its snapshot yet", partition.Count, minimum)
 			}

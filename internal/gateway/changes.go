@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/changefeed"
+	"github.com/cutwater/cutwater/internal/gateway/export"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -87,6 +88,9 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 		if ctx.Err() == nil {
 			s.logger.Warn("change feed failed", "checkpoint", stream.checkpoint, "error", err)
 		}
+		if !stream.output.hasWritten {
+			return nil, failure
+		}
 		stream.output.abortStream(failure)
 	}
 	return nil, nil
@@ -133,6 +137,11 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		c.writeBudget = max(c.writeBudget, maxClusterDelay)
 	}
 	defer time.AfterFunc(c.writeBudget+maxClusterDelay, c.releasePin).Stop()
+	if !c.output.hasWritten {
+		if err := c.checkFirstView(ctx, until); err != nil {
+			return err
+		}
+	}
 	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s","index_id":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Timestamp(), c.indexID); err != nil {
 		return err
 	}
@@ -147,6 +156,16 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","index_id":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Timestamp(), c.indexID, eventCount)
 	}
 	return err
+}
+
+// checkFirstView is export.CheckRange for the export file that has the name of the first view.
+func (c *changeStream) checkFirstView(ctx context.Context, until *client.Snapshot) error {
+	file := export.FindFile(c.options.Views[0] + "." + string(api.FormatJSONLines))
+	rows, err := file.GetRange(linkindex.Filter{Domain: c.query.Domain, URLPrefix: c.query.URLPrefix})
+	if err != nil {
+		return err
+	}
+	return export.CheckRange(ctx, until, rows)
 }
 
 // bridgeInterruption keeps the checkpoint for a consumer that resumes on any gateway, even if

@@ -3,11 +3,13 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/export"
 )
@@ -27,10 +29,15 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	if err != nil {
 		return nil, err
 	}
-	// The requests for segments take the pin over, on whichever gateway they arrive.
-	defer s.releaseAfter(cursorPinTimeout, release)
 	source := export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}
 	files, err := export.PlanFiles(ctx, source, cmp.Or(api.ExportFormat(format), api.FormatJSONLines), partition)
+	if errors.Is(err, client.ErrOverloaded) {
+		// The refusal may last until garbage collection proceeds, which the pins of retries would prevent.
+		release()
+		return nil, err
+	}
+	// The requests for segments take the pin over, on whichever gateway they arrive.
+	s.releaseAfter(cursorPinTimeout, release)
 	return api.ExportPlan{Files: files, Snapshot: s.describeSnapshot(snapshot.Timestamp())}, err
 }
 
@@ -69,6 +76,9 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 		}
 		s.releaseAfter(releaseDelay, release)
 	}()
+	if err := export.CheckRange(ctx, snapshot, rows); err != nil {
+		return nil, fmt.Errorf("export %s: %w", fileName, err)
+	}
 
 	header, description := incoming.writer.Header(), s.describeSnapshot(snapshot.Timestamp())
 	output := &streamWriter{writer: incoming.writer, format: api.GetExportFormat(fileName)}

@@ -34,6 +34,13 @@ type File struct {
 	WriteRange func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error)
 }
 
+// CheckRange reads a cell of the first shard of rows. A response can then report a restore or an
+// unavailable shard with its status, which it sends before its first row.
+func CheckRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) error {
+	_, err := snapshot.Get(ctx, client.Key{Table: rows.Table, Row: rows.Start[:min(len(rows.Start), client.MaxRowLength)], Column: "absent"})
+	return err
+}
+
 // rowEncoder buffers the rows of one goroutine and writes them to the response.
 type rowEncoder[Row any] interface {
 	addRow(Row) error

@@ -19,6 +19,8 @@ const (
 	segmentBytes = 1 << 30
 	// piecesPerShard cuts the largest shards into pieces of less than segmentBytes.
 	piecesPerShard = 256
+	// tableCount is the number of tables of the files. Links and their counts share one.
+	tableCount = 4
 )
 
 // PlanFiles returns the files to which the filter of source applies, with the segments
@@ -34,6 +36,10 @@ func PlanFiles(ctx context.Context, source Source, format api.ExportFormat, part
 			continue
 		}
 		spans, err := cutPartition(ctx, source, rows, format, partition)
+		if err == nil && files == nil {
+			rows.Start = string(spans[0].Start)
+			err = CheckRange(ctx, source.Snapshot, rows)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("cut table %s into ranges: %w", rows.Table, err)
 		}
@@ -49,8 +55,8 @@ func PlanFiles(ctx context.Context, source Source, format api.ExportFormat, part
 
 func cutPartition(ctx context.Context, source Source, rows client.Range, format api.ExportFormat, partition client.Partition) ([]plan.Span, error) {
 	if !partition.IsWhole() {
-		name := fmt.Sprintf("export/%s/%d/%s/%s %s", source.Snapshot.Timestamp(), partition.Count, rows.Table, source.Filter.Domain, source.Filter.URLPrefix)
-		shares, err := plan.LoadOrStore(ctx, source.Cluster, name, func() ([]plan.Span, error) {
+		name := fmt.Sprintf("%s/%d/%s/%s %s", source.Snapshot.Timestamp(), partition.Count, rows.Table, source.Filter.Domain, source.Filter.URLPrefix)
+		shares, err := plan.LoadOrStore(ctx, source.Cluster, plan.Kind{Name: "export", PlansPerJob: tableCount}, name, func() ([]plan.Span, error) {
 			pieces, err := source.Cluster.CutRange(ctx, rows, piecesPerShard)
 			return plan.JoinPieces(pieces, partition.Count), err
 		})

@@ -4,7 +4,9 @@ package plan
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex"
@@ -44,21 +46,28 @@ func JoinPieces(pieces []client.SizedRange, maxCount int) (spans []Span) {
 
 const (
 	rowPrefix = "plan/"
-	// maxStoredPlans bounds what holders of a read token can make the cluster store.
-	maxStoredPlans = 256
+	// maxJobCount bounds what holders of a read token can make the cluster store.
+	maxJobCount = 256
 )
 
-func buildKey(name string) client.Key {
-	return client.Key{Table: linkindex.MetadataTable, Row: rowPrefix + name, Column: "v"}
+// Kind is a kind of partitioned job. Each has its own limit, so exports cannot prevent a backup.
+type Kind struct {
+	Name string
+	// PlansPerJob is the most plans that one job stores.
+	PlansPerJob int
+}
+
+func (k Kind) buildKey(name string) client.Key {
+	return client.Key{Table: linkindex.MetadataTable, Row: rowPrefix + k.Name + "/" + name, Column: "v"}
 }
 
 // LoadOrStore returns the plan that the cluster has under name, after storing the result
 // of buildPlan if it has none. Sizes and shards change, so processes that cut a table on
 // their own would not agree. A plan is kept for as long as any earlier snapshot is readable.
-func LoadOrStore[Plan any](ctx context.Context, cluster *client.Client, name string, buildPlan func() (Plan, error)) (stored Plan, err error) {
+func LoadOrStore[Plan any](ctx context.Context, cluster *client.Client, kind Kind, name string, buildPlan func() (Plan, error)) (stored Plan, err error) {
 	var encoded []byte
 	_, err = cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
-		cell, err := transaction.Get(ctx, buildKey(name))
+		cell, err := transaction.Get(ctx, kind.buildKey(name))
 		if encoded = cell.Value; err != nil || cell.Exists {
 			return err
 		}
@@ -66,20 +75,23 @@ func LoadOrStore[Plan any](ctx context.Context, cluster *client.Client, name str
 		if err != nil {
 			return err
 		}
-		if err := deleteExpiredPlans(ctx, cluster, transaction); err != nil {
+		if err := deleteExpiredPlans(ctx, cluster, transaction, kind); err != nil {
 			return err
 		}
 		encoded, err = json.Marshal(proposed)
-		transaction.Set(buildKey(name), encoded)
+		transaction.Set(kind.buildKey(name), encoded)
 		return err
 	})
+	if errors.Is(err, client.ErrOverloaded) {
+		return stored, fmt.Errorf("store the boundaries of the partitions (one %s without partitions writes nothing): %w", kind.Name, err)
+	}
 	if err == nil {
 		err = json.Unmarshal(encoded, &stored)
 	}
 	return stored, err
 }
 
-func deleteExpiredPlans(ctx context.Context, cluster *client.Client, transaction client.ReadWriter) error {
+func deleteExpiredPlans(ctx context.Context, cluster *client.Client, transaction client.ReadWriter, kind Kind) error {
 	status, err := cluster.GetStatus(ctx)
 	if err != nil {
 		return err
@@ -91,9 +103,12 @@ func deleteExpiredPlans(ctx context.Context, cluster *client.Client, transaction
 		}
 		if cell.Timestamp <= status.SafePoint {
 			transaction.Delete(cell.Key)
-		} else if planCount++; planCount == maxStoredPlans {
-			return fmt.Errorf("%w: %d partitioned exports and backups have begun within the retention period", client.ErrOverloaded, planCount)
+		} else if strings.HasPrefix(cell.Row, kind.buildKey("").Row) {
+			planCount++
 		}
+	}
+	if planCount >= maxJobCount*kind.PlansPerJob {
+		return fmt.Errorf("%w: at least %d partitioned %ss have begun since the safe point of garbage collection", client.ErrOverloaded, maxJobCount, kind.Name)
 	}
 	return nil
 }

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+func TestExportsAndFeedsGetStatus503DuringRestore(t *testing.T) {
+	t.Parallel()
+	gateway, cluster := startSystem(t)
+	options := newRestoreOptions("backup")
+	options.Snapshot = gateway.indexLines().Timestamp
+	require.NoError(t, cluster.NewClient().BeginRestore(t.Context(), options))
+	targets := []string{"/v1/export", "/v1/export/pages.parquet", "/v1/export/inlinks.jsonl?domain=a.com", "/v1/changes", "/v1/changes?until=now&url_prefix=http://a.com/"}
+	for _, fileName := range api.ListExportFiles() {
+		targets = append(targets, "/v1/export/"+fileName)
+	}
+	for _, view := range api.ListFeedViews() {
+		targets = append(targets, "/v1/changes?views="+view)
+	}
+	for _, target := range targets {
+		require.Contains(t, gateway.requireRefusal(api.CodeUnavailable, http.MethodGet, target, "").Message, "restore")
+	}
+}
