@@ -6,7 +6,7 @@
 
 **Fix.** Until a store has caught up since its start, it destroys a stale replica only after each shard that now has those rows has committed an entry. A store with lost writes applies that rule to snapshots too. `recover-shards` then finds the replica. Unlike a wait for the whole plan of `recover-shards`, this depends on no unrelated store.
 
-The first attempt made snapshots wait for the store's own shards too. `TestReplicaThatRanOnForgottenDiskRecoversAfterSnapshot` then hung, since the right shard's quorum needed the replica that the stale one overlapped. Those shards now count only where a store with lost writes would destroy a replica by itself.
+The first attempt made snapshots wait for the store's own shards too. `TestReplicaThatRanOnForgottenDiskRecoversAfterSnapshot` then hung, since the right shard's quorum needed the replica that the stale one overlapped. The second waited for them only before a destruction, and a model testing the runbook then found a shard without a leader after two of its stores were restored (`TestTwoCopiesReplaceStaleReplicasFromIntactPeer`). For those shards it is now enough that a peer has a replica, which the snapshot needs anyway.
 
 **Tests.** `TestCopyOfDrainedStoreKeepsReplicaThatMovedToAnotherCopy`, `TestCopyKeepsSplitOffRowsThatMovedToAnotherCopy`.
 

@@ -75,6 +75,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 // startNodes returns once the cluster serves. No node may be running, but some may be afterwards.
 func (c *Cluster) startNodes(ctx context.Context, isRebuilding bool) error {
+	if isRebuilding {
+		if err := c.includeRemovedStores(); err != nil {
+			return err
+		}
+	}
 	nodes := planNodes(&c.config)
 	if isRebuilding {
 		if err := c.directory.prepareRebuild(nodes, c.ListCoordinators()); err != nil {
@@ -89,7 +94,11 @@ func (c *Cluster) startNodes(ctx context.Context, isRebuilding bool) error {
 		supervised.stop, supervised.stopped = stop, make(chan struct{})
 		go c.superviseNode(nodeContext, supervised)
 	}
-	return c.waitUntilServing(ctx)
+	err := c.waitUntilServing(ctx)
+	if err != nil && isRebuilding {
+		return fmt.Errorf("%w\nThe logs of the coordinators and stores name what their rebuild waits for, and the command to run while up starts again", err)
+	}
+	return err
 }
 
 // prepareLayout completes and checks config, locks its ports, and records its layout in directory.

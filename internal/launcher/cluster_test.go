@@ -248,9 +248,9 @@ func TestClusterStartsAfterAllCoordinatorsLostWrites(t *testing.T) {
 		roles          []launcher.Role
 		nextPageNumber int
 	}{
-		"only the coordinators": {launcher.Config{}, []launcher.Role{launcher.RoleCoordinator}, 3},
-		"three stores with TLS": {launcher.Config{EnableTLS: true}, []launcher.Role{launcher.RoleCoordinator, launcher.RoleStore}, 2},
-		"one store":             {launcher.Config{StoreCount: 1}, []launcher.Role{launcher.RoleCoordinator, launcher.RoleStore}, 2},
+		"only the coordinators, with a drained store": {launcher.Config{StoreCount: 4}, []launcher.Role{launcher.RoleCoordinator}, 3},
+		"three stores with TLS":                       {launcher.Config{EnableTLS: true}, []launcher.Role{launcher.RoleCoordinator, launcher.RoleStore}, 2},
+		"one store":                                   {launcher.Config{StoreCount: 1}, []launcher.Role{launcher.RoleCoordinator, launcher.RoleStore}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config, snapshotDirectory := newConfig(t, testCase.config), t.TempDir()
@@ -260,6 +260,9 @@ func TestClusterStartsAfterAllCoordinatorsLostWrites(t *testing.T) {
 				t.Setenv("CUTWATER_TOKEN", cluster.GetCredentials().Token)
 			}
 			addInlink(t, cluster.GetEndpoint(), 1)
+			if config.StoreCount > 3 {
+				runClientCommand(t, cluster.GetEndpoint(), "", "drain", "store-4")
+			}
 			restored := slices.DeleteFunc(cluster.ListProcesses(), func(process launcher.Process) bool { return !slices.Contains(testCase.roles, process.Role) })
 			copyRunningNodes(t, cluster, restored, snapshotDirectory)
 			addInlink(t, cluster.GetEndpoint(), 2)
@@ -269,6 +272,9 @@ func TestClusterStartsAfterAllCoordinatorsLostWrites(t *testing.T) {
 			for _, process := range restored {
 				require.NoError(t, os.RemoveAll(process.DataDirectory))
 				require.NoError(t, os.Rename(filepath.Join(snapshotDirectory, process.Name), process.DataDirectory))
+			}
+			if config.StoreCount > 3 {
+				config.StoreCount = 3
 			}
 			for run := range 2 {
 				cluster = startCluster(t, config)

@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,6 +29,21 @@ func isPresent(path string) bool {
 }
 
 func (d *dataDirectory) getRebuildPath() string { return filepath.Join(d.path, rebuildDirectoryName) }
+
+// includeRemovedStores adds, for this run only, the further stores that still have a directory.
+// A rebuild waits for a drained store too. No node may be running.
+func (c *Cluster) includeRemovedStores() (err error) {
+	storeCount := c.config.StoreCount
+	for isPresent(filepath.Join(c.directory.path, fmt.Sprintf("%s-%d", RoleStore, c.config.StoreCount+1))) {
+		c.config.StoreCount++
+	}
+	if c.config.StoreCount == storeCount {
+		return nil
+	}
+	c.ports.unlock()
+	c.ports, err = lockPorts(c.config.BasePort, c.config.countPorts())
+	return err
+}
 
 // prepareRebuild changes the directories of nodes, none of which may be running, and the arguments
 // of the coordinators. It may be repeated after an interruption.

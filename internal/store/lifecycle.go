@@ -187,7 +187,7 @@ func (s *store) findAbsorber(r *replica) *replica {
 // the coordinator's descriptor of the shard that holds its first row.
 func (s *store) destroyIfStale(r *replica, current *pb.ShardDescriptor) {
 	isAllowed := func() bool {
-		return s.findAbsorber(r) == nil && !s.isAcceptingLoss() && s.mayDropRows(r, s.CheckLostWrites() != nil)
+		return s.findAbsorber(r) == nil && !s.isAcceptingLoss() && s.mayDropRows(r)
 	}
 	switch shard := r.getShard(); {
 	case isMergedAway(shard, current):

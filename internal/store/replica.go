@@ -27,7 +27,7 @@ type replica struct {
 	// isSalvageSource keeps a membership change from destroying the last copy of the rows.
 	isSalvageSource atomic.Bool
 	// These are for store.mayDropRows.
-	otherSuccessors, allSuccessors successorCheck
+	hasSuccessors, isCheckingSuccessors atomic.Bool
 	// moveMutex is held from the admission of a move until its step has been applied.
 	moveMutex queue.LongMutex
 

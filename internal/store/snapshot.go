@@ -123,7 +123,7 @@ func (sink *snapshotSink) listReplaced() ([]*replica, error) {
 		if !isOlderCopy && (!isMergedAway(r.getShard(), shard) || (absorber != nil && !slices.Contains(replaced, absorber))) {
 			return nil, fmt.Errorf("snapshot of shard %d overlaps replica %d of shard %d", shard.Id, r.id.Replica, r.id.Group)
 		}
-		if s.CheckLostWrites() != nil && bytes.Compare(r.getShard().End, shard.End) > 0 && !s.mayDropRows(r, false) {
+		if s.CheckLostWrites() != nil && bytes.Compare(r.getShard().End, shard.End) > 0 && !s.mayDropRows(r) {
 			return nil, fmt.Errorf("snapshot of shard %d lacks rows of which replica %d of shard %d may be the last copy", shard.Id, r.id.Replica, r.id.Group)
 		}
 	}

@@ -2,7 +2,7 @@ package store
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/proto/pb"
@@ -14,33 +14,25 @@ import (
 // successorCheckTimeout bounds one attempt of checkSuccessors.
 const successorCheckTimeout = 3 * time.Second
 
-// successorCheck is the state of one kind of checkSuccessors for one replica.
-type successorCheck struct{ isRunning, hasPassed atomic.Bool }
-
 // mayDropRows reports whether the rows of r, which is stale, may be deleted. That holds once the
-// store has caught up since its start, or the shards that now have those rows have committed an
-// entry. Otherwise it starts that check, and the caller asks again later.
-//
-// A shard of which this store is a member counts only with includesOwnShards, since its quorum
-// may need the new replica that r overlaps.
-func (s *store) mayDropRows(r *replica, includesOwnShards bool) bool {
-	check := &r.otherSuccessors
-	if includesOwnShards {
-		check = &r.allSuccessors
-	}
-	if s.CheckReadiness() == nil || check.hasPassed.Load() {
+// store has caught up since its start, or checkSuccessors has passed. Otherwise it starts that
+// check, and the caller asks again later.
+func (s *store) mayDropRows(r *replica) bool {
+	if s.CheckReadiness() == nil || r.hasSuccessors.Load() {
 		return true
 	}
-	if check.isRunning.CompareAndSwap(false, true) {
+	if r.isCheckingSuccessors.CompareAndSwap(false, true) {
 		go func() {
-			defer check.isRunning.Store(false)
-			check.hasPassed.Store(s.checkSuccessors(r.getShard(), includesOwnShards) == nil)
+			defer r.isCheckingSuccessors.Store(false)
+			r.hasSuccessors.Store(s.checkSuccessors(r.getShard()) == nil)
 		}()
 	}
 	return false
 }
 
-func (s *store) checkSuccessors(stale *pb.ShardDescriptor, includesOwnShards bool) error {
+// checkSuccessors has each shard with rows of stale commit an entry. The quorum of a shard of this
+// store may need the new replica that the stale one overlaps, so there a peer's replica is enough.
+func (s *store) checkSuccessors(stale *pb.ShardDescriptor) error {
 	ctx, cancel := context.WithTimeout(s.ctx, successorCheckTimeout)
 	defer cancel()
 	shards, err := s.router.ListShards(ctx, stale.Start, stale.End)
@@ -50,7 +42,7 @@ func (s *store) checkSuccessors(stale *pb.ShardDescriptor, includesOwnShards boo
 	// The spans between the omitted shards include the gaps of the shard map.
 	start := stale.Start
 	for _, shard := range shards {
-		if !includesOwnShards && shard.Membership.FindNode(s.GetID()) != nil {
+		if shard.Membership.FindNode(s.GetID()) != nil && s.hasPeerReplica(ctx, shard) {
 			if err := s.router.CallSpan(ctx, start, shard.Start, newEmptyCommandRequest(), nil); err != nil {
 				return err
 			}
@@ -58,6 +50,25 @@ func (s *store) checkSuccessors(stale *pb.ShardDescriptor, includesOwnShards boo
 		}
 	}
 	return s.router.CallSpan(ctx, start, stale.End, newEmptyCommandRequest(), nil)
+}
+
+// hasPeerReplica reports whether another member has a replica of shard, at its epoch or a later one.
+func (s *store) hasPeerReplica(ctx context.Context, shard *pb.ShardDescriptor) bool {
+	results := make(chan bool, len(shard.Membership.Members))
+	for _, member := range shard.Membership.Members {
+		go func() {
+			response, _ := s.router.CallStore(ctx, member.NodeId, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}})
+			results <- slices.ContainsFunc(response.GetDescription().GetReplicas(), func(described *pb.ReplicaDescription) bool {
+				return member.NodeId != s.GetID() && described.State.Shard.Id == shard.Id && described.State.Shard.Epoch >= shard.Epoch
+			})
+		}()
+	}
+	for range shard.Membership.Members {
+		if <-results {
+			return true
+		}
+	}
+	return false
 }
 
 // newEmptyCommandRequest returns a request that changes nothing, and succeeds once its shard has committed it.

@@ -333,3 +333,26 @@ func TestCopyWithoutReplicaIsNoIntactPeer(t *testing.T) {
 		f.requireSomeStoreRefused()
 	})
 }
+
+// Failure: two stores keep their stale replicas until the right shard commits, which needs the
+// snapshots that those replicas overlap.
+func TestTwoCopiesReplaceStaleReplicasFromIntactPeer(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.setCell(rightRow, "kept")
+		f.workload.verifyReplicas()
+		disks, rolledBack := f.copyStoppedStores(), slices.Clone(f.StoreNodes[:2])
+		f.splitShard(rightRow)
+		for _, store := range rolledBack {
+			f.moveReplica(leftRow, store, f.AddStore())
+		}
+		f.transferLeader(rightRow, f.StoreNodes[2])
+		f.advanceTime(time.Second)
+		stopNodes(rolledBack)
+		for index, store := range rolledBack {
+			restartWithDisk(store, disks[index])
+		}
+		require.NoError(t, f.readWithTimeout(rightRow, time.Minute))
+		require.Equal(t, "kept", f.getCell(rightRow))
+	})
+}
