@@ -20,7 +20,7 @@ import (
 func startEntrySizeFixture(t *testing.T) *fixture {
 	var oversizedEntryBytes atomic.Int64
 	t.Cleanup(func() { require.Zero(t, oversizedEntryBytes.Load(), "bytes of an entry") })
-	f := startFixture(t, clustertest.Options{StoreCount: 3}, interceptMessages(func(message any) {
+	f := startFixture(t, clustertest.Options{StoreCount: 3, MaxBacklog: 100_000}, interceptMessages(func(message any) {
 		batch, _ := message.(*pb.RaftBatch)
 		for _, raftMessage := range batch.GetMessages() {
 			for _, entry := range raftMessage.Entries {
@@ -45,6 +45,7 @@ func TestNotificationsAreClearedInEntriesOfBoundedSize(t *testing.T) {
 		f.waitForAllStable()
 		claim := f.claimRows(rowCount)
 		defer claim.Finish()
+		require.Equal(t, rowCount, len(claim.Rows), "some notifications were spilled")
 		var results []client.RowResult
 		for _, row := range claim.Rows {
 			results = append(results, client.RowResult{Row: row.Row, ProcessedThrough: row.Timestamp})
