@@ -164,9 +164,10 @@ func (r *Router) sendExchange(request *pb.Request, e *exchange) {
 // storeClientKey gives the scans of exports and backups a connection of their own. On a
 // slow link, each of their responses would otherwise delay all others for seconds. The
 // renewals of locks and claims have another, since they would expire behind large prewrites.
+// The large responses to other reads have a third.
 type storeClientKey struct {
-	address           string
-	isBulk, isRenewal bool
+	address                    string
+	isBulk, isRenewal, isFetch bool
 }
 
 func (r *Router) getStoreClient(nodeID uint64, request *pb.Request) (*storeClient, error) {
@@ -177,11 +178,14 @@ func (r *Router) getStoreClient(nodeID uint64, request *pb.Request) (*storeClien
 	} else if record.IsFenced {
 		return nil, fmt.Errorf("shards were recovered without store %q", record.Name)
 	}
-	key := storeClientKey{
+	return r.openStoreClient(storeClientKey{
 		address:   address,
 		isBulk:    request.GetBulkScan() != nil || request.GetBackup() != nil,
 		isRenewal: request.GetRenewClaim() != nil || request.GetDecide().GetAction() == pb.DecideRequest_KEEP_ALIVE,
-	}
+	})
+}
+
+func (r *Router) openStoreClient(key storeClientKey) (*storeClient, error) {
 	r.mutex.RLock()
 	store := r.stores[key]
 	r.mutex.RUnlock()
@@ -194,7 +198,7 @@ func (r *Router) getStoreClient(nodeID uint64, request *pb.Request) (*storeClien
 		return nil, context.Cause(r.ctx)
 	}
 	if r.stores[key] == nil {
-		connection, err := rpc.Dial(address, r.dialOptions)
+		connection, err := rpc.Dial(key.address, r.dialOptions)
 		if err != nil {
 			return nil, err
 		}

@@ -164,8 +164,12 @@ func (c *storeClient) runStream(stream *storeStream) error {
 		c.mutex.Unlock()
 		// The callers that this wakes need the mutex for their next requests.
 		for index, e := range answered {
-			if e != nil {
-				e.finish(batch.Responses[index], nil)
+			switch response := batch.Responses[index]; {
+			case e == nil:
+			case response.HeldResponseId != 0:
+				go c.fetchResponse(response.HeldResponseId, e)
+			default:
+				e.finish(response, nil)
 			}
 		}
 		clear(answered)

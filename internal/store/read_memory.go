@@ -32,13 +32,20 @@ func (l *leader) readWithinBudget(c call, request *pb.ReadRequest, admittedResto
 	case l.replica.state.Load().Restore != admittedRestore:
 		// A restore that began during the read may have shown it part of the backup.
 		return nil, errPending
-	case err != nil || c.admitResponse(response):
+	case err != nil:
 		return response, err
 	default:
-		c.prepareToWait()
-		_ = rpc.Sleep(c.ctx, discardDelay)
-		return nil, errPending
+		return c.admitOrDiscard(response)
 	}
+}
+
+func (c call) admitOrDiscard(response *pb.ReadResponse) (*pb.ReadResponse, error) {
+	if c.admitResponse(response) {
+		return response, nil
+	}
+	c.prepareToWait()
+	_ = rpc.Sleep(c.ctx, discardDelay)
+	return nil, errPending
 }
 
 // admitResponse counts response as unsent, unless it must be discarded. Each stream may
@@ -48,7 +55,7 @@ func (s *clientStream) admitResponse(response *pb.ReadResponse) bool {
 	if byteCount == 0 {
 		return true
 	}
-	if s.unsentBytes.Load() > 0 && s.store.unsentBytes.Load() >= s.store.MemoryBudget.Scale(maxUnsentBytes) {
+	if s.unsentBytes.Load()+s.heldBytes.Load() > 0 && s.store.unsentBytes.Load() >= s.store.MemoryBudget.Scale(maxUnsentBytes) {
 		return false
 	}
 	s.addUnsentBytes(byteCount)

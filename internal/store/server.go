@@ -30,6 +30,8 @@ func (s *store) serve(c call, l *leader, response *pb.Response) (err error) {
 	switch body := c.Body.(type) {
 	case *pb.Request_Claim:
 		response.Claim = s.claimRows(c, body.Claim)
+	case *pb.Request_FetchResponse:
+		response.Read, err = c.fetchResponse(body.FetchResponse)
 	case *pb.Request_RenewClaim:
 		s.claims.Renew(body.RenewClaim.ClaimId, time.Now())
 	case *pb.Request_HandOverClaims:

@@ -93,6 +93,7 @@ type store struct {
 	// activeRoundsLeft is the greatest of the leaders' counts.
 	activeRoundsLeft atomic.Int32
 	unsentBytes      atomic.Int64
+	heldResponses    heldResponses
 	lockBudget       lockBudget
 	prewriteBytes    atomic.Int64
 	// hasClaimStartedStableRound makes the next periodic stable round needless.

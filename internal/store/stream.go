@@ -64,6 +64,8 @@ type clientStream struct {
 	sentSignal      chan struct{}
 	// unsentBytes is the size of the large responses to reads that wait to be sent.
 	unsentBytes atomic.Int64
+	// heldBytes is the size of those that wait for the client to fetch them.
+	heldBytes atomic.Int64
 	// keepAliveTimer runs only while isTimerArmed is set, so an idle stream costs nothing.
 	keepAliveTimer *time.Timer
 	isTimerArmed   atomic.Bool
@@ -249,6 +251,8 @@ func (c call) respond(response *pb.Response, err error) {
 	}
 	if err != nil {
 		response = &pb.Response{Failure: c.store.newFailure(c.Start, err)}
+	} else if c.GetRead() != nil {
+		response = c.holdIfLarge(response)
 	}
 	c.sampleLatency()
 	response.Id = c.Id

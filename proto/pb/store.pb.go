@@ -475,6 +475,7 @@ type Request struct {
 	//	*Request_Describe
 	//	*Request_CommitLog
 	//	*Request_Salvage
+	//	*Request_FetchResponse
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -851,6 +852,15 @@ func (x *Request) GetSalvage() *SalvageRequest {
 	return nil
 }
 
+func (x *Request) GetFetchResponse() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Request_FetchResponse); ok {
+			return x.FetchResponse
+		}
+	}
+	return 0
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -994,6 +1004,11 @@ type Request_Salvage struct {
 	Salvage *SalvageRequest `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"`
 }
 
+type Request_FetchResponse struct {
+	// Returns the response with this held_response_id, once. PENDING asks to repeat its read.
+	FetchResponse uint64 `protobuf:"fixed64,130,opt,name=fetch_response,json=fetchResponse,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Body() {}
 
 func (*Request_Prewrite) isRequest_Body() {}
@@ -1062,6 +1077,8 @@ func (*Request_CommitLog) isRequest_Body() {}
 
 func (*Request_Salvage) isRequest_Body() {}
 
+func (*Request_FetchResponse) isRequest_Body() {}
+
 type Response struct {
 	state            protoimpl.MessageState    `protogen:"open.v1"`
 	Id               uint64                    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1084,8 +1101,10 @@ type Response struct {
 	CutRange      *CutRangeResponse  `protobuf:"bytes,81,opt,name=cut_range,json=cutRange,proto3" json:"cut_range,omitempty"`
 	Description   *StoreDescription  `protobuf:"bytes,50,opt,name=description,proto3" json:"description,omitempty"`
 	Sample        *SampleResponse    `protobuf:"bytes,100,opt,name=sample,proto3" json:"sample,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not zero, the store holds the large response to a read until fetch_response names it.
+	HeldResponseId uint64 `protobuf:"fixed64,130,opt,name=held_response_id,json=heldResponseId,proto3" json:"held_response_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1235,6 +1254,13 @@ func (x *Response) GetSample() *SampleResponse {
 		return x.Sample
 	}
 	return nil
+}
+
+func (x *Response) GetHeldResponseId() uint64 {
+	if x != nil {
+		return x.HeldResponseId
+	}
+	return 0
 }
 
 type Failure struct {
@@ -4198,7 +4224,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rResponseBatch\x12(\n" +
 	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
-	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xaa\x10\n" +
+	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xd4\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -4243,8 +4269,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bdescribe\x182 \x01(\v2\x19.cutwater.DescribeRequestH\x00R\bdescribe\x12:\n" +
 	"\n" +
 	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
-	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvageB\x06\n" +
-	"\x04body\"\xd5\x06\n" +
+	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvage\x12(\n" +
+	"\x0efetch_response\x18\x82\x01 \x01(\x06H\x00R\rfetchResponseB\x06\n" +
+	"\x04body\"\x80\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -4262,7 +4289,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\tbulk_scan\x18P \x01(\v2\x1a.cutwater.BulkScanResponseR\bbulkScan\x127\n" +
 	"\tcut_range\x18Q \x01(\v2\x1a.cutwater.CutRangeResponseR\bcutRange\x12<\n" +
 	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\x120\n" +
-	"\x06sample\x18d \x01(\v2\x18.cutwater.SampleResponseR\x06sample\"\xd1\x02\n" +
+	"\x06sample\x18d \x01(\v2\x18.cutwater.SampleResponseR\x06sample\x12)\n" +
+	"\x10held_response_id\x18\x82\x01 \x01(\x06R\x0eheldResponseId\"\xd1\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +
@@ -4765,6 +4793,7 @@ func file_cutwater_store_proto_init() {
 		(*Request_Describe)(nil),
 		(*Request_CommitLog)(nil),
 		(*Request_Salvage)(nil),
+		(*Request_FetchResponse)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -408,6 +408,15 @@ func (m *Request_Salvage) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_FetchResponse) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_FetchResponse)(nil)
+	}
+	r := new(Request_FetchResponse)
+	r.FetchResponse = m.FetchResponse
+	return r
+}
+
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -429,6 +438,7 @@ func (m *Response) CloneVT() *Response {
 	r.CutRange = m.CutRange.CloneVT()
 	r.Description = m.Description.CloneVT()
 	r.Sample = m.Sample.CloneVT()
+	r.HeldResponseId = m.HeldResponseId
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2498,6 +2508,23 @@ func (this *Request_AwaitMoves) EqualVT(thatIface isRequest_Body) bool {
 	return true
 }
 
+func (this *Request_FetchResponse) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_FetchResponse)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.FetchResponse != that.FetchResponse {
+		return false
+	}
+	return true
+}
+
 func (this *Response) EqualVT(that *Response) bool {
 	if this == that {
 		return true
@@ -2553,6 +2580,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if !this.Sample.EqualVT(that.Sample) {
+		return false
+	}
+	if this.HeldResponseId != that.HeldResponseId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4886,6 +4916,21 @@ func (m *Request_AwaitMoves) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_FetchResponse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_FetchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FetchResponse))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0x91
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4915,6 +4960,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldResponseId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeldResponseId))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.Sample != nil {
 		size, err := m.Sample.MarshalToSizedBufferVT(dAtA[:i])
@@ -8234,6 +8287,15 @@ func (m *Request_AwaitMoves) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_FetchResponse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8305,6 +8367,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.Sample != nil {
 		l = m.Sample.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeldResponseId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11105,6 +11170,17 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_AwaitMoves{AwaitMoves: v}
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchResponse", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Request_FetchResponse{FetchResponse: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11732,6 +11808,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldResponseId", wireType)
+			}
+			m.HeldResponseId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldResponseId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19889,6 +19975,17 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Request_AwaitMoves{AwaitMoves: v}
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchResponse", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Request_FetchResponse{FetchResponse: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20513,6 +20610,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldResponseId", wireType)
+			}
+			m.HeldResponseId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldResponseId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

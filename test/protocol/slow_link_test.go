@@ -13,7 +13,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/link"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const (
@@ -101,7 +100,7 @@ func TestLargeValuePassesSlowLinkInBothDirections(t *testing.T) {
 	})
 }
 
-// The responses of a store share one stream, and their delay does not make it count as slow.
+// Failure: both responses share one stream.
 func TestSmallReadDoesNotWaitBehindLargeResponseOnSlowLink(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
@@ -113,8 +112,6 @@ func TestSmallReadDoesNotWaitBehindLargeResponseOnSlowLink(t *testing.T) {
 		startTime := time.Now()
 		_, err = snapshot.Get(f.ctx, parseKey("t:small"))
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "large-response-delays-others-on-slow-link", func(t require.TestingT) {
-			require.Less(t, time.Since(startTime), time.Second)
-		})
+		require.Less(t, time.Since(startTime), time.Second)
 	})
 }
