@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,11 +37,13 @@ type lockBudget struct {
 type lockHolder struct {
 	byteCount     int64
 	admissionTime time.Time
+	// drainedObservers identifies the observer whose run the transaction is, and is empty for others.
+	drainedObservers string
 }
 
 // admit reports whether a transaction may lock byteCount more. listLocking returns the
 // transactions that have locks now.
-func (b *lockBudget) admit(startTimestamp uint64, byteCount, limitBytes int64, now time.Time, listLocking func() map[uint64]bool) bool {
+func (b *lockBudget) admit(startTimestamp uint64, drainedObservers string, byteCount, limitBytes int64, now time.Time, listLocking func() map[uint64]bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	holder, isHolder := b.holders[startTimestamp]
@@ -48,10 +51,10 @@ func (b *lockBudget) admit(startTimestamp uint64, byteCount, limitBytes int64, n
 		if b.byteCount >= limitBytes {
 			b.forgetFinished(listLocking(), now)
 		}
-		if b.byteCount >= limitBytes && b.mustDelay(startTimestamp, limitBytes, now) {
+		if b.byteCount >= limitBytes && b.mustDelay(startTimestamp, drainedObservers, limitBytes, now) {
 			return false
 		}
-		holder.admissionTime = now
+		holder.admissionTime, holder.drainedObservers = now, strings.Clone(drainedObservers)
 	}
 	if b.holders == nil {
 		b.holders = map[uint64]lockHolder{}
@@ -73,16 +76,21 @@ func (b *lockBudget) forgetFinished(isLocking map[uint64]bool, now time.Time) {
 }
 
 // mustDelay reports whether a limit is reached by holders of which one is older than startTimestamp.
-func (b *lockBudget) mustDelay(startTimestamp uint64, limitBytes int64, now time.Time) bool {
-	var activeBytes, largestBytes int64
+// Stalled transactions delay the run of an observer only if that observer's own runs hold limitBytes.
+func (b *lockBudget) mustDelay(startTimestamp uint64, drainedObservers string, limitBytes int64, now time.Time) bool {
+	var activeBytes, largestBytes, observerBytes int64
 	var hasOlderHolder, hasOlderActiveHolder bool
 	for other, holder := range b.holders {
 		largestBytes, hasOlderHolder = max(largestBytes, holder.byteCount), hasOlderHolder || other < startTimestamp
+		if holder.drainedObservers == drainedObservers {
+			observerBytes += holder.byteCount
+		}
 		if now.Sub(holder.admissionTime) < lockBudgetTimeout {
 			activeBytes, hasOlderActiveHolder = activeBytes+holder.byteCount, hasOlderActiveHolder || other < startTimestamp
 		}
 	}
-	return (hasOlderActiveHolder && activeBytes >= limitBytes) || (hasOlderHolder && b.byteCount-largestBytes >= stalledLockFactor*limitBytes)
+	isExempt := drainedObservers != "" && observerBytes < limitBytes
+	return (hasOlderActiveHolder && activeBytes >= limitBytes) || (hasOlderHolder && !isExempt && b.byteCount-largestBytes >= stalledLockFactor*limitBytes)
 }
 
 // deferLargePrewrite reports whether the call is a prewrite that the lock budget delays. It
@@ -90,7 +98,7 @@ func (b *lockBudget) mustDelay(startTimestamp uint64, limitBytes int64, now time
 func (c call) deferLargePrewrite() bool {
 	s, request := c.store, c.GetPrewrite()
 	byteCount := int64(len(request.GetRows()))
-	if byteCount < minBudgetedLockBytes || s.lockBudget.admit(request.StartTimestamp, byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
+	if byteCount < minBudgetedLockBytes || s.lockBudget.admit(request.StartTimestamp, strings.Join(request.DrainedObservers, " "), byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
 		return false
 	}
 	deferred := c
