@@ -29,11 +29,15 @@ func (l *leader) admitWrite(rows mvcc.Batch, usesReserve, freesSpace bool, drain
 
 // checkBacklogs refuses writes that make work for observers while the engine's compactions
 // lag, or an observer that throttles writes does. An observer's own writes end its lag, so
-// its backlog never refuses them, even if they notify it.
+// its backlog never refuses them, even if they notify it. Nor does it refuse a correction of
+// the rows on which it has failed.
 func (l *leader) checkBacklogs(rows mvcc.Batch, drainedObservers []string) error {
 	for _, column := range l.replica.state.Load().ObservedColumns {
 		l.mutex.Lock()
-		isFull := column.ThrottlesWrites && !slices.Contains(drainedObservers, column.Observer) && l.notifications.IsFull(column.Observer)
+		isFull := column.ThrottlesWrites && !slices.Contains(drainedObservers, column.Observer) && l.notifications.IsFull(column.Observer) &&
+			hasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool {
+				return mvcc.IsObserved(column, row, mutation) && !l.notifications.HasFailedRow(column.Observer, row)
+			})
 		l.mutex.Unlock()
 		if (!isFull && !l.store.isCompactionLagging.Load()) || !notifiesObserver(rows, column) {
 			continue

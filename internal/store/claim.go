@@ -107,6 +107,9 @@ func (l *leader) finishClaim(c call, request *pb.FinishClaimRequest) error {
 	}
 	if len(processedRows) > 0 {
 		if err := l.deleteNotifications(request.Observer, processedRows, c.IsPaced); err != nil {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.notifications.CancelFinish(request)
 			return err
 		}
 		l.store.events.record(eventProcessedRow, len(processedRows))

@@ -8,23 +8,44 @@ type RowNotifications struct {
 	Timestamps []uint64
 }
 
-// ListRedundant returns notifications of observer to delete, if it has over a backlog limit
-// of them beyond two for each row. That bounds the memory of an observer that throttles
-// writes, whose limit counts rows and which never spills. As in a spill, a row keeps its
-// oldest and its newest notification, which stand for the others.
+// ListRedundant returns notifications of observer to delete, if it has many beyond two for
+// each row. That bounds the memory of an observer that throttles writes, which never spills,
+// and keeps a few rows from filling its backlog. As in a spill, a row keeps its oldest and
+// its newest notification, which stand for the others.
 func (s *Queues) ListRedundant(observer string) (redundant []RowNotifications) {
 	q := s.byObserver[observer]
-	if q == nil || q.notificationCount <= 2*len(q.rows)+s.maxBacklog {
+	if q == nil || !s.needsCoalescing(q) {
 		return nil
 	}
+	isFinishing := s.listFinishingRows(observer)
 	for _, row := range q.rows {
 		// A claim that is granted later covers the newest, and so all that are deleted.
-		if row.claim == nil && len(row.timestamps) > 2 {
+		if row.claim == nil && len(row.timestamps) > 2 && !isFinishing[row.key] {
 			timestamps := slices.Sorted(slices.Values(row.timestamps))
 			redundant = append(redundant, RowNotifications{[]byte(row.key), timestamps[1 : len(timestamps)-1]})
 		}
 	}
 	return redundant
+}
+
+// needsCoalescing holds at the latest once redundant notifications take half of the weight that is left for them.
+func (s *Queues) needsCoalescing(q *queue) bool {
+	return q.notificationCount > 2*len(q.rows)+s.maxBacklog || q.redundantWeight > max(s.maxWeight-q.weight, 0)
+}
+
+// listFinishingRows returns the keys of the rows that are between ListProcessed and Finish, which
+// can outlast their claim. Their oldest notification may be deleted at any time, so it must not
+// come to stand for others.
+func (s *Queues) listFinishingRows(observer string) map[string]bool {
+	isFinishing := map[string]bool{}
+	for request := range s.pendingFinishes {
+		if request.Observer == observer {
+			for _, result := range request.Rows {
+				isFinishing[string(result.Row)] = true
+			}
+		}
+	}
+	return isFinishing
 }
 
 // Remove mirrors the deletion of a result of ListRedundant.

@@ -27,8 +27,8 @@ type queue struct {
 	rows map[string]*notifiedRow
 	// notificationCount counts the timestamps of all rows.
 	notificationCount int
-	// weight is that of all notifications.
-	weight int
+	// weight is that of all notifications, and redundantWeight that of those beyond two in a row.
+	weight, redundantWeight int
 	// keyBytes is the size of the keys of all rows, and blockedKeyBytes that of the blocked ones.
 	keyBytes, blockedKeyBytes int
 	// ready and due may still have rows that have left rows.
@@ -83,7 +83,9 @@ func (q *queue) add(notification mvcc.Notification, now time.Time) {
 		q.rows[row.key], q.keyBytes = row, q.keyBytes+len(row.key)
 		q.enqueue(row, now)
 	}
-	row.timestamps = append(row.timestamps, notification.Timestamp)
+	if row.timestamps = append(row.timestamps, notification.Timestamp); len(row.timestamps) > 2 {
+		q.redundantWeight += row.getWeight(1)
+	}
 	q.notificationCount, q.weight = q.notificationCount+1, q.weight+row.getWeight(1)
 	if row.blockage != nil && row.blockage.failureCount > 0 {
 		// The observer may succeed on the new version.
@@ -109,6 +111,7 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 	})
 	removedCount := previousCount - len(row.timestamps)
 	q.notificationCount, q.weight = q.notificationCount-removedCount, q.weight-row.getWeight(removedCount)
+	q.redundantWeight -= row.getWeight(min(removedCount, max(previousCount-2, 0)))
 	if len(row.timestamps) == 0 {
 		if q.rows[row.key] != nil {
 			q.keyBytes -= len(row.key)

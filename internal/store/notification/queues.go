@@ -37,12 +37,17 @@ type Queues struct {
 	maxWeight  int
 	getWakeup  func(observer string) func()
 	byObserver map[string]*queue
+	// pendingFinishes has the requests that are between ListProcessed and Finish.
+	pendingFinishes map[*pb.FinishClaimRequest]struct{}
 }
 
 // NewQueues returns empty queues for a shard with state. getWakeup returns the function to
 // call whenever an observer has a row to claim, which must not block.
 func NewQueues(state *pb.ShardState, maxBacklog int, getWakeup func(observer string) func()) *Queues {
-	return &Queues{Columns: state.ObservedColumns, Spills: state.Spills, maxBacklog: maxBacklog, maxWeight: math.MaxInt, getWakeup: getWakeup, byObserver: map[string]*queue{}}
+	return &Queues{
+		Columns: state.ObservedColumns, Spills: state.Spills, maxBacklog: maxBacklog, maxWeight: math.MaxInt, getWakeup: getWakeup,
+		byObserver: map[string]*queue{}, pendingFinishes: map[*pb.FinishClaimRequest]struct{}{},
+	}
 }
 
 // Add mirrors notifications that the shard has stored in memory.
@@ -64,6 +69,13 @@ func (s *Queues) RemoveObserver(observer string) { delete(s.byObserver, observer
 func (s *Queues) IsFull(observer string) bool {
 	q := s.byObserver[observer]
 	return q != nil && (s.hasFullBacklog(q) || q.weight >= s.maxWeight || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog || q.blockedKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
+}
+
+// HasFailedRow reports whether observer has failed on the latest version of row. A write of that
+// row may end the failure, so a full backlog admits it. That adds one notification for each run.
+func (s *Queues) HasFailedRow(observer string, row []byte) bool {
+	notified := s.byObserver[observer].findRow(row)
+	return notified != nil && notified.blockage != nil && notified.blockage.failureCount > 0
 }
 
 // hasFullBacklog ignores blocked rows. The keys of one backfill step never fill a backlog.
@@ -99,8 +111,10 @@ func (s *Queues) Expire(now time.Time) {
 }
 
 // ListProcessed returns, for each result of request, the timestamps of the notifications
-// that it clears. fence is the shard's garbage collection fence.
+// that it clears. fence is the shard's garbage collection fence. The rows are neither
+// coalesced nor spilled until Finish or CancelFinish gets request.
 func (s *Queues) ListProcessed(request *pb.FinishClaimRequest, fence uint64) [][]uint64 {
+	s.pendingFinishes[request] = struct{}{}
 	processed := make([][]uint64, len(request.Rows))
 	for index, result := range request.Rows {
 		if row := s.byObserver[request.Observer].findRow(result.Row); row != nil {
@@ -113,6 +127,7 @@ func (s *Queues) ListProcessed(request *pb.FinishClaimRequest, fence uint64) [][
 // Finish records the results of request, once the shard has deleted the notifications
 // that ListProcessed returned for it.
 func (s *Queues) Finish(request *pb.FinishClaimRequest, processed [][]uint64, now time.Time) {
+	delete(s.pendingFinishes, request)
 	q := s.byObserver[request.Observer]
 	for index, result := range request.Rows {
 		if row := q.findRow(result.Row); row != nil {
@@ -123,6 +138,9 @@ func (s *Queues) Finish(request *pb.FinishClaimRequest, processed [][]uint64, no
 		}
 	}
 }
+
+// CancelFinish replaces Finish if the deletion has failed.
+func (s *Queues) CancelFinish(request *pb.FinishClaimRequest) { delete(s.pendingFinishes, request) }
 
 // GetProgress covers the notifications of column, which may be nil, in the rows
 // [start, end): a client that has not learned of a merge asks once for each former shard.

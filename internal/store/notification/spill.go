@@ -45,7 +45,7 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 		if FindColumn(s.Columns, observer).GetThrottlesWrites() {
 			continue
 		}
-		if rows := q.selectExcess(queueSize{limit, s.getReadyWeightLimit()}, queueSize{limit * blockedBacklogFactor, s.getBlockedWeightLimit()}); len(rows) > 0 {
+		if rows := s.selectExcess(observer, q, queueSize{limit, s.getReadyWeightLimit()}, queueSize{limit * blockedBacklogFactor, s.getBlockedWeightLimit()}); len(rows) > 0 {
 			steps = append(steps, SpillStep{Observer: observer, Rows: rows})
 		}
 	}
@@ -64,10 +64,11 @@ func (s *Queues) hasReloadCapacity(q *queue) bool {
 
 // selectExcess returns unclaimed rows whose spill leaves half of the limit of the ready or the
 // blocked notifications, if those are above it. Ready rows are taken from the back.
-func (q *queue) selectExcess(readyLimit, blockedLimit queueSize) (selected []*pb.SpilledRow) {
+func (s *Queues) selectExcess(observer string, q *queue, readyLimit, blockedLimit queueSize) (selected []*pb.SpilledRow) {
 	selectRows := func(rows []*notifiedRow, size, limit queueSize) {
+		isFinishing := s.listFinishingRows(observer)
 		for _, row := range slices.Backward(rows) {
-			if (size.count > limit.count/2 || size.weight > limit.weight/2) && row.claim == nil && len(row.timestamps) > 0 {
+			if (size.count > limit.count/2 || size.weight > limit.weight/2) && row.claim == nil && len(row.timestamps) > 0 && !isFinishing[row.key] {
 				selected = append(selected, &pb.SpilledRow{Row: []byte(row.key), Timestamps: slices.Clone(row.timestamps)})
 				size.count, size.weight = size.count-len(row.timestamps), size.weight-row.getWeight(len(row.timestamps))
 			}

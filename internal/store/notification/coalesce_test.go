@@ -1,0 +1,80 @@
+package notification
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func (s *testShard) deleteNotifications(rows ...RowNotifications) {
+	command := &pb.MaintenanceCommand{}
+	for _, row := range rows {
+		for _, timestamp := range row.Timestamps {
+			key := mvcc.EncodeNotificationKey(mvcc.Notification{Observer: testObserver, Row: row.Row, Timestamp: timestamp})
+			command.ClearedNotificationKeys = append(command.ClearedNotificationKeys, key)
+		}
+	}
+	s.writer.Maintain(command)
+}
+
+func (s *testShard) coalesceNotifications() {
+	redundant := s.ListRedundant(testObserver)
+	s.deleteNotifications(redundant...)
+	s.Remove(testObserver, redundant)
+}
+
+// The claim expires while the deletion of the row's oldest notification is being replicated.
+func TestPendingResultDoesNotRaiseWatermarkAboveOmittedChanges(t *testing.T) {
+	t.Parallel()
+	for name, omitNotifications := range map[string]func(*testShard){"coalescing": (*testShard).coalesceNotifications, "spill": (*testShard).runSpills} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, row := newTestShard(t), []byte("a")
+			s.notifyRow("a")
+			claim := s.claimRows(1)
+			for range 2 * testBacklog {
+				s.notifyRow("a")
+			}
+			request := &pb.FinishClaimRequest{Observer: testObserver, ClaimId: claim.id, Rows: []*pb.NotifiedRow{{Row: row, Timestamp: claim.id}}}
+			processed := s.ListProcessed(request, 0)
+			s.advanceTime(2 * pb.ClaimTTL)
+			// The second round reloads a spilled row.
+			omitNotifications(s)
+			omitNotifications(s)
+			s.deleteNotifications(RowNotifications{row, processed[0]})
+			s.Finish(request, processed, s.now)
+			require.Equal(t, claim.id, s.getProgress().ProcessedTimestamp)
+
+			omitNotifications(s)
+			require.LessOrEqual(t, len(s.writer.ListNotifications()), 2)
+			s.changeLeader()
+			require.Equal(t, claim.id, s.getProgress().ProcessedTimestamp)
+		})
+	}
+}
+
+func TestFrequentlyWrittenRowDoesNotExhaustMemoryLimit(t *testing.T) {
+	t.Parallel()
+	const limitCount = minWeightLimit / (longKeyBytes + notificationOverhead)
+	for _, otherRowCount := range []int{0, limitCount / 2, limitCount - 3} {
+		t.Run(fmt.Sprint(otherRowCount, " other rows"), func(t *testing.T) {
+			t.Parallel()
+			s := newTestShard(t)
+			s.maxBacklog = defaultBacklog
+			s.SetMemoryLimit(memoryPerWeight * minWeightLimit)
+			s.notifyLongRows(otherRowCount)
+			for range 3 * limitCount {
+				s.notifyRow(strings.Repeat("r", longKeyBytes))
+				s.coalesceNotifications()
+				require.False(t, s.IsFull(testObserver))
+			}
+			s.finishAllRows("")
+			require.Zero(t, s.byObserver[testObserver].redundantWeight)
+		})
+	}
+}
