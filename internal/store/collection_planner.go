@@ -30,12 +30,21 @@ const (
 	// A small change may hide large values. So it causes a flush and a new estimate once in each
 	// retention period, but at intervals of at least minSmallChangeDelay, and at most coldDelay.
 	minSmallChangeDelay = uint64(10*time.Second/time.Millisecond) << pb.TimestampCounterBits
+	// maxCaughtUpLag, a second in timestamps, is the lag up to which isSafePointCaughtUp holds.
+	maxCaughtUpLag = uint64(time.Second/time.Millisecond) << pb.TimestampCounterBits
 )
+
+// isSafePointCaughtUp reports whether the safe point is close to the last write, so that
+// minSmallChangeDelay does not apply. The shard is then idle, or the oracle's clock is behind
+// its timestamps, in which that delay would not pass until the clock has caught up.
+func isSafePointCaughtUp(state *pb.ShardState) bool {
+	return state.SafePoint+maxCaughtUpLag >= state.MaxTimestamp
+}
 
 // newCollector returns the garbage of the runs that hold what was applied at stored.
 func newCollector(stored *pb.ShardState) lsm.Collector {
 	collector := lsm.Collector{Timestamp: stored.SafePoint, Filter: mvcc.NewGarbageFilter(stored.SafePoint), IsPrunable: mvcc.IsPrunable, StaleTimestamp: stored.SafePoint}
-	if stored.MaxTimestamp > stored.SafePoint {
+	if !isSafePointCaughtUp(stored) {
 		// In a shard that is being written, the safe point is a retention period behind.
 		collector.StaleTimestamp -= min(max(stored.MaxTimestamp-stored.SafePoint, minSmallChangeDelay), coldDelay, stored.SafePoint)
 	}
@@ -69,7 +78,7 @@ func (s *shardSurvey) needsCheckpoint(applied *pb.ShardState, tree lsm.Status, g
 		return false
 	}
 	isLarge := float64(unexamined.KeyCount) >= garbageShare*float64(tree.Total.KeyCount) || float64(unexamined.ByteCount) >= garbageShare*float64(tree.Total.ByteCount)
-	isDue := isLarge || applied.SafePoint >= applied.MaxTimestamp || applied.SafePoint >= s.safePoint+minSmallChangeDelay
+	isDue := isLarge || isSafePointCaughtUp(applied) || applied.SafePoint >= s.safePoint+minSmallChangeDelay
 	// Waiting for the runs to be passed allows one such flush in each retention period.
 	return applied.SafePoint >= s.safePoint+coldDelay || (applied.SafePoint >= s.maxTimestamp && isDue)
 }

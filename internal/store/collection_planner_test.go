@@ -39,7 +39,8 @@ func TestCollectionsAreSelectedByGarbage(t *testing.T) {
 
 func TestSafePointCausesCheckpointOnlyIfFlushesAreRare(t *testing.T) {
 	t.Parallel()
-	survey := shardSurvey{safePoint: 10, maxTimestamp: 20}
+	const halfSecond = 500 << pb.TimestampCounterBits
+	survey := shardSurvey{safePoint: 10 * halfSecond, maxTimestamp: 20 * halfSecond}
 	for name, test := range map[string]struct {
 		safePoint, maxTimestamp uint64
 		unflushedCount          int64
@@ -50,10 +51,10 @@ func TestSafePointCausesCheckpointOnlyIfFlushesAreRare(t *testing.T) {
 		"idle and unchanged":             {30, 30, 0, false},
 		"much is unflushed":              {25, 30, 50, true},
 		"last flush is not passed":       {15, 30, 50, false},
-		"slowly written for a long time": {10 + coldDelay, 11 + coldDelay, 1, true},
+		"slowly written for a long time": {10 + coldDelay/halfSecond, 15 + coldDelay/halfSecond, 1, true},
 	} {
 		tree := lsm.Status{Summary: lsm.Summary{Total: lsm.Usage{KeyCount: 100, ByteCount: 100}}, Unflushed: lsm.Usage{KeyCount: test.unflushedCount}}
-		require.Equal(t, test.expected, survey.needsCheckpoint(&pb.ShardState{SafePoint: test.safePoint, MaxTimestamp: test.maxTimestamp}, tree, maxGarbageShare), name)
+		require.Equal(t, test.expected, survey.needsCheckpoint(&pb.ShardState{SafePoint: test.safePoint * halfSecond, MaxTimestamp: test.maxTimestamp * halfSecond}, tree, maxGarbageShare), name)
 	}
 }
 

@@ -146,7 +146,17 @@ func TestOutputOfRunningCompactionIsOverhead(t *testing.T) {
 
 // The shard is never idle, and the deletion is a small share of its keys and bytes.
 func TestDeletedLargeValueIsCollectedBesideSmallWrites(t *testing.T) {
-	const secondTimestamps, retentionSeconds = 1000 << pb.TimestampCounterBits, 20
+	requireCollectionBesideSmallWrites(t, 1000<<pb.TimestampCounterBits)
+}
+
+// After the oracle's clock has stepped back, only the counter of its timestamps advances.
+func TestDeletedLargeValueIsCollectedWhileClockIsBehindTimestamps(t *testing.T) {
+	requireCollectionBesideSmallWrites(t, 1000)
+}
+
+// requireCollectionBesideSmallWrites advances the timestamps by secondTimestamps in each second.
+func requireCollectionBesideSmallWrites(t *testing.T, secondTimestamps uint64) {
+	const retentionSeconds = 20
 	f := startFixture(t)
 	f.lastTimestamp = 2 * coldDelay
 	for index := range 1000 {
