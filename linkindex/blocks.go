@@ -128,19 +128,19 @@ func (b Block) validatePattern() error {
 // an *observer.BlockedError if an affected page is quarantined, and the block then stays
 // BlockApplying until that page is repaired.
 func (x *Index) AddBlock(ctx context.Context, block Block) error {
-	if err := x.beginBlockChange(ctx, block, BlockApplying); err != nil {
+	if err := retryWhileTooOld(ctx, func() error { return x.beginBlockChange(ctx, block, BlockApplying) }); err != nil {
 		return err
 	}
-	return x.sweepBlock(ctx, BlockStatus{block, BlockApplying})
+	return retryWhileTooOld(ctx, func() error { return x.sweepBlock(ctx, BlockStatus{block, BlockApplying}) })
 }
 
 // RemoveBlock is the inverse of AddBlock, except that pages return only when they are
 // ingested again. It has no effect on a block that does not exist.
 func (x *Index) RemoveBlock(ctx context.Context, block Block) error {
-	if err := x.beginBlockChange(ctx, block, BlockRemoving); err != nil {
+	if err := retryWhileTooOld(ctx, func() error { return x.beginBlockChange(ctx, block, BlockRemoving) }); err != nil {
 		return err
 	}
-	return x.sweepBlock(ctx, BlockStatus{block, BlockRemoving})
+	return retryWhileTooOld(ctx, func() error { return x.sweepBlock(ctx, BlockStatus{block, BlockRemoving}) })
 }
 
 // CheckBlockState fails with ErrBlockSuperseded unless block has expectedState at the snapshot

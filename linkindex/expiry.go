@@ -81,10 +81,14 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 		}
 		rows.Start = encodeURLKey(expiry.AfterURL) + "\x00"
 	}
-	commitTimestamp, err := x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
-		result, err = expiry.expireRange(ctx, transaction, rows)
-		// A crawler can write some page of a long step during every attempt.
-		rows.Limit = max(rows.Limit/2, 1)
+	var commitTimestamp client.Timestamp
+	err = retryWhileTooOld(ctx, func() (err error) {
+		commitTimestamp, err = x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
+			result, err = expiry.expireRange(ctx, transaction, rows)
+			// A crawler can write some page of a long step during every attempt.
+			rows.Limit = max(rows.Limit/2, 1)
+			return err
+		})
 		return err
 	})
 	if err != nil || expiry.IsDryRun {
@@ -191,16 +195,19 @@ func isBlockedByFullDisk(row client.BlockedRow) bool {
 }
 
 // readVersionHeaders returns the headers of the source and indexed cells of each of urls, at a fresh snapshot.
-func (x *Index) readVersionHeaders(ctx context.Context, urls []string) ([]client.Cell, error) {
+func (x *Index) readVersionHeaders(ctx context.Context, urls []string) (cells []client.Cell, err error) {
 	keys, err := buildURLKeys(pageTable, urls, sourceColumn, indexedColumn)
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := x.cluster.NewSnapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+	err = retryWhileTooOld(ctx, func() error {
+		snapshot, err := x.cluster.NewSnapshot(ctx)
+		if err == nil {
+			cells, err = snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+		}
+		return err
+	})
+	return cells, err
 }
 
 func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, rows client.Range) (result ExpiryResult, err error) {

@@ -47,22 +47,17 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 	if err := applyChange(ctx, block); err != nil {
 		return nil, err
 	}
-	timestamp, err := s.cluster.AllocateTimestamp(ctx)
-	if err != nil {
-		return nil, err
-	}
 	// The response names this snapshot, so the change must still be in effect there.
-	snapshot, err := s.cluster.NewSnapshotAt(ctx, timestamp)
+	snapshot, err := s.readViews(ctx, api.ReadOptions{Fresh: true}, func(reader client.Reader) error {
+		return linkindex.CheckBlockState(ctx, reader, block, finalState)
+	})
 	if err == nil {
-		err = linkindex.CheckBlockState(ctx, snapshot, block, finalState)
-	}
-	if err == nil {
-		err = s.raiseFloor(ctx, timestamp)
+		err = s.raiseFloor(ctx, snapshot.Timestamp)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return api.BlockResponse{Block: convertBlock(block), Snapshot: s.describeSnapshot(timestamp)}, nil
+	return api.BlockResponse{Block: convertBlock(block), Snapshot: s.describeSnapshot(snapshot.Timestamp)}, nil
 }
 
 func convertBlock(block linkindex.Block) api.Block {
