@@ -28,3 +28,12 @@ An entry that more than a quorum holds is on two replicas of any electing quorum
 ## Cost
 
 A commit waits for the slowest of three replicas, up to 25 ms and then for one write by the coordinators. While a replica is down, and always with one or two replicas, each batch of commits takes that write, and none commits while the coordinators have no leader. An election takes one more call, in parallel with the others, and so does the start of a store.
+
+`bench --preload 3000 --rate 500 --query-rate 100 --duration 8s`, alternately on a 32-core machine with a load average of 80 to 100. Every run passed `verify`. The new build also has the [tail mark](bug-sole-replica-loses-log-tail-with-reboot.md) and other fixes. The runs are short and noisy, and peak throughput was not measured.
+
+| Stores | Build | Freshness p50, ms | Changes per CPU-second |
+|---|---|---|---|
+| 3 | 755fa62 | 217, 180, 244 | 268, 185, 177 |
+| 3 | new | 203, 193, 269 | 243, 186, 194 |
+| 1 | 755fa62 | 198, 223, 1,104 | 329, 316, 465 |
+| 1 | new | 237, 241, 763 | 204, 194, 333 |

@@ -77,7 +77,24 @@ func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
 	if err := s.createShards(ctx, fenced.Timestamp); err != nil {
 		return nil, err
 	}
-	return s.listRanges(), s.waitForLeaders(ctx)
+	if err := s.waitForLeaders(ctx); err != nil {
+		return s.listRanges(), err
+	}
+	return s.listRanges(), s.waitForAcceptedLosses(ctx)
+}
+
+// waitForAcceptedLosses returns once each rolled-back store has started its history, which would
+// otherwise fail the repair that follows the recovery.
+func (s *survey) waitForAcceptedLosses(ctx context.Context) error {
+	for nodeIDs := s.rolledBackNodeIDs; len(nodeIDs) > 0; {
+		description, err := s.describeStore(ctx, nodeIDs[0], &pb.DescribeRequest{})
+		if err == nil && !description.IsAcceptingLoss {
+			nodeIDs = nodeIDs[1:]
+		} else if err := errors.Join(err, rpc.Sleep(ctx, pollInterval)); err != nil {
+			return fmt.Errorf("the shards were created, but store %q has not finished its accepted loss; its log says why: %w", s.stores[nodeIDs[0]].Name, err)
+		}
+	}
+	return nil
 }
 
 // waitForFences returns once every store has the fences on disk, so that they outlast the coordinators.

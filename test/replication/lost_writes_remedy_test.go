@@ -169,6 +169,9 @@ func (f *fixture) recoverAfterAcceptedLoss() {
 	f.connectClients()
 	_, err := salvage.Run(f.ctx, f.router)
 	require.NoError(f.t, err)
+	historyStart := f.getHistoryStart()
+	f.advanceTime(2 * time.Second)
+	require.Equal(f.t, historyStart, f.getHistoryStart(), "a history that starts later fails the repair")
 }
 
 // Failure: each takes the replies of the two others for a recovery.
