@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -18,13 +19,36 @@ const (
 	// campaignSpacingTicks separates the campaigns of a group's followers. It exceeds
 	// the difference between the times at which they last heard from the leader.
 	campaignSpacingTicks = heartbeatTicks + 1
+	// maxTermDoublings limits termBackoff to 7 to 14 s.
+	maxTermDoublings = 3
 )
+
+// termBackoff doubles the election timeout with each term that has no leader. A vote leaves only
+// after the voter's fsync, which may outlast any fixed timeout. Without a quorum no pre-vote
+// succeeds and no term begins, so an outage lengthens nothing.
+type termBackoff struct {
+	term                      uint64
+	termCount, remainingTicks int
+}
+
+// skipTick reports whether a tick in term belongs to the extension of its timeout.
+func (b *termBackoff) skipTick(term uint64) bool {
+	if term != b.term {
+		// The random part separates two candidates whose pre-votes wait for fsyncs too.
+		extensionTicks := electionTicks<<min(b.termCount, maxTermDoublings) - electionTicks
+		b.term, b.remainingTicks = term, extensionTicks+rand.N(extensionTicks+1)
+		b.termCount++
+	}
+	isSkipped := b.remainingTicks > 0
+	b.remainingTicks = max(b.remainingTicks-1, 0)
+	return isSkipped
+}
 
 // tickElection is the tick of a replica that has caught up.
 func (g *Group) tickElection() {
 	status := g.node.BasicStatus()
 	if status.Lead != raft.None {
-		g.lateRegistrationCount = 0
+		g.lateRegistrationCount, g.termBackoff = 0, termBackoff{term: status.GetTerm()}
 	}
 	if status.RaftState == raft.StateFollower && status.Lead != raft.None {
 		g.campaignTicks = 0
@@ -39,6 +63,9 @@ func (g *Group) tickElection() {
 	}
 	if g.isAwaitingRegistration() {
 		g.registrationTicks++
+		return
+	}
+	if len(g.heldVoteRequests) == 0 && g.termBackoff.skipTick(status.GetTerm()) {
 		return
 	}
 	g.node.Tick()

@@ -71,6 +71,7 @@ type Group struct {
 	isChanged      bool
 	isStopped      bool
 	campaignTicks  int
+	termBackoff    termBackoff
 	leadership     *leadership
 	probe          *probe.Replica
 	recovery       *recovery.Tracker

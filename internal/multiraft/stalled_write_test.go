@@ -73,6 +73,17 @@ func TestElectionSucceedsWhileEachSyncTakesAnElectionTimeout(t *testing.T) {
 	})
 }
 
+// Failure: a vote waits for the voter's fsync, and every term is replaced before it arrives.
+func TestElectionSucceedsWhileEachSyncOutlastsEveryElectionTimeout(t *testing.T) {
+	runWithThirdNodeDown(t, func(s *simulation, leader, _, _ *simulatedNode) {
+		leader.kill()
+		leader.start()
+		s.minSyncDelay.Store(int64(5 * electionTicks * tickInterval / 2))
+		advanceClock(time.Minute)
+		s.requireProgress()
+	})
+}
+
 // A quarter of the faults stall the fsyncs of a node, whose process ends before they complete.
 func TestRandomFaultsWithStalledWritesKeepOneHistory(t *testing.T) {
 	runRandomFaults(t, func(s *simulation) {
