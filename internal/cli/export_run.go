@@ -19,8 +19,8 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-// exportCheckpointVersion excludes the segments of releases that omitted last_seen_at.
-const exportCheckpointVersion = 1
+// exportCheckpointVersion excludes the segments of releases that omitted last_seen_at or omits_links.
+const exportCheckpointVersion = 2
 
 // exportCheckpoint is the progress of an export, in its staging directory.
 type exportCheckpoint struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-// Failure: --resume publishes the segments of an earlier release, which lack last_seen_at.
+// Failure: --resume publishes the segments of an earlier release, which lack last_seen_at or omits_links.
 func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	t.Parallel()
 	system, _ := startSpreadIndex(t)
@@ -28,10 +28,15 @@ func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	var fields map[string]json.RawMessage
 	require.NoError(t, json.Unmarshal(content, &fields))
 	delete(fields, "Version")
-	content, err = json.Marshal(fields)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(run.getCheckpointPath(), content, 0o600))
-	isResumed, err = run.loadCheckpoint(t.Context())
-	require.NoError(t, err)
-	require.False(t, isResumed)
+	requireIgnored := func() {
+		content, err = json.Marshal(fields)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(run.getCheckpointPath(), content, 0o600))
+		isResumed, err = run.loadCheckpoint(t.Context())
+		require.NoError(t, err)
+		require.False(t, isResumed, "version %q", fields["Version"])
+	}
+	requireIgnored()
+	fields["Version"] = json.RawMessage("1")
+	requireIgnored()
 }
