@@ -235,9 +235,11 @@ func TestStoreOnSnapshotWithMemoryElectsNoLeaderThatLacksCommits(t *testing.T) {
 				leader, restored := f.StoreNodes[0], f.StoreNodes[1]
 				f.transferLeader(leftRow, leader)
 				f.workload.verifyReplicas()
+				// The copy must have the longer log of the two, or its pre-votes fail and it never registers.
+				reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
+				f.setCell(leftRow, "copied")
 				synctest.Wait()
 				disk, memory := restored.CopyDisk(), f.copyMemory(restored)
-				reconnect := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
 				f.setCell(leftRow, "committed")
 				leader.Kill()
 				restored.Kill()
