@@ -10,4 +10,4 @@
 
 **Tests.** `TestLockBudgetBoundsTheLocksOfStalledTransactions`, `TestOneStalledTransactionOfAnySizeStopsNoOther`.
 
-**Cost.** While stalled transactions hold that much, a store delays prewrites of 16 KiB or more until one of them ends. If that one waits for the delayed transaction, this takes the 30 s of its prewrite timeout. [Observers have an allowance](bug-stalled-locks-delay-observers.md) beyond that bound.
+**Cost.** While stalled transactions hold that much, a store delays prewrites of 16 KiB or more until one of them ends. If that one waits for the delayed transaction, this takes the 30 s of its prewrite timeout. [Observers have an allowance](bug-stalled-locks-delay-observers.md) beyond that bound, and [locks with an unavailable primary](bug-blocks2-stalled-locks-stop-other-tables.md) count only against transactions of such shards.

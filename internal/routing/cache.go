@@ -90,6 +90,14 @@ func (r *Router) findCachedRoute(row []byte) *route {
 	return cached
 }
 
+// FindCachedShardID returns the shard of row by the cache, which may be stale, or zero if that has none.
+func (r *Router) FindCachedShardID(row []byte) uint64 {
+	if cached := r.findCachedRoute(row); cached != nil {
+		return cached.shard.Id
+	}
+	return 0
+}
+
 // findRoute waits until some shard is known to hold row.
 func (r *Router) findRoute(ctx context.Context, row []byte) (*route, error) {
 	for backoff := newBackoff(); ; {

@@ -37,13 +37,24 @@ type lockBudget struct {
 type lockHolder struct {
 	byteCount     int64
 	admissionTime time.Time
+	// drainedObservers is that of the holder's lockOwner.
+	drainedObservers string
+	// unavailableShardID is zero unless the holder is orphaned: that shard, of its primary row, did
+	// not answer the last check. Its locks can then last as long as that outage.
+	unavailableShardID uint64
+}
+
+// lockOwner describes a transaction that asks for admission.
+type lockOwner struct {
 	// drainedObservers identifies the observer whose run the transaction is, and is empty for others.
 	drainedObservers string
+	// primaryShardID is zero if the shard of the primary row is unknown.
+	primaryShardID uint64
 }
 
 // admit reports whether a transaction may lock byteCount more. listLocking returns the
 // transactions that have locks now.
-func (b *lockBudget) admit(startTimestamp uint64, drainedObservers string, byteCount, limitBytes int64, now time.Time, listLocking func() map[uint64]bool) bool {
+func (b *lockBudget) admit(startTimestamp uint64, owner lockOwner, byteCount, limitBytes int64, now time.Time, listLocking func() map[uint64]bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	holder, isHolder := b.holders[startTimestamp]
@@ -51,10 +62,10 @@ func (b *lockBudget) admit(startTimestamp uint64, drainedObservers string, byteC
 		if b.byteCount >= limitBytes {
 			b.forgetFinished(listLocking(), now)
 		}
-		if b.byteCount >= limitBytes && b.mustDelay(startTimestamp, drainedObservers, limitBytes, now) {
+		if b.byteCount >= limitBytes && b.mustDelay(startTimestamp, owner, limitBytes, now) {
 			return false
 		}
-		holder.admissionTime, holder.drainedObservers = now, strings.Clone(drainedObservers)
+		holder.admissionTime, holder.drainedObservers = now, strings.Clone(owner.drainedObservers)
 	}
 	if b.holders == nil {
 		b.holders = map[uint64]lockHolder{}
@@ -77,20 +88,44 @@ func (b *lockBudget) forgetFinished(isLocking map[uint64]bool, now time.Time) {
 
 // mustDelay reports whether a limit is reached by holders of which one is older than startTimestamp.
 // Stalled transactions delay the run of an observer only if that observer's own runs hold limitBytes.
-func (b *lockBudget) mustDelay(startTimestamp uint64, drainedObservers string, limitBytes int64, now time.Time) bool {
-	var activeBytes, largestBytes, observerBytes int64
+// Orphaned holders count only against a transaction whose primary is in one of their unavailable shards.
+func (b *lockBudget) mustDelay(startTimestamp uint64, owner lockOwner, limitBytes int64, now time.Time) bool {
+	countsOrphans := b.isShardUnavailable(owner.primaryShardID)
+	var totalBytes, activeBytes, largestBytes, observerBytes int64
 	var hasOlderHolder, hasOlderActiveHolder bool
 	for other, holder := range b.holders {
-		largestBytes, hasOlderHolder = max(largestBytes, holder.byteCount), hasOlderHolder || other < startTimestamp
-		if holder.drainedObservers == drainedObservers {
+		if holder.unavailableShardID != 0 && !countsOrphans {
+			continue
+		}
+		totalBytes, largestBytes, hasOlderHolder = totalBytes+holder.byteCount, max(largestBytes, holder.byteCount), hasOlderHolder || other < startTimestamp
+		if holder.drainedObservers == owner.drainedObservers {
 			observerBytes += holder.byteCount
 		}
 		if now.Sub(holder.admissionTime) < lockBudgetTimeout {
 			activeBytes, hasOlderActiveHolder = activeBytes+holder.byteCount, hasOlderActiveHolder || other < startTimestamp
 		}
 	}
-	isExempt := drainedObservers != "" && observerBytes < limitBytes
-	return (hasOlderActiveHolder && activeBytes >= limitBytes) || (hasOlderHolder && !isExempt && b.byteCount-largestBytes >= stalledLockFactor*limitBytes)
+	isExempt := owner.drainedObservers != "" && observerBytes < limitBytes
+	return (hasOlderActiveHolder && activeBytes >= limitBytes) || (hasOlderHolder && !isExempt && totalBytes-largestBytes >= stalledLockFactor*limitBytes)
+}
+
+func (b *lockBudget) isShardUnavailable(shardID uint64) bool {
+	for _, holder := range b.holders {
+		if shardID != 0 && holder.unavailableShardID == shardID {
+			return true
+		}
+	}
+	return false
+}
+
+// recordPrimaryCheck sets unavailableShardID of the transaction at startTimestamp, if that is a holder.
+func (b *lockBudget) recordPrimaryCheck(startTimestamp, unavailableShardID uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if holder, isHolder := b.holders[startTimestamp]; isHolder {
+		holder.unavailableShardID = unavailableShardID
+		b.holders[startTimestamp] = holder
+	}
 }
 
 // deferLargePrewrite reports whether the call is a prewrite that the lock budget delays. It
@@ -98,7 +133,11 @@ func (b *lockBudget) mustDelay(startTimestamp uint64, drainedObservers string, l
 func (c call) deferLargePrewrite() bool {
 	s, request := c.store, c.GetPrewrite()
 	byteCount := int64(len(request.GetRows()))
-	if byteCount < minBudgetedLockBytes || s.lockBudget.admit(request.StartTimestamp, strings.Join(request.DrainedObservers, " "), byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
+	if byteCount < minBudgetedLockBytes {
+		return false
+	}
+	owner := lockOwner{strings.Join(request.DrainedObservers, " "), s.router.FindCachedShardID(request.PrimaryRow)}
+	if s.lockBudget.admit(request.StartTimestamp, owner, byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
 		return false
 	}
 	deferred := c

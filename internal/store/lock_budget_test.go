@@ -25,7 +25,7 @@ func TestLockBudgetDelaysOnlyYoungerTransactionsWithoutLocks(t *testing.T) {
 		{"a younger one, after both have finished", 30, 2 * time.Second, nil, true},
 		{"a younger one, while the holder is stalled", 40, 2*time.Second + lockBudgetTimeout, map[uint64]bool{30: true}, true},
 	} {
-		isAdmitted := budget.admit(step.startTimestamp, "", limitBytes, limitBytes, time.Time{}.Add(step.elapsed), func() map[uint64]bool { return step.isLocking })
+		isAdmitted := budget.admit(step.startTimestamp, lockOwner{}, limitBytes, limitBytes, time.Time{}.Add(step.elapsed), func() map[uint64]bool { return step.isLocking })
 		require.Equal(t, step.expected, isAdmitted, step.description)
 	}
 }

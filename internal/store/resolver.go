@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -14,7 +16,12 @@ func (l *leader) resolveLock(ctx context.Context, lock *concurrency.Lock) {
 	l.mutex.Lock()
 	check := l.concurrency.BuildCheck(lock, time.Now())
 	l.mutex.Unlock()
-	response, _ := l.store.router.Decide(ctx, lock.PrimaryRow, check)
+	response, err := l.store.router.Decide(ctx, lock.PrimaryRow, check)
+	if err == nil {
+		l.store.lockBudget.recordPrimaryCheck(lock.StartTimestamp, 0)
+	} else if errors.Is(err, routing.ErrUnavailable) {
+		l.store.lockBudget.recordPrimaryCheck(lock.StartTimestamp, l.store.router.FindCachedShardID(lock.PrimaryRow))
+	}
 	switch response.GetOutcome() {
 	case pb.DecideResponse_COMMITTED:
 		l.store.events.record(eventRollForward, 1)
