@@ -38,6 +38,8 @@ type scratchSpace struct {
 
 const (
 	minLargeArenaBytes = 256 << 10
+	// maxDoubledArenaBytes is the size from which unused capacity matters more than copies.
+	maxDoubledArenaBytes = 16 << 20
 	// maxPooledArenaBytes bounds the arenas of all largeBuffers together.
 	maxPooledArenaBytes = 64 << 20
 )
@@ -67,7 +69,10 @@ func (b *writeBuffer) release() {
 // growArena makes room for byteCount more bytes.
 func (b *writeBuffer) growArena(byteCount int) {
 	// Doubling copies less than append's gentler growth of large slices.
-	extraBytes := max(byteCount, len(b.arena))
+	extraBytes := byteCount
+	if len(b.arena) < maxDoubledArenaBytes {
+		extraBytes = max(byteCount, len(b.arena))
+	}
 	if cap(b.arena) < minLargeArenaBytes && len(b.arena)+extraBytes >= minLargeArenaBytes/2 {
 		select {
 		case large := <-largeBuffers:

@@ -100,3 +100,13 @@ func TestPrimariesOfLargeTransactionsAreSpreadOverWrittenCells(t *testing.T) {
 	}
 	require.Greater(t, len(primaryIndexes), 1)
 }
+
+func TestLargeArenaHasLittleUnusedCapacity(t *testing.T) {
+	buffer, value := new(writeBuffer), make([]byte, 1<<20)
+	for len(buffer.arena) < 70<<20 {
+		buffer.appendWrite(mvcc.OperationSet, Key{Table: "t", Row: "r", Column: "c"}, value)
+		if len(buffer.arena) > 48<<20 {
+			require.Less(t, cap(buffer.arena), len(buffer.arena)/3*4)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # `--memory` is not a bound
 
-**Partly open.** **Found by** a model measuring nodes under overload and reading the code. [memory-budget.md](memory-budget.md) has the design: each large use of memory has a share, and these had none. Figures are peak resident memory, from one run each.
+**Found by** a model measuring nodes under overload and reading the code. [memory-budget.md](memory-budget.md) has the design: each large use of memory has a share, and these had none. Figures are peak resident memory, from one run each.
 
 ## Fixed
 
@@ -14,6 +14,6 @@
 
 Later fixes cover [expanded lines](bug-memory-budget-omits-expanded-lines.md), [old locks](bug-memory-budget-omits-old-locks.md) and [notifications](bug-memory-budget-omits-notifications.md).
 
-## Open
+## The worker
 
-With the bound on buffers, a worker with 512 MiB reached 102%, 83% and 88% in three runs of `bench/memory.py large-pages`. That is no measured gain over the earlier 82 to 101% with one batch, so one batch of the largest pages can still pass the minimum budget slightly. That has no deterministic test.
+With the bound on buffers, a worker with 512 MiB reached 102%, 83% and 88% in three runs of `bench/memory.py large-pages`. That is no measured gain over the earlier 82 to 101% with one batch, so one batch of the largest pages could still pass the minimum budget. [That has a fix of its own](bug-worker-exceeds-minimum-memory.md).

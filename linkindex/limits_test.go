@@ -7,6 +7,7 @@ package linkindex
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,4 +77,32 @@ func TestBatchOfPagesThatExpandIsBisected(t *testing.T) {
 	counts, err := CountInlinks(t.Context(), f.waitUntilIndexed(timestamp), []string{links[0].URL, links[linkCount-1].URL})
 	require.NoError(t, err)
 	require.Equal(t, []int64{4, 4}, counts)
+}
+
+// discardingWriter reads like its ReadWriter, and drops the writes of links.
+type discardingWriter struct{ client.ReadWriter }
+
+func (discardingWriter) Set(client.Key, []byte)   {}
+func (discardingWriter) Add(client.Key, ...int64) {}
+
+func TestBatchNeedsNoMoreMemoryThanOneLargestPage(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		indexCells := func(cells ...client.Cell) error {
+			transaction, err := f.cluster.Begin(t.Context())
+			require.NoError(t, err)
+			var rows []string
+			for pair := range slices.Chunk(cells, 2) {
+				rows = append(rows, pair[0].Row)
+			}
+			return f.index.indexVersions(t.Context(), discardingWriter{transaction}, rows, cells)
+		}
+		newVersion := func(hostPrefix string) client.Cell {
+			page := &crawl.Change{URL: sourceA, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: buildLinks(15_000, hostPrefix, 800, 200)}
+			return client.Cell{Key: client.Key{Table: pageTable, Row: encodeURLKey(sourceA), Column: sourceColumn}, Value: encodePage(page), Exists: true}
+		}
+		first, second := newVersion("a"), newVersion("b")
+		require.NoError(t, indexCells(second, first))
+		require.ErrorIs(t, indexCells(first, first, second, first), client.ErrTooLarge, "the last page exceeds the limit of writes")
+		require.ErrorIs(t, indexCells(slices.Repeat([]client.Cell{first}, 6)...), client.ErrTooLarge, "unchanged pages exceed the limit of versions")
+	})
 }

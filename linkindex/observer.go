@@ -16,10 +16,13 @@ import (
 // ObserverName is the name of Index.Observer.
 const ObserverName = "links"
 
-// maxBatchWriteBytes is the size of the writes after which a batch takes no
-// further page and fails, so that the worker bisects it. Prefix coding lets a
-// page of a few kilobytes expand to megabytes of rows.
-const maxBatchWriteBytes = 32 << 20
+// A batch of several pages fails past these sizes of its versions and of its writes, so that
+// the worker bisects it. It then needs about as much memory as a change of one of the largest
+// pages. Prefix coding lets a page of a few kilobytes expand to megabytes of rows.
+const (
+	maxBatchVersionBytes = 64 << 20
+	maxBatchWriteBytes   = 32 << 20
+)
 
 // maxBatchPages makes a full batch of average pages write about a quarter of that.
 const maxBatchPages = 1536
@@ -47,6 +50,13 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 
 // indexVersions is indexPages for cells, a result of readVersions.
 func (x *Index) indexVersions(ctx context.Context, transaction client.ReadWriter, rows []string, cells []client.Cell) error {
+	versionBytes := 0
+	for _, cell := range cells {
+		versionBytes += len(cell.Value)
+	}
+	if len(rows) > 1 && versionBytes > maxBatchVersionBytes {
+		return fmt.Errorf("%w: the versions of %d pages have more than %d bytes", client.ErrTooLarge, len(rows), maxBatchVersionBytes)
+	}
 	if err := x.Refresh(ctx); err != nil {
 		return err
 	}
@@ -55,12 +65,12 @@ func (x *Index) indexVersions(ctx context.Context, transaction client.ReadWriter
 	}
 	differ := newPageDiffer(transaction, x.metadata.Load().domains)
 	for index, row := range rows {
-		if differ.writtenBytes > maxBatchWriteBytes {
-			return fmt.Errorf("%w: the first %d of %d pages write more than %d bytes",
-				client.ErrTooLarge, index, len(rows), maxBatchWriteBytes)
-		}
 		if err := differ.indexPage(row, cells[2*index], cells[2*index+1]); err != nil {
 			return fmt.Errorf("index page %s: %w", GetRowURL(row), err)
+		}
+		if len(rows) > 1 && differ.writtenBytes > maxBatchWriteBytes {
+			return fmt.Errorf("%w: the first %d of %d pages write more than %d bytes",
+				client.ErrTooLarge, index+1, len(rows), maxBatchWriteBytes)
 		}
 	}
 	differ.flushDomainDeltas()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/memory"
 )
 
@@ -66,10 +67,15 @@ func tuneCollector(role string) (ballast *strings.Builder) {
 
 // limitRuntimeMemory makes Go's collector keep the process within budget, unless
 // GOMEMLIMIT is set. The runtime counts the ballast, which is never resident. Its limit is
-// soft, so 15% of the budget is left for what is allocated during a collection.
-func limitRuntimeMemory(budget memory.Budget, ballastBytes int) {
+// soft, so 15% of the budget is left for what is allocated during a collection. A worker
+// leaves at least the buffer of a transaction, which is one allocation.
+func limitRuntimeMemory(role string, budget memory.Budget, ballastBytes int) {
+	limit := budget.GetBytes() / 100 * 85
+	if role == "worker" && budget >= minBudgets[role] {
+		limit = min(limit, budget.GetBytes()-client.MaxTransactionBytes)
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(budget.GetBytes()/100*85 - executableBytes + int64(ballastBytes))
+		debug.SetMemoryLimit(limit - executableBytes + int64(ballastBytes))
 	}
 }
 

@@ -100,7 +100,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if isWholeProcess(ctx) {
 			// The default logger receives the records of gRPC and of package log.
 			slog.SetDefault(options.logger)
-			limitRuntimeMemory(options.budget, ballast.Cap())
+			limitRuntimeMemory(command.Name(), options.budget, ballast.Cap())
 			raiseTimerSlack()
 		}
 		err = run(ctx, options)
