@@ -106,11 +106,7 @@ func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (an
 	if err := cmp.Or(backupErr, splitErr); err != nil {
 		return nil, err
 	}
-	content, err := readBackupBody(incoming)
-	if err != nil {
-		return nil, err
-	}
-	chunk, err := api.DecompressChunk(content)
+	chunk, err := api.DecompressChunk(incoming.restoreBody)
 	if err != nil {
 		return nil, newInvalidRequestError("request body is not a Zstandard frame of at most %d bytes: %v", api.MaxChunkBytes, err)
 	}
@@ -129,13 +125,12 @@ func readBackupBody(incoming *request) ([]byte, error) {
 }
 
 func (s *service) handleFinishRestore(ctx context.Context, incoming *request) (any, error) {
-	backupID, backupErr := incoming.getBackupID()
-	content, bodyErr := readBackupBody(incoming)
-	if err := cmp.Or(backupErr, bodyErr); err != nil {
+	backupID, err := incoming.getBackupID()
+	if err != nil {
 		return nil, err
 	}
 	var body api.FinishRestoreRequest
-	if err := json.Unmarshal(content, &body); err != nil {
+	if err := json.Unmarshal(incoming.restoreBody, &body); err != nil {
 		return nil, newInvalidRequestError("request body is not the expected JSON: %v", err)
 	}
 	var subscriptions []client.Subscription

@@ -73,8 +73,8 @@ func (s *service) handleAddReceipt(ctx context.Context, incoming *request) (any,
 	const maxNameBytes, maxValueBytes = 1 << 10, 1 << 20
 	backupID, backupErr := incoming.getBackupID()
 	name, nameErr := incoming.getRequired("name")
-	value, bodyErr := readBackupBody(incoming)
-	if err := cmp.Or(backupErr, nameErr, bodyErr); err != nil {
+	value := incoming.restoreBody
+	if err := cmp.Or(backupErr, nameErr); err != nil {
 		return nil, err
 	}
 	if len(name) > maxNameBytes || len(value) > maxValueBytes {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -20,6 +21,8 @@ type request struct {
 	*http.Request
 	writer     http.ResponseWriter
 	parameters url.Values
+	// restoreBody is the body of a request to /v1/restore/.
+	restoreBody []byte
 }
 
 // newHandler returns the handler of the whole API. It answers 503 until the index
@@ -122,6 +125,12 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		}
 		defer limit.slots.Release(1)
 		if err := s.reserveMemory(incoming, limit.memoryBytes); err != nil {
+			return nil, classifyError(incoming.Context(), err)
+		}
+	}
+	// The timeout starts after the upload of a chunk, which may take any time while it progresses.
+	if r.takesBody() && strings.HasPrefix(r.path, "/v1/restore/") {
+		if incoming.restoreBody, err = readBackupBody(incoming); err != nil {
 			return nil, classifyError(incoming.Context(), err)
 		}
 	}
