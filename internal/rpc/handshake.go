@@ -104,7 +104,8 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (connection net.Conn, info cr
 	}
 	connection, info, err = h.TransportCredentials.ServerHandshake(socket.WrapConnection(raw))
 	if err == nil && h.greeting.UsesTLS {
-		err = h.greeting.send(connection)
+		// The client's preface takes a third round trip, for which an authenticated peer gets a new deadline.
+		err = errors.Join(raw.SetDeadline(time.Now().Add(handshakeTimeout)), h.greeting.send(connection))
 	}
 	connection, info = observeConnection(connection, info)
 	return connection, info, err
