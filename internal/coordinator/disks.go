@@ -29,7 +29,7 @@ func (b *balancer) weighDisks(stores []placement.Store, shards []placement.Shard
 		if store, disk := &stores[index], disks[stores[index].ID]; disk != nil {
 			store.SpareBytes, store.IsFull = new(disk.SpareBytes), disk.Level > pb.DiskStatus_LOW
 			// A store that the cluster does not wait for may soon be unable to append.
-			store.IsSlow = store.IsSlow || disk.Level > max(limiting.GetLevel(), pb.DiskStatus_LOW)
+			store.IsSlow = store.IsSlow || (store.IsFull && compareFullness(disk, limiting) > 0)
 		}
 	}
 }

@@ -74,3 +74,16 @@ func TestLimitingDiskRefusesDeletionsOnlyIfAQuorumNeedsSuchADisk(t *testing.T) {
 	disks[3].RefusesDeletions = true
 	require.True(t, findLimitingDisk(disks, shards).RefusesDeletions)
 }
+
+func TestStoreThatAloneRefusesDeletionsLosesItsLeaders(t *testing.T) {
+	b := &balancer{leader: &leader{heartbeats: map[uint64]heartbeat{}}}
+	var stores []placement.Store
+	var replicas []placement.Replica
+	for nodeID := range uint64(3) {
+		b.heartbeats[nodeID] = heartbeat{disk: &pb.DiskStatus{Level: pb.DiskStatus_EXHAUSTED, RefusesDeletions: nodeID == 2}}
+		stores, replicas = append(stores, placement.Store{ID: nodeID, State: placement.StoreLive}), append(replicas, placement.Replica{Store: nodeID})
+	}
+	b.limitingDisk.Store(b.heartbeats[0].disk)
+	b.weighDisks(stores, []placement.Shard{{Replicas: replicas}})
+	require.Equal(t, []bool{false, false, true}, []bool{stores[0].IsSlow, stores[1].IsSlow, stores[2].IsSlow})
+}
