@@ -57,6 +57,9 @@ type sourceProgress struct {
 	lastTime time.Time
 	// redirectTime is that of the first redirection since lastTime, or zero.
 	redirectTime time.Time
+	// isSlow is set if the last chunk took senderIdleTimeout. A source that was only interrupted
+	// clears it with its next one.
+	isSlow bool
 }
 
 // isAwaited reports whether the source may still resume a transfer of which heldBytes have arrived.
@@ -65,7 +68,7 @@ func (p *sourceProgress) isAwaited(heldBytes int64) bool {
 		p.redirectTime = time.Now()
 	}
 	timeout := max(senderIdleTimeout, p.duration, time.Duration(heldBytes/assumedBytesPerSecond)*time.Second)
-	return heldBytes > 0 && time.Since(p.redirectTime) < min(timeout, maxSourceTimeout)
+	return heldBytes > 0 && !p.isSlow && time.Since(p.redirectTime) < min(timeout, maxSourceTimeout)
 }
 
 // addSuspended fills an empty table with the receivers of an earlier process.
@@ -117,7 +120,8 @@ func (s *staging) useReceiver(byteCount int, use func(*lsm.Receiver) error) erro
 // recordProgress notes work of the source that a later transfer does not repeat.
 func (s *staging) recordProgress() {
 	s.update(func() {
-		s.progress = sourceProgress{nodeID: s.progress.nodeID, duration: s.progress.duration + time.Since(s.progress.lastTime), lastTime: time.Now()}
+		elapsed := time.Since(s.progress.lastTime)
+		s.progress = sourceProgress{nodeID: s.progress.nodeID, duration: s.progress.duration + elapsed, lastTime: time.Now(), isSlow: elapsed >= senderIdleTimeout}
 	})
 }
 

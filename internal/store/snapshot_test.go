@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -257,4 +259,20 @@ func TestRunListOfLongKeysIsSentInParts(t *testing.T) {
 		return nil
 	}))
 	require.Len(t, f.listVersions("a"), rowCount)
+}
+
+func TestSlowSourceYieldsToAnotherSender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := &stagingTable{byShard: map[uint64]*staging{}}
+		s := &staging{table: table, progress: sourceProgress{lastTime: time.Now()}}
+		table.byShard[0] = s
+		isAwaitedAfterChunk := func(duration time.Duration) bool {
+			time.Sleep(duration)
+			s.recordProgress()
+			return s.progress.isAwaited(1 << 20)
+		}
+		require.True(t, isAwaitedAfterChunk(time.Second))
+		require.False(t, isAwaitedAfterChunk(30*time.Second))
+		require.True(t, isAwaitedAfterChunk(time.Second))
+	})
 }

@@ -1,0 +1,13 @@
+# A transfer stays on a source with a slow link
+
+**Who found it:** a model testing the fixes of transfers and full disks.
+
+**How it showed:** a source's link dropped to 512 kbit/s, and it lost its leaders. The target still redirected the new leader to it, so a drain would have taken 12 more minutes.
+
+**Cause:** [a source is awaited](bug-transfer-starts-again.md) while it makes any progress.
+
+**Fix:** a source whose last chunk took 2 s or more is not awaited, so it yields at its next gap of 2 s.
+
+**Test:** `TestSlowSourceYieldsToAnotherSender`.
+
+**Cost:** a transfer at under 512 KiB/s starts again if its leader changes.
