@@ -1,12 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // setAvailableBytes takes values under 384 MiB, for which the reserve is 128 MiB.
@@ -53,4 +55,14 @@ func TestFlushThatWaitsForSpaceDoesNotBlockDestruction(t *testing.T) {
 	require.Error(t, f.checkEngineError(<-result))
 	require.NoError(t, f.ctx.Err())
 	require.Nil(t, f.getReplica("a"))
+}
+
+func TestExhaustedStoreLeadsOnlyIfAQuorumIsExhausted(t *testing.T) {
+	f := startFixture(t)
+	f.setAvailableBytes(40 << 20)
+	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a")), "exhausted")
+	f.setLimitingDisk(&pb.DiskStatus{Level: pb.DiskStatus_EXHAUSTED})
+	require.NotContains(t, fmt.Sprint(f.checkLeadershipOffer([]byte("a"))), "exhausted")
+	f.setAvailableBytes(20 << 20)
+	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a")), "exhausted")
 }

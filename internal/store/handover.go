@@ -82,7 +82,9 @@ func (s *store) checkLeadershipOffer(row []byte) error {
 	if s.IsStopping() {
 		return pb.NewFailure(pb.Failure_INVALID, "store %q is stopping", s.Name)
 	}
-	if s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED {
+	// Once a quorum is exhausted, any store that takes deletions is as good a leader as there is.
+	isAmongBest := s.limitingDisk.Load().GetLevel() == pb.DiskStatus_EXHAUSTED && s.canStoreDeletions()
+	if s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED && !isAmongBest {
 		return pb.NewFailure(pb.Failure_INVALID, "the disk of store %q is exhausted", s.Name)
 	}
 	r := s.findReplica(row)
