@@ -45,6 +45,8 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 	for _, store := range report.Stores {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, IsFailing: store.IsFailing})
 	}
+	// Another worker is likely to serve such a store much sooner.
+	request.UnreachableAddresses = c.router.GetLinks().ListDelayedAddresses()
 	for _, fault := range c.router.GetLinks().ListFaults() {
 		if fault.PeerAddress == "" {
 			request.UnreachableAddresses = append(request.UnreachableAddresses, fault.Address)

@@ -27,6 +27,16 @@ func (t *Table) GetTimeoutExtension(address string) time.Duration {
 	return 0
 }
 
+// ListDelayedAddresses returns the nodes that answer, but later than a search would accept a path.
+func (t *Table) ListDelayedAddresses() (addresses []string) {
+	for address, l := range t.links.Range {
+		if time.Duration(l.(*link).delay.Load()) >= probeTimeout {
+			addresses = append(addresses, address.(string))
+		}
+	}
+	return addresses
+}
+
 // startDelayMeasurement probes the link until a probe is fast or fails. Each probe follows the
 // last at once, which corrects the duration of one that has waited for a paused node.
 func (l *link) startDelayMeasurement() {

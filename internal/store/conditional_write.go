@@ -49,6 +49,10 @@ func (l *leader) newConditionalWrite(c call, request *pb.ConditionalWriteRequest
 	return operation, nil
 }
 
+// allocationTimeout exceeds waitTimeout, since a retry would start another allocation, and on a
+// delayed link none would end. The stream's keep-alives cover the wait.
+const allocationTimeout = 6 * time.Second
+
 // readAndAllocate carries out concurrency.ActionReadAndAllocate. The router sends the
 // oracle one request for all concurrent writes.
 func (l *leader) readAndAllocate(c call, step concurrency.Step) error {
@@ -56,7 +60,7 @@ func (l *leader) readAndAllocate(c call, step concurrency.Step) error {
 	if err := checkNotRestoring(l.replica.state.Load()); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(l.ctx, c.deadline)
+	ctx, cancel := context.WithTimeout(l.ctx, allocationTimeout)
 	defer cancel()
 	allocated := make(chan error, 1)
 	go func() {

@@ -1,15 +1,18 @@
 package protocol_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const delayedHost = "delayed-client"
@@ -77,4 +80,40 @@ func TestClientWhoseLinksAreAllDelayedConnectsAndReads(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: the store gives each allocation up after a second, and the retry starts another.
+func TestConditionalWritePassesDelayedLinkBetweenStoreAndCoordinator(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const delay = 1200 * time.Millisecond
+		f := startFixture(t, clustertest.Options{StoreCount: 3})
+		f.waitUntil("the shard has 3 voters", func() bool { return f.findShard("t:a").Membership.CountVoters() == 3 })
+		f.network.AddDelay(coordinatorHosts, []string{"store-1", "store-2", "store-3"}, delay)
+		t.Cleanup(func() { time.Sleep(2 * delay) })
+		f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(f.client, encodeVersioned(1), "t:a"))
+	})
+}
+
+func TestWorkerReportsDelayedStoreAsUnreachable(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		var reported []string
+		worker := f.cluster.NewClient(link.WithDialer(f.network.NewHost(delayedHost).Dial), grpc.WithChainUnaryInterceptor(func(
+			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			if assignment, isAssignment := request.(*pb.AssignmentRequest); isAssignment {
+				reported = assignment.UnreachableAddresses
+			}
+			return invoke(ctx, method, request, response, connection, options...)
+		}))
+		f.delayResponses([]string{"coordinator-1", "store-1"}, 1100*time.Millisecond)
+		for range 3 {
+			_, err := f.trySetCells(worker, "x", "t:a")
+			require.NoError(t, err)
+		}
+		_, _, err := worker.RequestAssignment(f.ctx, client.WorkerReport{WorkerID: 1, Observer: "count"})
+		require.NoError(t, err)
+		require.NoError(t, f.router.Refresh(f.ctx, []byte("t:a")))
+		require.Contains(t, reported, f.router.GetDirectory().Stores[f.findShard("t:a").Membership.Members[0].NodeId].Address)
+	})
 }
