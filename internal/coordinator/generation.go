@@ -38,7 +38,11 @@ func (l *leader) getStoreClusterID() uint64 {
 // checkGeneration stops the node if a store of its cluster has followed a later group, or a
 // later membership of this one, or has seen a commit that it lacks.
 func (l *leader) checkGeneration(storeGeneration uint64, storeGroup *pb.CoordinatorGroup, position *pb.CoordinatorPosition) error {
-	if storeGeneration > l.replica.getRebuild().GetGeneration() {
+	if rebuild := l.replica.getRebuild(); storeGeneration > rebuild.GetGeneration() {
+		if rebuild != nil && !rebuild.IsComplete {
+			// This group allocates nothing yet, and the store's heartbeat raises its generation.
+			return errRebuilding
+		}
 		l.Fail(errSuperseded)
 		return errNotLeader
 	}

@@ -35,6 +35,8 @@ type leader struct {
 	surveyWaits atomic.Pointer[[]*pb.RecoveryWait]
 	// lostSplitRemedies has, by node ID, the message with which a store is to exit.
 	lostSplitRemedies sync.Map
+	// refusedBarredStores has, as keys, the node IDs of the barred stores that have reported with their data.
+	refusedBarredStores sync.Map
 
 	// limitSignal is signalled when a store reports a timestamp limit above the committed one.
 	limitSignal chan struct{}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -80,26 +81,39 @@ func (r *replica) isRebuilding() bool {
 
 func (r *replica) applyRebuild(rebuild *pb.Rebuild) {
 	state := r.state
-	if state.Rebuild.GetGeneration() == 0 {
+	if rebuild.IsComplete {
+		state.Rebuild = &pb.Rebuild{ClusterId: rebuild.ClusterId, Generation: state.Rebuild.GetGeneration(), IsComplete: true}
+	} else if !state.Rebuild.GetIsComplete() && state.Rebuild.GetGeneration() == rebuild.ReplacedGeneration {
 		// Both must exceed what the former group reached. They count events, and the
 		// generation counts milliseconds.
-		state.Directory, state.LastShardId = &pb.Directory{Version: rebuild.Generation}, rebuild.Generation
-		state.Rebuild = rebuild
-	} else if rebuild.IsComplete {
+		state.Directory = &pb.Directory{Version: rebuild.Generation, Stores: state.Directory.GetStores()}
+		state.LastShardId = max(state.LastShardId, rebuild.Generation)
 		state.Rebuild = rebuild
 	}
 }
 
-// adoptCluster binds a rebuilt group to the cluster of the first store that has one.
+// adoptCluster binds a rebuilt group to the cluster of the first store that has one. That store
+// may have missed earlier groups, so until the rebuild ends, the generation is raised to
+// generationMargin above that of any other group that a store has followed.
 func (l *leader) adoptCluster(request *pb.HeartbeatRequest) error {
-	switch rebuild := l.replica.getRebuild(); {
-	case rebuild == nil || rebuild.Generation != 0:
-		return nil
-	case request.ClusterId == 0:
-		return errRebuilding
+	for {
+		rebuild := l.replica.getRebuild()
+		switch {
+		case rebuild == nil || rebuild.IsComplete:
+			return nil
+		case rebuild.Generation == 0 && request.ClusterId == 0:
+			return errRebuilding
+		case rebuild.Generation == 0:
+		case request.ClusterId != rebuild.ClusterId || request.Generation == rebuild.Generation || request.Generation+generationMargin <= rebuild.Generation:
+			return nil
+		}
+		// The random term separates two groups whose first stores had the same generation.
+		generation := max(l.getClockMilliseconds(), max(request.Generation, rebuild.Generation)+rand.Uint64N(generationMargin)) + generationMargin
+		raised := &pb.Rebuild{ClusterId: request.ClusterId, Generation: generation, ReplacedGeneration: rebuild.Generation}
+		if err := l.propose(&pb.CoordinatorCommand{Rebuild: raised}, nil); err != nil {
+			return err
+		}
 	}
-	generation := max(l.getClockMilliseconds(), request.Generation) + generationMargin
-	return l.propose(&pb.CoordinatorCommand{Rebuild: &pb.Rebuild{ClusterId: request.ClusterId, Generation: generation}}, nil)
 }
 
 // getTimestampFloor returns a timestamp above those of the former group, by the reports so far.
@@ -177,13 +191,15 @@ func (l *leader) copyCurrentHeartbeats() map[uint64]heartbeat {
 	return heartbeats
 }
 
-// findUnreportedRow returns the first row for which this term lacks a leader whose shard has a quorum.
+// findUnreportedRow returns the first row for which this term lacks a leader whose shard has a quorum
+// and is not outdated.
 func (l *leader) findUnreportedRow() (row []byte, exists bool) {
 	heartbeats := l.copyCurrentHeartbeats()
 	// The directory is read later, so it has the fences of all those heartbeats.
 	stores := l.replica.getDirectory().GetStores()
 	for _, shard := range l.listShardStatuses(nil, math.MaxInt) {
-		if shard.LeaderNodeId == 0 || !bytes.Equal(shard.Report.Shard.Start, row) || !hasReportedQuorum(shard.Report.Shard.Membership, stores, heartbeats) {
+		if shard.LeaderNodeId == 0 || !bytes.Equal(shard.Report.Shard.Start, row) || !hasReportedQuorum(shard.Report.Shard.Membership, stores, heartbeats) ||
+			l.replica.isOutdated(shard.Report.Shard) {
 			break
 		}
 		row = shard.Report.Shard.End
@@ -214,7 +230,8 @@ func (l *leader) finishRebuild() error {
 			break
 		}
 		if pollCount%pollsPerWarning == 0 {
-			l.Logger.Warn("rebuild is waiting for the leader of a shard; if its stores are lost, run cutwater recover-shards, and if they run on old copies, first restart each with a file LOST_WRITES.accepted in its data directory", "row", pb.FormatRowKey(row), "store_count", len(l.replica.getDirectory().GetStores()))
+			l.Logger.Warn("rebuild is waiting for the leader of a shard; if its stores are lost, run cutwater recover-shards, and if they run on old copies or that finds nothing to do, "+
+				"first restart each (all stores, if in doubt) with a file LOST_WRITES.accepted in its data directory", "row", pb.FormatRowKey(row), "store_count", len(l.replica.getDirectory().GetStores()))
 		}
 		if rpc.Sleep(l.ctx, pollInterval) != nil {
 			return errTermEndedInRebuild

@@ -9,26 +9,24 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cutwater/cutwater/internal/shardmap"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// If one store has a part of a split shard and no store has the rest, while a quorum still has
-// the unsplit shard, that quorum runs on old copies. No registry can refuse them, since the
+// If one store has a part of a split shard and no store has the rest, while a quorum of the unsplit
+// shard has no part, that quorum runs on old copies. No registry can refuse them, since the
 // newest descriptor of the rest is their own. So those stores exit, and the survey waits until
 // the loss is accepted on each, which holds their replicas back until recover-shards has replaced them.
 
 // listStoresThatLostSplits returns, in ascending order, the voters of such quorums that are not accepting their loss.
 func listStoresThatLostSplits(descriptions map[uint64]*pb.StoreDescription) []uint64 {
 	var shards []*pb.ShardDescriptor
-	// epochs has, by shard ID and node ID, that of the store's replica.
-	epochs := map[uint64]map[uint64]uint64{}
+	replicasByNodeID := map[uint64]*shardmap.Map[struct{}]{}
 	for nodeID, description := range descriptions {
+		replicasByNodeID[nodeID] = &shardmap.Map[struct{}]{}
 		for _, described := range description.Replicas {
-			shard := described.State.Shard
-			if shards = append(shards, shard); epochs[shard.Id] == nil {
-				epochs[shard.Id] = map[uint64]uint64{}
-			}
-			epochs[shard.Id][nodeID] = shard.Epoch
+			shards = append(shards, described.State.Shard)
+			replicasByNodeID[nodeID].Put(described.State.Shard, struct{}{})
 		}
 	}
 	// In this order the registry keeps the rest of each descriptor that is replaced in part.
@@ -41,9 +39,10 @@ func listStoresThatLostSplits(descriptions map[uint64]*pb.StoreDescription) []ui
 		if len(parts) == 1 || !slices.ContainsFunc(parts, func(part *pb.ShardDescriptor) bool { return !part.Supersedes(shard) }) {
 			continue
 		}
+		// A voter with an ancestor of shard, or without a replica, would get the unsplit shard from a peer.
 		isUnsplit := func(nodeID uint64) bool {
-			epoch, hasReplica := epochs[shard.Id][nodeID]
-			return hasReplica && epoch <= shard.Epoch
+			replicas := replicasByNodeID[nodeID]
+			return replicas != nil && !containsLaterEpoch(replicas.ListOverlapping(shard), shard)
 		}
 		if !shard.Membership.HasQuorum(isUnsplit) {
 			continue
@@ -55,6 +54,17 @@ func listStoresThatLostSplits(descriptions map[uint64]*pb.StoreDescription) []ui
 		}
 	}
 	return slices.Sorted(maps.Keys(hasLostSplit))
+}
+
+func containsLaterEpoch(others []*pb.ShardDescriptor, shard *pb.ShardDescriptor) bool {
+	return slices.ContainsFunc(others, func(other *pb.ShardDescriptor) bool { return other.Epoch > shard.Epoch })
+}
+
+// isOutdated reports whether the registry has a split or merge that shard lacks.
+func (r *replica) isOutdated(shard *pb.ShardDescriptor) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return containsLaterEpoch(r.registry.ListOverlapping(shard), shard)
 }
 
 // markLostSplit has the next heartbeat of a store refused, and returns the wait for that store.

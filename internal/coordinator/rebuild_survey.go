@@ -88,9 +88,10 @@ func (l *leader) attemptSurvey() (waits []*pb.RecoveryWait, err error) {
 		return waits, nil
 	}
 	storeCount := 0
-	for nodeID := range descriptions {
+	for _, store := range stores {
+		_, hasReportedAsBarred := l.refusedBarredStores.Load(store.NodeId)
 		// Until the rebuild ends, exactly the stores that registered empty have HasNoPendingMove.
-		if store := findStore(stores, nodeID); !store.GetIsLost() && !store.GetHasNoPendingMove() {
+		if (hasReportedAsBarred || !store.IsLost) && !store.HasNoPendingMove {
 			storeCount++
 		}
 	}
@@ -117,9 +118,10 @@ func (c *coordinator) getRebuildStoreCount() int {
 func describeStoreCountRemedy(reportedCount, expectedCount int, shards []*pb.ShardDescriptor, descriptions map[uint64]*pb.StoreDescription) string {
 	switch {
 	case reportedCount < expectedCount:
-		return fmt.Sprintf("start all stores: %d with data have reported, and --rebuild-store-count is %d", reportedCount, expectedCount)
+		return fmt.Sprintf("start all stores, also barred ones that have exited: %d with data have reported, and --rebuild-store-count is %d; "+
+			"if no other has its data and can start, restart all coordinators with the lower count", reportedCount, expectedCount)
 	case len(shards) == 0:
-		return "start the stores: none has reported a replica"
+		return "start the stores: none has reported a replica; if none has its data, start a new cluster and restore a backup"
 	case expectedCount == 0 && slices.ContainsFunc(shards, func(shard *pb.ShardDescriptor) bool { return hasUnprovenQuorum(shard, descriptions) }):
 		return fmt.Sprintf("start all stores, and restart the coordinators with --rebuild-store-count N, where N counts every store that still has its data, running or not: "+
 			"%d have reported, but those of some shard cannot prove that they are no old copies", reportedCount)

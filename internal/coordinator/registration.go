@@ -27,6 +27,7 @@ func (l *leader) registerStore(request *pb.HeartbeatRequest) error {
 	store.HasNoPendingMove = isEmpty
 	if known != nil {
 		if known.IsFenced {
+			l.refusedBarredStores.Store(store.NodeId, true)
 			return status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
 		}
 		if known.IsLost && request.DirectoryVersion != 0 && l.getNewerDirectory(request.DirectoryVersion) != nil {

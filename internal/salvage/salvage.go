@@ -48,9 +48,23 @@ func Plan(ctx context.Context, router *routing.Router) ([]Range, error) {
 	return s.listRanges(), nil
 }
 
+// WaitForStoreSurvey returns once the coordinators know every store, which is at once unless they
+// are being rebuilt. An earlier Plan may lack the store with the newest copy of a range.
+func WaitForStoreSurvey(ctx context.Context, router *routing.Router) error {
+	_, err := routing.CallCoordinator(ctx, router, pb.CoordinatorClient.RegisterShards, &pb.RegisteredShards{})
+	return err
+}
+
 // Run recovers the ranges, and returns them once their new shards have leaders. It may
 // be repeated after an error.
 func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
+	// A refusal does not wait for the coordinators.
+	if _, err := surveyCluster(ctx, router); err != nil {
+		return nil, err
+	}
+	if err := WaitForStoreSurvey(ctx, router); err != nil {
+		return nil, fmt.Errorf("wait until the coordinators can fence the lost stores: %w", err)
+	}
 	s, err := surveyCluster(ctx, router)
 	if err != nil {
 		return nil, err

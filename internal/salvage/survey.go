@@ -50,8 +50,9 @@ func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error)
 	if s.pieces = planPieces(shardMap, s.replicas, s.isLost, s.rolledBackNodeIDs...); len(s.pieces) == 0 {
 		return nil, ErrQuorumIntact
 	}
-	if index := slices.IndexFunc(s.pieces, func(p *piece) bool { return p.shard == nil }); index >= 0 && len(s.listLostVoters()) == 0 {
-		return nil, fmt.Errorf("no store is declared lost, so row %q is on a store that the coordinators have not heard from; start it, or declare it lost by its ID", pb.FormatRowKey(s.pieces[index].start))
+	if index := slices.IndexFunc(s.pieces, func(p *piece) bool { return p.shard == nil }); index >= 0 && len(s.listLostVoters())+len(s.rolledBackNodeIDs) == 0 {
+		return nil, fmt.Errorf("no store is declared lost, so row %q is on a store that the coordinators have not heard from; start it, or declare it lost by its ID; "+
+			"if instead a store runs on an old copy, restart that with a file LOST_WRITES.accepted in its data directory", pb.FormatRowKey(s.pieces[index].start))
 	}
 	if err := s.checkNoRestoreIsIncomplete(ctx); err != nil {
 		return nil, err

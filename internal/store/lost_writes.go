@@ -89,7 +89,10 @@ func (s *store) resolveAcceptedLoss() {
 		return
 	}
 	<-s.replayed
-	err := s.waitForSalvage()
+	err := salvage.WaitForStoreSurvey(s.ctx, s.router)
+	if err == nil {
+		err = s.waitForSalvage()
+	}
 	if err == nil {
 		err = s.startHistory()
 	}

@@ -2969,9 +2969,11 @@ type Rebuild struct {
 	// Greater than that of every earlier group. A cluster's first group has zero.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The shard map is complete, and the timestamp ceiling is above the stores'.
-	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// A command without is_complete has no effect unless this is the group's generation.
+	ReplacedGeneration uint64 `protobuf:"varint,4,opt,name=replaced_generation,json=replacedGeneration,proto3" json:"replaced_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Rebuild) Reset() {
@@ -3023,6 +3025,13 @@ func (x *Rebuild) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *Rebuild) GetReplacedGeneration() uint64 {
+	if x != nil {
+		return x.ReplacedGeneration
+	}
+	return 0
 }
 
 // CoordinatorCommand is an entry of the coordinator's Raft log.
@@ -3520,7 +3529,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06Sample\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"i\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x9a\x01\n" +
 	"\aRebuild\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -3528,7 +3537,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\xb3\x06\n" +
+	"isComplete\x12/\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xb3\x06\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +

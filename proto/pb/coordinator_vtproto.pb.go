@@ -1025,6 +1025,7 @@ func (m *Rebuild) CloneVT() *Rebuild {
 	r.ClusterId = m.ClusterId
 	r.Generation = m.Generation
 	r.IsComplete = m.IsComplete
+	r.ReplacedGeneration = m.ReplacedGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2651,6 +2652,9 @@ func (this *Rebuild) EqualVT(that *Rebuild) bool {
 		return false
 	}
 	if this.IsComplete != that.IsComplete {
+		return false
+	}
+	if this.ReplacedGeneration != that.ReplacedGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5625,6 +5629,11 @@ func (m *Rebuild) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedGeneration))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -6928,6 +6937,9 @@ func (m *Rebuild) SizeVT() (n int) {
 	}
 	if m.IsComplete {
 		n += 2
+	}
+	if m.ReplacedGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14358,6 +14370,25 @@ func (m *Rebuild) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedGeneration", wireType)
+			}
+			m.ReplacedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22338,6 +22369,25 @@ func (m *Rebuild) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedGeneration", wireType)
+			}
+			m.ReplacedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,11 @@
+# A repeated rebuild exited as replaced by its own earlier attempt
+
+**Found by** a model testing the fixes of the rebuild. It began a rebuild three times, and the store that had missed two attempts was the first to report to the third. The leader exited with `the stores follow a rebuilt coordinator group`.
+
+**Cause.** The generation came from the clock and the first store alone. Another store could have a greater one, or the same one from another attempt, with which shard IDs and directory versions repeat.
+
+**Fix.** Until a rebuild ends, each heartbeat raises the generation to a margin above that of its store. The command names the generation that it replaces, so concurrent heartbeats and old log entries cannot raise it twice. A random term separates attempts that start from the same generation. Adding the margin only to the clock was rejected, since it fails once the clock is behind.
+
+**Test.** `TestRepeatedRebuildExceedsEarlierAttempts`.
+
+**Cost.** The command has a new field. An abandoned attempt that is left running no longer exits when it meets a later group's store. It allocates no timestamp, but takes over each store that is started with its addresses, as a new rebuild would.
