@@ -63,14 +63,16 @@ type Options struct {
 type Cluster struct {
 	// CoordinatorNodes are named coordinator-1 and up; StoreNodes, store-1 and up.
 	CoordinatorNodes, StoreNodes []*Node
-	// RebuildStoreCount is the --rebuild-store-count of the coordinators that start from now on.
+	// RebuildStoreCount is the --rebuild-store-count of the coordinators that start from now on. Zero
+	// selects the number of stores that ran at RebuildCoordinators, or 1. A negative value omits the flag.
 	RebuildStoreCount int
 
 	t       testing.TB
 	options Options
 	client  *client.Client
-	// formerCoordinators is set by RebuildCoordinators.
-	formerCoordinators []string
+	// formerCoordinators and defaultRebuildStoreCount are set by RebuildCoordinators.
+	formerCoordinators       []string
+	defaultRebuildStoreCount int
 	// nodeCount includes replaced nodes, and makes in-memory addresses unique.
 	nodeCount int
 }
@@ -137,7 +139,8 @@ func (c *Cluster) RebuildCoordinators() {
 		n.Stop()
 		n.Disk = vfs.NewCrashableMem()
 	}
-	c.formerCoordinators = c.Coordinators()
+	runningStores := slices.DeleteFunc(slices.Clone(c.StoreNodes), func(n *Node) bool { return n.result == nil || n.HasExited() })
+	c.formerCoordinators, c.defaultRebuildStoreCount = c.Coordinators(), max(len(runningStores), 1)
 	for _, n := range c.CoordinatorNodes {
 		n.Start()
 	}
@@ -193,7 +196,7 @@ func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error 
 	return coordinator.Run(ctx, coordinator.Config{
 		Node: config, Peers: c.Coordinators(), RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
 		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock,
-		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: c.RebuildStoreCount,
+		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: max(cmp.Or(c.RebuildStoreCount, c.defaultRebuildStoreCount), 0),
 	})
 }
 

@@ -6,19 +6,14 @@
 
 **Fix.** A rebuild starts with a *survey*. The leader asks every store that any list, record or registered descriptor names for its replicas, and registers them all. Until each has answered or is declared lost, `RegisterShards` and `FenceStores` wait. So an old copy neither elects itself, which would make its log diverge, nor becomes the source of `recover-shards`.
 
-A copy does not name the stores that joined after it. It and the new group then hold exactly what they would hold if a cluster without those stores had lost power, so no rule on disks tells the two apart. Two other sources can:
-
-- The restart record has a hash of the list of stores, once a complete group has supplied it. A store whose file matches names every store with which it has formed a quorum.
-- If the voters without that proof and the lost ones are a quorum of some shard, the rebuild waits for `--rebuild-store-count`, and then for that many stores with data.
+A copy does not name the stores that joined after it. It and the new group then hold exactly what they would hold if a cluster without those stores had lost power, so no rule on disks tells the two apart. So the rebuild waits for `--rebuild-store-count`, and then for that many stores with data.
 
 | Option | Verdict |
 |---|---|
 | Only delay the timestamps | The copy still elects itself and commits an entry of its own. `TestOldCopyElectsNoLeaderDuringRebuild` covers that. |
 | The ordinary restart proof | It needs the incarnations, which were lost. The copy would also gain it at its second start. |
-| Always require the count | It breaks the documented rebuild where the stores can prove their lists. |
+| Require the count only if a quorum cannot prove its list of stores by a hash in the restart record | Built, and [removed](bug-rebuild-without-count-misses-unnamed-store.md). |
 
 **Tests.** The one above, `TestRebuildWaitsForStoresThatOldCopyDoesNotName`, `TestOldCopyElectsNoLeaderDuringRebuild`, `TestNoShardIsRecoveredBeforeSurveyIsComplete`, `TestStoreCountOfFollowerBindsRebuild`.
 
-**Cost.** A rebuild after the stores have rebooted needs one more flag. The coordinators' leader must reach each store.
-
-**Still open.** Without the count, a rebuild misses a store that only lost stores name, or that a copy with its own restart record does not name. The stores that report then hold what they would hold if that store had never existed. `TestRebuildWaitsForStoreThatOnlyLostStoreNames` shows the first case as a known bug, and that the count excludes it. The runbook's command has the count.
+**Cost.** A rebuild needs one more flag. The coordinators' leader must reach each store.

@@ -70,7 +70,7 @@ it is the only coordinator.`,
 	})
 	command.Flags().StringSliceVar(&config.LostPeers, "declare-lost", nil, "`addresses` of coordinators that are down, and that this restart need not wait for")
 	command.Flags().StringSliceVar(&config.RebuildFrom, "rebuild-from", nil, "`addresses` of the former coordinators, which lost their majority; found a group that takes over their stores")
-	addIntegerFlag(command, &config.RebuildStoreCount, 1, "rebuild-store-count", "stores that still have their data, running or not; a rebuild waits for that many")
+	addIntegerFlag(command, &config.RebuildStoreCount, 1, "rebuild-store-count", "stores that still have their data, running or not; a rebuild requires it, and waits for that many")
 	addStatefulNodeFlags(command, &config.Node)
 	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3)")
 	addCoordinatorTuningFlags(command, &config.Retention, &config.DeadStoreTimeout)

@@ -39,8 +39,8 @@ type Config struct {
 	// RebuildFrom has the addresses of a group that has lost its quorum. If it is set, an
 	// empty coordinator founds a group that takes over the stores of that one.
 	RebuildFrom []string
-	// RebuildStoreCount, unless zero, is how many stores with data a rebuild waits for. A rebuild
-	// needs it if the stores cannot prove that they name all others.
+	// RebuildStoreCount is how many stores with data a rebuild waits for. No rebuild ends while it
+	// is zero on every coordinator.
 	RebuildStoreCount int
 	// ReplicaCount is the number of replicas of each shard. The default is 3.
 	ReplicaCount int

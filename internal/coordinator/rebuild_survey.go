@@ -21,8 +21,8 @@ import (
 // that any store names and that is not declared lost, which fills the shard registry. Until
 // then no replica recovers, and no shard is salvaged.
 //
-// An old copy does not name the stores that joined later. So if a quorum of some shard may be
-// old copies, only Config.RebuildStoreCount shows that the survey is complete.
+// An old copy or a barred store does not name the stores that joined later, and a lost store names
+// none. So only Config.RebuildStoreCount shows that the survey is complete.
 
 const (
 	surveyPollInterval = 100 * time.Millisecond
@@ -95,7 +95,7 @@ func (l *leader) attemptSurvey() (waits []*pb.RecoveryWait, err error) {
 			storeCount++
 		}
 	}
-	if remedy := describeStoreCountRemedy(storeCount, l.getRebuildStoreCount(), shards, descriptions); remedy != "" {
+	if remedy := describeStoreCountRemedy(storeCount, l.getRebuildStoreCount(), len(shards)); remedy != "" {
 		return []*pb.RecoveryWait{{WaitingNode: l.Name, MissingNode: pb.MissingUnnamedStores, ReplicaCount: 1, Remedy: remedy}}, nil
 	}
 	for _, nodeID := range listStoresThatLostSplits(descriptions) {
@@ -115,35 +115,19 @@ func (c *coordinator) getRebuildStoreCount() int {
 
 // describeStoreCountRemedy returns "" if reportedCount stores are known to be all.
 // expectedCount is Config.RebuildStoreCount.
-func describeStoreCountRemedy(reportedCount, expectedCount int, shards []*pb.ShardDescriptor, descriptions map[uint64]*pb.StoreDescription) string {
+func describeStoreCountRemedy(reportedCount, expectedCount, shardCount int) string {
 	switch {
+	case expectedCount == 0:
+		return fmt.Sprintf("start all stores, and restart the coordinators with --rebuild-store-count N, where N counts every store that still has its data, running or not: "+
+			"%d have reported, and they may not know of all others", reportedCount)
 	case reportedCount < expectedCount:
 		return fmt.Sprintf("start all stores, also barred ones that have exited: %d with data have reported, and --rebuild-store-count is %d; "+
 			"if no other has its data and can start, restart all coordinators with the lower count", reportedCount, expectedCount)
-	case len(shards) == 0:
+	case shardCount == 0:
 		return "start the stores: none has reported a replica; if none has its data, start a new cluster and restore a backup"
-	case expectedCount == 0 && slices.ContainsFunc(shards, func(shard *pb.ShardDescriptor) bool { return hasUnprovenQuorum(shard, descriptions) }):
-		return fmt.Sprintf("start all stores, and restart the coordinators with --rebuild-store-count N, where N counts every store that still has its data, running or not: "+
-			"%d have reported, but those of some shard cannot prove that they are no old copies", reportedCount)
 	default:
 		return ""
 	}
-}
-
-// hasUnprovenQuorum reports whether a voter of shard may have forgotten a later membership that
-// it has formed together with other such voters and lost ones.
-func hasUnprovenQuorum(shard *pb.ShardDescriptor, descriptions map[uint64]*pb.StoreDescription) bool {
-	unprovenCount, lostCount := 0, 0
-	for _, member := range shard.Membership.Members {
-		switch description := descriptions[member.NodeId]; {
-		case member.IsLearner:
-		case description == nil:
-			lostCount++
-		case !description.IsStoreListProven:
-			unprovenCount++
-		}
-	}
-	return unprovenCount > 0 && unprovenCount+lostCount > shard.Membership.CountVoters()/2
 }
 
 // listNamedStores returns, in ascending order, the ID of each store that an argument names.

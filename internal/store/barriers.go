@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -23,9 +21,6 @@ type barrierState struct {
 	stored         atomic.Pointer[pb.Barriers]
 	requestedLimit atomic.Uint64
 	signal         chan struct{}
-	// isListProven is the value of pb.StoreDescription.IsStoreListProven. It is set after the list
-	// is stored. The restart record passes it on to the next process.
-	isListProven atomic.Bool
 	// coordinatorGroup is the newest that the store knows, which may not be stored yet.
 	coordinatorGroup atomic.Pointer[pb.CoordinatorGroup]
 }
@@ -75,17 +70,7 @@ func (h *heartbeater) writeBarriers() error {
 		h.barriers.stored.Store(next)
 		queue.Signal(h.heartbeatSignal)
 	}
-	// An unfinished rebuild, whose directory may lack stores, requests no limit.
-	if requestedLimit == 0 && !h.barriers.isListProven.Load() {
-		return nil
-	}
-	h.barriers.isListProven.Store(true)
-	return h.RestartRecord.PutStoreListHash(hashStoreList(next))
-}
-
-// hashStoreList covers the IDs of the stores and of the barred ones.
-func hashStoreList(barriers *pb.Barriers) uint64 {
-	return xxhash.Sum64(pb.MustMarshal(&pb.StoreDescription{StoreNodeIds: listStoreNodeIDs(barriers), FencedNodeIds: barriers.FencedNodeIds}))
+	return nil
 }
 
 func listStoreNodeIDs(barriers *pb.Barriers) (nodeIDs []uint64) {
@@ -127,7 +112,6 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 		}
 		h.barriers.stored.Store(stored)
 		h.barriers.coordinatorGroup.Store(stored.CoordinatorGroup)
-		h.barriers.isListProven.Store(h.RestartRecord.HasStoreListHash(hashStoreList(stored)))
 	}
 	if h.reported == nil {
 		return stored, nil
@@ -137,7 +121,6 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 
 // describeBarriers adds the durable barriers to description.
 func (s *store) describeBarriers(description *pb.StoreDescription) error {
-	description.IsStoreListProven = s.barriers.isListProven.Load()
 	stored, err := s.readBarriers()
 	description.FencedNodeIds, description.StoreNodeIds = stored.GetFencedNodeIds(), listStoreNodeIDs(stored)
 	return s.checkEngineError(err)

@@ -2695,10 +2695,8 @@ type StoreDescription struct {
 	IsAcceptingLoss bool `protobuf:"varint,123,opt,name=is_accepting_loss,json=isAcceptingLoss,proto3" json:"is_accepting_loss,omitempty"`
 	// The newest that the store knows.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
-	// The store has not been rolled back since a group that knew all stores gave it store_node_ids.
-	IsStoreListProven bool `protobuf:"varint,171,opt,name=is_store_list_proven,json=isStoreListProven,proto3" json:"is_store_list_proven,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreDescription) Reset() {
@@ -2792,13 +2790,6 @@ func (x *StoreDescription) GetCoordinatorGroup() *CoordinatorGroup {
 		return x.CoordinatorGroup
 	}
 	return nil
-}
-
-func (x *StoreDescription) GetIsStoreListProven() bool {
-	if x != nil {
-		return x.IsStoreListProven
-	}
-	return false
 }
 
 type ReplicaDescription struct {
@@ -4437,7 +4428,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xed\x03\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xbb\x03\n" +
 	"\x10StoreDescription\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4450,8 +4441,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\x12$\n" +
 	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\x12*\n" +
 	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x120\n" +
-	"\x14is_store_list_proven\x18\xab\x01 \x01(\bR\x11isStoreListProven\"|\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"|\n" +
 	"\x12ReplicaDescription\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +

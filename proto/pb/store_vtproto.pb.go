@@ -975,7 +975,6 @@ func (m *StoreDescription) CloneVT() *StoreDescription {
 	r.NodeId = m.NodeId
 	r.IsAcceptingLoss = m.IsAcceptingLoss
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
-	r.IsStoreListProven = m.IsStoreListProven
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaDescription, len(rhs))
 		for k, v := range rhs {
@@ -3336,9 +3335,6 @@ func (this *StoreDescription) EqualVT(that *StoreDescription) bool {
 		return false
 	}
 	if !this.CoordinatorGroup.EqualVT(that.CoordinatorGroup) {
-		return false
-	}
-	if this.IsStoreListProven != that.IsStoreListProven {
 		return false
 	}
 	if !this.CoordinatorPosition.EqualVT(that.CoordinatorPosition) {
@@ -6459,18 +6455,6 @@ func (m *StoreDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.IsStoreListProven {
-		i--
-		if m.IsStoreListProven {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd8
-	}
 	if m.CoordinatorGroup != nil {
 		size, err := m.CoordinatorGroup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8905,9 +8889,6 @@ func (m *StoreDescription) SizeVT() (n int) {
 	if m.CoordinatorGroup != nil {
 		l = m.CoordinatorGroup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsStoreListProven {
-		n += 3
 	}
 	if m.CoordinatorPosition != nil {
 		l = m.CoordinatorPosition.SizeVT()
@@ -15163,26 +15144,6 @@ func (m *StoreDescription) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 171:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreListProven", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsStoreListProven = bool(v != 0)
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorPosition", wireType)
@@ -23951,26 +23912,6 @@ func (m *StoreDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 171:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreListProven", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsStoreListProven = bool(v != 0)
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorPosition", wireType)

@@ -153,7 +153,7 @@ func TestRebuildOfCoordinatorsAfterLossOfMajority(t *testing.T) {
 	survivor.requireFailure("a rebuild needs an empty data directory")
 	require.NoError(t, os.Rename(survivor.getDataDirectory(), survivor.getDataDirectory()+".former"))
 	for _, coordinator := range d.coordinators {
-		coordinator.start(rebuildFlag)
+		coordinator.start(rebuildFlag, "--rebuild-store-count=3")
 	}
 	// No other process restarts.
 	waitUntilReady(d.coordinators...)
@@ -183,7 +183,7 @@ func TestRebuildOfCoordinatorsAtNewAddressesStopsFormerGroup(t *testing.T) {
 		p.stop(syscall.SIGKILL)
 	}
 	// One member with the flag is enough.
-	d.coordinators[0].start("--rebuild-from", formerAddresses)
+	d.coordinators[0].start("--rebuild-from", formerAddresses, "--rebuild-store-count=3")
 	startProcesses(d.listProcesses()[1:]...)
 	waitUntilReady(d.listProcesses()...)
 	d.requireGeneratedCrawl(t, *seedFlag, quorumChangeCount)

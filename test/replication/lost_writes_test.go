@@ -317,6 +317,7 @@ func TestRebuiltCoordinatorsRefuseRolledBackSoleVoter(t *testing.T) {
 		for _, store := range f.StoreNodes {
 			store.Stop()
 		}
+		f.RebuildStoreCount = omittedStoreCount
 		f.RebuildCoordinators()
 		restartWithDisk(rolledBack, disk)
 		f.requireRebuildWait("--rebuild-store-count")

@@ -13,10 +13,13 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-const barriersPath = "/data/BARRIERS"
+const (
+	barriersPath = "/data/BARRIERS"
+	// omittedStoreCount is the RebuildStoreCount of coordinators without that flag.
+	omittedStoreCount = -1
+)
 
 // requireRebuildWait fails unless the rebuild allocates nothing, and reports a wait that contains text.
 func (f *fixture) requireRebuildWait(text string) {
@@ -65,6 +68,7 @@ func TestRebuildWaitsForStoresThatOldCopyDoesNotName(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{StoreCount: 1})
 		rolledBack, disk := f.StoreNodes[0], f.growSoleVoter(false)
+		f.RebuildStoreCount = omittedStoreCount
 		f.RebuildCoordinators()
 		restartWithDisk(rolledBack, disk)
 		f.requireRebuildWait("--rebuild-store-count N")
@@ -96,7 +100,6 @@ func TestOldCopyElectsNoLeaderDuringRebuild(t *testing.T) {
 		_, err := f.callStore(f.getStoreID(rolledBack), newRead(leftRow, 0))
 		requireFailure(t, pb.Failure_WRONG_STORE, err)
 
-		// The two others have restart records, and so no count is needed.
 		startNodes(f.StoreNodes[1:])
 		f.transferLeader(leftRow, rolledBack)
 		require.Equal(t, "committed", f.getCell(leftRow))
@@ -108,6 +111,7 @@ func TestStoreCountOfFollowerBindsRebuild(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
 		f.StoreNodes[0].Stop()
+		f.RebuildStoreCount = omittedStoreCount
 		f.RebuildCoordinators()
 		restartWithDisk(f.StoreNodes[0], f.StoreNodes[0].Disk)
 		f.requireRebuildWait("--rebuild-store-count N")
@@ -202,7 +206,7 @@ func TestRebuildFromOldCopyRefusesSnapshotsThatFollowIt(t *testing.T) {
 // The barred stores name only the survivor, whose replica has since moved to a new store.
 func TestRebuildWaitsForStoreThatOnlyLostStoreNames(t *testing.T) {
 	t.Parallel()
-	for _, storeCount := range []int{0, 3} {
+	for _, storeCount := range []int{omittedStoreCount, 3} {
 		t.Run(fmt.Sprintf("storeCount=%d", storeCount), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := startFixture(t, clustertest.Options{})
@@ -221,14 +225,26 @@ func TestRebuildWaitsForStoreThatOnlyLostStoreNames(t *testing.T) {
 				f.RebuildCoordinators()
 				startNodes(barred)
 				f.declareLost(survivor)
-				_, err = f.router.AllocateTimestamp(f.newDeadline(electionDuration))
-				requireWait := func(t require.TestingT) { require.ErrorIs(t, err, context.DeadlineExceeded) }
-				if storeCount == 0 {
-					knownbug.ExpectFailure(t, "rebuild-without-count-misses-unnamed-store", requireWait)
-				} else {
-					requireWait(t)
-				}
+				f.requireRebuildWait("--rebuild-store-count")
 			})
 		})
 	}
+}
+
+// Failure: the copy, whose restart record matches it, serves its old rows.
+func TestRebuildWithoutCountRefusesCopyWithItsRestartRecord(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		rolledBack := f.StoreNodes[0]
+		f.advanceTime(2 * time.Second)
+		rolledBack.Stop()
+		disk, memory := rolledBack.CopyDisk(), f.copyMemory(rolledBack)
+		rolledBack.Start()
+		f.growSoleVoter(false)
+		f.RebuildStoreCount = omittedStoreCount
+		f.RebuildCoordinators()
+		rolledBack.Disk, rolledBack.Memory = disk, memory
+		rolledBack.Start()
+		f.requireRebuildWait("--rebuild-store-count N")
+	})
 }
