@@ -10,7 +10,7 @@ Reading the code for the same mistake gave three more ways in which a rebuild ac
 
 | Trigger | Fix | Test |
 |---|---|---|
-| The other store has both halves, as a learner. The copy elects itself, and its report ended the rebuild. | The rebuild does not end while the registry has a later epoch on a leader's rows. The log names the remedy. | `TestRebuildDoesNotEndWithUnsplitLeader` |
+| The other store has both halves, as a learner. The copy elects itself, and its report ended the rebuild. | The rebuild does not end while the registry has a later epoch on a leader's rows. The log names the remedy. An accepted loss discards the restart proof, since the copy otherwise led again and `recover-shards` never ended. | `TestRebuildDoesNotEndWithUnsplitLeader` |
 | A copy starts with an accepted loss before the other stores report. It found nothing to recover, and ended the acceptance once the survey was complete. | It looks only after the survey. | `TestAcceptedLossWaitsForSurveyOfRebuild` |
 | `recover-shards` starts before the last store reports. It waited for the survey, and then carried out its earlier plan, which replaced that store's shard by an empty one. | It plans again after the wait. | `TestRecoveryThatWaitsForSurveyPlansAgain` |
 

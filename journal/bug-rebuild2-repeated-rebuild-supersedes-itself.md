@@ -6,6 +6,8 @@
 
 **Fix.** Until a rebuild ends, each heartbeat raises the generation to a margin above that of its store. The command names the generation that it replaces, so concurrent heartbeats and old log entries cannot raise it twice. A random term separates attempts that start from the same generation. Adding the margin only to the clock was rejected, since it fails once the clock is behind.
 
-**Test.** `TestRepeatedRebuildExceedsEarlierAttempts`.
+That alone lost a commit. A restored store that reported first got a shard ID below the former group's, took their shards for ones that it had never held, and voted without a recovery. It now takes no shard for new whose ID is below the generation.
 
-**Cost.** The command has a new field. An abandoned attempt that is left running no longer exits when it meets a later group's store. It allocates no timestamp, but takes over each store that is started with its addresses, as a new rebuild would.
+**Tests.** `TestRepeatedRebuildExceedsEarlierAttempts`, `TestCopyThatReportsFirstTakesNoFormerShardForNew`.
+
+**Cost.** The command has a new field. On a store that has ever rebooted, a replica that a snapshot creates hears from its peers first if its shard precedes the rebuild. An abandoned attempt that is left running no longer exits when it meets a later group's store. It allocates no timestamp, but takes over each store that is started with its addresses, as a new rebuild would.

@@ -51,10 +51,12 @@ func (s *store) refuseUnrecoverableLoss() error {
 
 func (s *store) readAcceptedLoss() error {
 	isAccepted, err := s.HasAcceptedLoss()
-	if isAccepted {
-		s.lossResolved = make(chan struct{})
+	if !isAccepted {
+		return err
 	}
-	return err
+	s.lossResolved = make(chan struct{})
+	// With the proof of an earlier run on this copy, its replicas would lead at once, and could not be salvaged.
+	return s.RestartRecord.DiscardProof(errors.New("a loss of writes was accepted"))
 }
 
 // isAcceptingLoss is true until the history after an accepted loss has started. Until then no

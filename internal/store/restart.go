@@ -62,7 +62,12 @@ func (s *store) hasHeldShard(shardID uint64) bool {
 // declareReplicaIfNew spares the recovery of a replica that has never run, and that a snapshot
 // is about to create. The caller holds the lifecycle lock.
 func (s *store) declareReplicaIfNew(shard *pb.ShardDescriptor) error {
-	if firstID := s.RestartRecord.GetFirstNewGroup(); firstID == 0 || shard.Id < firstID || s.hasHeldShard(shard.Id) {
+	firstID := s.RestartRecord.GetFirstNewGroup()
+	if firstID > 1 {
+		// An unfinished rebuild may have allocated firstID before it knew the former group's generation.
+		firstID = max(firstID, s.GetGeneration())
+	}
+	if firstID == 0 || shard.Id < firstID || s.hasHeldShard(shard.Id) {
 		return nil
 	}
 	return s.host.DeclareNewGroup(shard.Id, shard.Membership)

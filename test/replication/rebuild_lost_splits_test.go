@@ -93,7 +93,7 @@ func TestRebuildRefusesCopiesOfDifferentAges(t *testing.T) {
 		for index, store := range rolledBack {
 			restartWithDisk(store, disks[index])
 		}
-		f.requireRebuildWait("lacks a split")
+		f.requireRebuildWait("waits for store-1")
 		for _, store := range rolledBack {
 			require.ErrorContains(t, f.waitForExit(store), "lacks a split")
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // These tests follow the runbook, and fail if the rebuild does not end with the stores' rows.
@@ -52,6 +53,7 @@ func TestRebuildRecoversShardThatOldCopyLacks(t *testing.T) {
 		f.RebuildCoordinators()
 		restartWithDisk(rolledBack, disk)
 		f.advanceTime(electionDuration)
+		f.connectClients()
 		_, err := salvage.Run(f.ctx, f.router)
 		require.ErrorContains(t, err, "LOST_WRITES.accepted")
 		f.acceptLossAndRecoverShards(rolledBack)
@@ -106,7 +108,9 @@ func TestRepeatedRebuildExceedsEarlierAttempts(t *testing.T) {
 				for range attemptCount {
 					f.RebuildCoordinators()
 					f.requireRebuildWait("waits for store-3")
-					lastShardID = f.allocateShardID()
+					for range 20 {
+						lastShardID = f.allocateShardID()
+					}
 				}
 				stopNodes(f.StoreNodes[:2])
 				f.RebuildCoordinators()
@@ -118,4 +122,45 @@ func TestRepeatedRebuildExceedsEarlierAttempts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The restored store has missed two rebuilds, and allocates a shard ID before the others report.
+// Failure: it takes the later shard for a new one, and elects a leader that lacks what it once acknowledged.
+func TestCopyThatReportsFirstTakesNoFormerShardForNew(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{LogRetentionBytes: smallLogRetentionBytes})
+		leader, lagging, rolledBack := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
+		disk := f.copyCurrentDisk(rolledBack)
+		for range 2 {
+			f.RebuildCoordinators()
+			f.setCell(leftRow, "value")
+		}
+		f.transferLeader(leftRow, leader)
+		right := f.splitShard(boundaryRow)
+		for range 20 {
+			f.setCell(leftRow, string(make([]byte, 2<<10)))
+			time.Sleep(100 * time.Millisecond)
+		}
+		f.transferLeader(rightRow, leader)
+		reconnectLagging := f.isolateReplica(right.Id, lagging.Name)
+		f.setCell(rightRow, "committed")
+		reconnectLeader := f.addFilter(func(m message) bool {
+			return m.involvesNode(leader.Name) && (m.isInGroup(right.Id) || m.offersSnapshot(right.Id))
+		})
+		reconnectCoordinator := f.addFilter(func(m message) bool {
+			return m.involvesNode(f.CoordinatorNodes[0].Name) && (m.involvesNode(leader.Name) || m.involvesNode(lagging.Name))
+		})
+		rolledBack.Stop()
+		f.RebuildCoordinators()
+		restartWithDisk(rolledBack, disk)
+		f.advanceTime(time.Second)
+		reconnectCoordinator()
+		reconnectLagging()
+		f.waitUntil("a snapshot has created the replica", func() bool { return f.getLocalShard(rolledBack, rightRow).GetId() == right.Id })
+		f.advanceTime(electionDuration)
+		_, err := f.callStore(f.getStoreID(lagging), newRead(rightRow, 0))
+		requireFailure(t, pb.Failure_WRONG_STORE, err)
+		reconnectLeader()
+		require.Equal(t, "committed", f.getCell(rightRow))
+	})
 }
