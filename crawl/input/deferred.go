@@ -1,7 +1,6 @@
 package input
 
 import (
-	"bytes"
 	"context"
 	"encoding/gob"
 	"fmt"
@@ -90,7 +89,7 @@ func decodeResponse(decoder *gob.Decoder, request warc.RequestKind) (record Reco
 	}
 	if stored.Revisit != nil {
 		record.SkipReason, record.Request = warc.SkipUnresolvedRevisit, request
-		record.Revisit, err = warc.NewReader(bytes.NewReader(stored.Revisit)).ReadRecord()
+		record.Revisit, err = warc.DecodeRecord(stored.Revisit)
 	}
 	return record, err
 }

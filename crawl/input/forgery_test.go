@@ -211,6 +211,15 @@ func TestWrongPayloadDigestOrShortBodyCostsNoLaterRecord(t *testing.T) {
 	}
 }
 
+func TestRecordThatFillsMemberIsAcceptedAfterLookahead(t *testing.T) {
+	// The first member has two records, so the wrong payload digest starts a lookahead.
+	file := compressGzip(t, []byte(addFields(formatPayloadDigest("decoded"), formatWARCRecord(0))+formatWARCRecord(1)))
+	for index := 2; index < 5; index++ {
+		file = append(file, compressGzip(t, []byte(addFields(fmt.Sprintf("WARC-Block-Digest: sha256:%x\r\n", sha256.Sum256(nil)), formatWARCRecord(index))))...)
+	}
+	require.Equal(t, []string{"/0", "/1", "/2", "/3", "/4"}, listPaths(readFromFileAndPipe(t, file)))
+}
+
 // Without a digest or an HTTP Content-Length, these bytes are also a valid file of two records.
 func TestTooShortLengthThatEndsAtTerminatorInPayload(t *testing.T) {
 	payload := slices.Concat([]byte("\r\n\r\n"), formatForgedRecord())

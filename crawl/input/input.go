@@ -36,6 +36,8 @@ type Options struct {
 	// OnWait, if not nil, is called at most once, on the calling goroutine, if responses are
 	// delayed because the input has had no request record and has not ended.
 	OnWait func()
+	// HasTrustedFraming is warc.Reader.HasTrustedFraming. It is never set for a crawler's data.
+	HasTrustedFraming bool
 	// Now returns the current time, which bounds fetch times. It is called from
 	// several goroutines. nil means time.Now.
 	Now func() time.Time

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// keeps the time linear for input that consists of false starts.
 	maxReadAmplification = 8
 	rewindAllowanceBytes = 64 << 20
+	// maxContentStartCount covers the lookahead of a warc.Reader, at 256 bytes for a member.
+	maxContentStartCount = 132 << 10
 )
 
 // errChecksumMismatch says that a member has an intact structure and a wrong content.
@@ -56,9 +59,9 @@ type memberReader struct {
 	memberOffset int64
 	memberErr    error
 	// returnedBytes counts the content so far. contentStarts has its values at the start of
-	// the previous and the current member.
+	// the latest members, in ascending order.
 	returnedBytes int64
-	contentStarts [2]int64
+	contentStarts []int64
 }
 
 // cursor reads a source sequentially, and releases what precedes retainedOffset.
@@ -99,9 +102,12 @@ func (r *memberReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// isPreviousMember reports whether a range of the content is that of the member before the current one.
+// isPreviousMember reports whether a range of the content is that of one member before the current
+// one. It discards the members before startOffset.
 func (r *memberReader) isPreviousMember(startOffset, endOffset int64) bool {
-	return r.contentStarts == [2]int64{startOffset, endOffset}
+	index, isStart := slices.BinarySearch(r.contentStarts, startOffset)
+	r.contentStarts = r.contentStarts[index:]
+	return isStart && len(r.contentStarts) > 1 && r.contentStarts[1] == endOffset
 }
 
 func (r *memberReader) readContent(buffer []byte) (int, error) {
@@ -132,8 +138,8 @@ func (r *memberReader) readContent(buffer []byte) (int, error) {
 // verifyMember makes the member at the present offset the current one.
 func (r *memberReader) verifyMember() error {
 	r.memberOffset = r.getOffset()
-	if r.returnedBytes > r.contentStarts[1] {
-		r.contentStarts = [2]int64{r.contentStarts[1], r.returnedBytes}
+	if count := len(r.contentStarts); count == 0 || r.returnedBytes > r.contentStarts[count-1] {
+		r.contentStarts = append(r.contentStarts[max(0, count+1-maxContentStartCount):], r.returnedBytes)
 	}
 	r.cursor.retainedOffset = r.memberOffset
 	r.content.Reset()

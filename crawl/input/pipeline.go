@@ -65,6 +65,7 @@ type pipeline struct {
 	*Budget
 	now                      func() time.Time
 	keepsLines, ignoresLines bool
+	hasTrustedFraming        bool
 	visitWARC                func(*warc.Record)
 	findRequest              func(*warc.Exchange) (warc.RequestKind, error)
 	onWait                   func()
@@ -85,7 +86,7 @@ func newPipeline(options Options) *pipeline {
 	return &pipeline{
 		Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, ignoresLines: options.ignoresLines, visitWARC: options.VisitWARC,
 		skipCount: options.SkipCount - contextCount, contextCount: contextCount, batches: make(chan *batch, 2*options.Budget.parallelism),
-		findRequest: options.FindRequest, onWait: options.OnWait,
+		findRequest: options.FindRequest, onWait: options.OnWait, hasTrustedFraming: options.HasTrustedFraming,
 	}
 }
 

@@ -263,6 +263,7 @@ func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err 
 func (s *splitter) startWARCReader(stream io.Reader) {
 	if s.records == nil {
 		s.records = warc.NewReader(stream)
+		s.records.HasTrustedFraming = s.pipeline.hasTrustedFraming
 		if s.members != nil {
 			s.records.IsCompressed, s.records.IsPreviousMember = true, s.members.isPreviousMember
 		}

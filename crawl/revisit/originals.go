@@ -113,7 +113,7 @@ func (r *Resolver) listRanks(key string, latestDate time.Time) (ranks []string, 
 
 // resolveRevisit returns the revisit itself if it has no original.
 func (r *Resolver) resolveRevisit(stored storedRevisit) (*warc.Record, error) {
-	revisit, err := decodeRecord(stored.Record)
+	revisit, err := warc.DecodeRecord(stored.Record)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +151,7 @@ func isVoidedBy(request warc.RequestKind, original *warc.Record) bool {
 func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request warc.RequestKind, err error) {
 	encoded, _, err := r.table.getValue(originalPrefix + rank)
 	if err == nil {
-		original, err = decodeRecord(encoded)
+		original, err = warc.DecodeRecord(encoded)
 	}
 	if err == nil {
 		request, err = r.loadRequestKind(originalRequestPrefix + rank)

@@ -19,7 +19,7 @@ var errNoRequests = errors.New("input has no request records")
 // that FindRequest knows them. Unless isExhaustive, it stops if the input starts without requests.
 func (r *Resolver) IndexRequests(ctx context.Context, reader io.Reader, isExhaustive bool) error {
 	recordCount := 0
-	err := r.scanInput(ctx, reader, func(_ *warc.Record, exchange *warc.Exchange) (string, error) {
+	err := r.scanInput(ctx, reader, false, func(_ *warc.Record, exchange *warc.Exchange) (string, error) {
 		isExhaustive = isExhaustive || exchange != nil && exchange.GetRequestKind().IsKnown()
 		if recordCount++; !isExhaustive && recordCount >= maxRecordsBeforeRequest {
 			return "", errNoRequests
@@ -44,7 +44,7 @@ func (r *Resolver) FindRequest(response *warc.Exchange) (warc.RequestKind, error
 
 // scanInput calls visit with each record of reader, and indexes the distant requests. If
 // visit returns a rank, the kind of the record's request is stored for it.
-func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, visit func(*warc.Record, *warc.Exchange) (rank string, err error)) error {
+func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, hasTrustedFraming bool, visit func(*warc.Record, *warc.Exchange) (rank string, err error)) error {
 	// The table keeps its first error, which storeKinds returns.
 	pairer := warc.Pairer[string]{HasOtherInputs: true, VisitDistant: func(request *warc.Exchange) {
 		for _, key := range request.ListIndexKeys() {
@@ -59,7 +59,7 @@ func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, visit func(*
 		}
 		return r.table.getError()
 	}
-	err := input.ScanWARC(ctx, reader, func(record *warc.Record) error {
+	err := input.ScanWARC(ctx, reader, hasTrustedFraming, func(record *warc.Record) error {
 		exchange := warc.DescribeExchange(record)
 		rank, err := visit(record, exchange)
 		if err != nil {

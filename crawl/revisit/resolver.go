@@ -7,7 +7,6 @@
 package revisit
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -109,7 +108,7 @@ func (r *Resolver) RetainRecord(record *warc.Record) {
 
 // FindOriginals reads an input for the records that the revisits refer to.
 func (r *Resolver) FindOriginals(ctx context.Context, reader io.Reader) error {
-	return r.scanInput(ctx, reader, r.addCandidate)
+	return r.scanInput(ctx, reader, false, r.addCandidate)
 }
 
 // ReadRecords calls handle with the outcome of each revisit, at the position and in the
@@ -122,7 +121,7 @@ func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle
 	if err != nil {
 		return wrapStorageError(err)
 	}
-	if err := r.FindOriginals(ctx, retained); err != nil {
+	if err := r.scanInput(ctx, retained, true, r.addCandidate); err != nil {
 		return err
 	}
 	// The resolved records form a WARC stream, so that they are parsed like any other.
@@ -135,7 +134,7 @@ func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle
 		revisit, err := r.loadRevisit(sequenceNumber)
 		return revisit.Request, err
 	}
-	err = input.ReadRecords(ctx, reader, input.Options{Budget: budget, FindRequest: findRequest}, func(record input.Record) error {
+	err = input.ReadRecords(ctx, reader, input.Options{Budget: budget, FindRequest: findRequest, HasTrustedFraming: true}, func(record input.Record) error {
 		revisit, err := r.loadRevisit(sequenceNumber)
 		if err != nil {
 			return err
@@ -186,10 +185,6 @@ func (r *Resolver) Close() {
 
 func formatRevisitKey(sequenceNumber int64) string {
 	return fmt.Sprintf("%s%016x", revisitPrefix, sequenceNumber)
-}
-
-func decodeRecord(encoded []byte) (*warc.Record, error) {
-	return warc.NewReader(bytes.NewReader(encoded)).ReadRecord()
 }
 
 func wrapStorageError(err error) error {

@@ -68,14 +68,24 @@ func (r *Record) AppendTo(buffer []byte) []byte {
 	return append(append(buffer, r.block...), terminator...)
 }
 
+// DecodeRecord is the inverse of Record.AppendTo.
+func DecodeRecord(encoded []byte) (*Record, error) {
+	reader := NewReader(bytes.NewReader(encoded))
+	reader.HasTrustedFraming = true
+	return reader.ReadRecord()
+}
+
 // Reader splits a decompressed WARC stream into records. It is not safe for
 // concurrent use.
 type Reader struct {
 	// IsCompressed says that a cut record shows as damaged compression. A record without a
 	// digest may then end inside a record of its payload.
 	IsCompressed bool
-	// IsPreviousMember, unless nil, reports whether a range of the stream is exactly the compressed
-	// member before the one that is being read.
+	// HasTrustedFraming says that this process wrote the stream with Record.AppendTo. Each
+	// Content-Length is then right, whatever the digests and the content suggest.
+	HasTrustedFraming bool
+	// IsPreviousMember, unless nil, reports whether a range of the stream is exactly one compressed
+	// member before the one that is being read. startOffset never decreases.
 	IsPreviousMember func(startOffset, endOffset int64) bool
 
 	source *replayReader
@@ -241,7 +251,7 @@ func startsLikeVersionLine(text []byte) bool {
 func (r *Reader) readHeader() (fields header, text []byte, err error) {
 	text = make([]byte, 0, 1024)
 	nextRecordStart := -1
-	for lineStart := 0; len(text) <= maxHeaderBytes; {
+	for lineStart := 0; len(text) <= maxHeaderBytes || r.HasTrustedFraming; {
 		chunk, err := r.stream.ReadSlice('\n')
 		text = append(text, chunk...)
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -251,7 +261,7 @@ func (r *Reader) readHeader() (fields header, text []byte, err error) {
 			return nil, text, convertEOF(err)
 		}
 		line := text[lineStart:]
-		if start := findVersionLineSuffix(line); start >= 0 {
+		if start := findVersionLineSuffix(line); start >= 0 && !r.HasTrustedFraming {
 			nextRecordStart = lineStart + start
 			if !bytes.Contains(line, []byte(":")) {
 				return nil, text, r.rejectInterruptedHeader(text[nextRecordStart:])
@@ -299,7 +309,7 @@ func (r *Reader) readBlock(record *Record) error {
 	if err == nil {
 		isTerminated, err = r.peekTerminator()
 	}
-	if isTerminated && !content.hasWrongDigest && (r.IsCompressed || !content.endsInsideRecord) {
+	if isTerminated && (r.HasTrustedFraming || !content.hasWrongDigest && (r.IsCompressed || !content.endsInsideRecord)) {
 		record.block = block
 		return nil
 	}

@@ -73,7 +73,7 @@ func listRandomIDs(fields header) (recordIDs []string) {
 // mayContinuePayload reports whether the header that was just read may lie in the payload of the
 // previous record, if the Content-Length of that is too short.
 func (r *Reader) mayContinuePayload(fields header) bool {
-	if r.previous == nil || r.IsPreviousMember != nil && r.IsPreviousMember(r.previousOffset, r.recordOffset) {
+	if r.previous == nil || r.HasTrustedFraming || r.IsPreviousMember != nil && r.IsPreviousMember(r.previousOffset, r.recordOffset) {
 		return false
 	}
 	return !hasKnownID(fields, r.authenticator.listKnownIDs())
