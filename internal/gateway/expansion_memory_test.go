@@ -3,16 +3,20 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
 	"runtime"
 	"strings"
-	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 )
 
 func measureLiveHeapBytes() int64 {
@@ -25,28 +29,50 @@ func measureLiveHeapBytes() int64 {
 // Failure: a line is expanded before it is admitted, so each waiting request holds megabytes
 // that no limit counts. The test is not parallel, since it measures the heap of the process.
 func TestRequestsThatWaitWithExpandedLinesStayWithinTheIngestLimits(t *testing.T) {
-	const requestCount = 16
-	limits := defaultIngestLimits.scaleTo(1 << 30)
-	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), limits)
-	// No worker runs, so each later page waits for the expansion window, and is refused.
-	gateway.ingestLines(formatTrapPage(0), formatTrapPage(1))
-	limitBytes, initialBytes := 2*(limits.MaxQueuedBytes+limits.MaxBlockedBytes), measureLiveHeapBytes()
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const requestCount = 16
+		limits, network := defaultIngestLimits.scaleTo(1<<30), new(memnet.Network)
+		cluster := clustertest.Start(t, clustertest.Options{Network: network})
+		host := network.NewHost("gateway")
+		listener, err := host.Listen("localhost:7400")
+		require.NoError(t, err)
+		defer startInBackground(t, func(ctx context.Context) error {
+			return runWithLimits(ctx, Config{
+				Listener: listener, Coordinators: cluster.Coordinators(), Logger: slog.New(slog.DiscardHandler),
+				DialOptions: []grpc.DialOption{grpc.WithContextDialer(host.Dial)},
+			}, limits)
+		})()
+		time.Sleep(time.Minute) // The gateway opens the index.
+		httpClient := &http.Client{Transport: &http.Transport{
+			DisableKeepAlives: true,
+			DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) },
+		}}
+		// postLines returns the status code, or 0 if the request has no response.
+		postLines := func(lines string) int {
+			response, err := httpClient.Post("http://localhost:7400/v1/ingest", "application/x-ndjson", strings.NewReader(lines))
+			if err != nil {
+				return 0
+			}
+			defer response.Body.Close()
+			return response.StatusCode
+		}
+		// No worker runs, so each later page waits for the expansion window, and is refused.
+		require.Equal(t, http.StatusOK, postLines(formatTrapPage(0)+formatTrapPage(1)))
+		initialBytes := measureLiveHeapBytes()
 
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	for index := range requestCount {
-		requests.Go(func() {
-			defer cancel()
-			_, _ = gateway.Ingest(ctx, strings.NewReader(formatTrapPage(2+index)))
-		})
-	}
-	var addedBytes int64
-	for addedBytes <= limitBytes && rpc.Sleep(ctx, 50*time.Millisecond) == nil {
-		addedBytes = measureLiveHeapBytes() - initialBytes
-	}
-	require.LessOrEqual(t, addedBytes, limitBytes)
+		statusCodes := make(chan int, requestCount)
+		for index := range requestCount {
+			go func() { statusCodes <- postLines(formatTrapPage(2 + index)) }()
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		addedBytes := measureLiveHeapBytes() - initialBytes
+		require.Empty(t, statusCodes, "every request waits while the heap is measured")
+		for range requestCount {
+			require.Equal(t, http.StatusTooManyRequests, <-statusCodes)
+		}
+		require.LessOrEqual(t, addedBytes, 2*(limits.MaxQueuedBytes+limits.MaxBlockedBytes))
+	})
 }
 
 func TestExpandedLineKeepsAllItsLinks(t *testing.T) {
