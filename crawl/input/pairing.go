@@ -109,9 +109,8 @@ func (d *delivery) applyPairing(record *Record, pairing warc.Pairing) error {
 		found, err := d.findRequest(exchange)
 		if err != nil {
 			return err
-		} else if found != warc.RequestUnrecorded || request == warc.RequestOutOfReach {
-			request = found
 		}
+		request = pairing.ApplyFoundRequest(found)
 	}
 	if skipReason := exchange.ClassifyResponse(request); skipReason != "" {
 		*record = Record{Position: record.Position, SkipReason: skipReason}

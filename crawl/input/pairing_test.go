@@ -255,6 +255,28 @@ func TestPageAtStartOfRotatedWgetFileIsRead(t *testing.T) {
 	}
 }
 
+func TestTailAtStartOfRotatedWgetFileIsSkipped(t *testing.T) {
+	const date, software = "01T00:00:00", "software: Wget/1.21.3 (linux-gnu)\r\n"
+	warcinfo := fmt.Sprintf("WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(software), software)
+	for body, expected := range map[string]string{
+		"gin:0}</style></head><body>":   "request_missing",
+		"<head><title>":                 "request_missing",
+		"<!-- a --><p><!-- b --><html>": "request_missing",
+		"<p>tail":                       "request_missing",
+		"\uFEFF<!DOCTYPE html>":         "live",
+		"<?xml version='1.0'?>\n<!-- a-b -->\n<html lang=en>": "live",
+	} {
+		block := "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n" + body
+		response := fmt.Sprintf("WARC/1.0\r\nWARC-Type: response\r\nWARC-Concurrent-To: <urn:absent>\r\nWARC-Date: 2026-01-%sZ\r\n"+
+			"WARC-Target-URI: https://example.com/0\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", date, len(block), block)
+		for name, next := range map[string]string{
+			"no request": "", "same URL": formatExchangeRecord("GET", date, ""), "other URL": formatFetches([]string{"GET/b"})[0],
+		} {
+			require.Equal(t, []string{expected}, listResponseOutcomes(readAll(t, []byte(warcinfo+response+next))), "%s: %q", name, body)
+		}
+	}
+}
+
 func TestOrderOfPairsFollowsTheStream(t *testing.T) {
 	// A word is a method, or "-" for a response, and a path. "=" adds the record ID, and ">" names it.
 	for description, expected := range map[string]string{

@@ -164,5 +164,9 @@ func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request war
 		return original, request, nil
 	}
 	found, err := r.FindRequest(exchange)
-	return original, max(request, found), err
+	if err != nil {
+		return nil, request, err
+	}
+	candidate, err := r.loadRequestKind(voidingCandidatePrefix + rank)
+	return original, warc.Pairing{Request: request, VoidingCandidate: candidate}.ApplyFoundRequest(found), err
 }

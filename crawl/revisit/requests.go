@@ -56,6 +56,9 @@ func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, hasTrustedFr
 			if rank != "" && pairing.Request >= warc.RequestMissing {
 				_ = r.storeRequestKind(originalRequestPrefix+rank, pairing.Request)
 			}
+			if rank != "" && pairing.VoidingCandidate.IsKnown() {
+				_ = r.storeRequestKind(voidingCandidatePrefix+rank, pairing.VoidingCandidate)
+			}
 		}
 		return r.table.getError()
 	}

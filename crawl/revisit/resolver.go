@@ -33,6 +33,8 @@ const (
 	requestPrefix = "q"
 	// originalRequestPrefix and a rank map to the warc.RequestKind of that original.
 	originalRequestPrefix = "m"
+	// voidingCandidatePrefix and a rank map to the warc.Pairing.VoidingCandidate of that original.
+	voidingCandidatePrefix = "v"
 	// originalPrefix and a rank map to a WARC record.
 	originalPrefix = "o"
 )

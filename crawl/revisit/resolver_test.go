@@ -168,6 +168,21 @@ func TestNotModifiedConfirmsLatestCompleteAnswerToGET(t *testing.T) {
 	}
 }
 
+func TestNotModifiedConfirmsNoResponseThatMayAnswerPOST(t *testing.T) {
+	const fields = sameURLField + "WARC-Date: 2020-01-01T00:00:00Z\r\n"
+	formatRequest := func(method string) string {
+		return formatRecord("WARC-Type: request\r\n"+fields, method+" /old/ HTTP/1.1\r\n\r\n")
+	}
+	revisit := formatRevisit("WARC-Record-ID: <urn:revisit>\r\n"+notModifiedField+sameURLField+"WARC-Etag: 1\r\n", notModified) +
+		formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:revisit>\r\n", "GET /old/ HTTP/1.1\r\n\r\n")
+	earlier, original := formatOriginal("", htmlHeader), formatOriginal("", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nETag: 1\r\n\r\n"+pageBody)
+	// The first GET is not next to a response, so the search outside the window finds it.
+	for method, expected := range map[string]string{"GET": "live /old/ 01-03 /old/link", "POST": unresolved} {
+		others := []string{earlier, formatOriginal("WARC-Target-URI: https://example.com/other\r\n", htmlHeader), formatRequest("GET"), earlier, formatRequest(method), original}
+		require.Equal(t, expected, readRevisitOutcome(t, revisit, others...), method)
+	}
+}
+
 func TestDigestOfEmptyBodyIdentifiesNoOriginal(t *testing.T) {
 	for _, status := range []string{"200\r\nContent-Type: text/html", "302\r\nLocation: /login", "404", "503"} {
 		empty := formatOriginal(otherDigestField, "HTTP/1.1 "+status+"\r\n\r\n")

@@ -9,9 +9,13 @@ type exchangeGroup struct {
 	last           *Exchange
 	exchangeCount  int
 	maxRequestKind RequestKind
+	// latestVoidingRequest is the latest request with a kind above RequestPage, or nil.
+	latestVoidingRequest *Exchange
+	// unansweredCount is the number of requests that a later response may still answer.
+	unansweredCount int
 	// hasRepeatedDirection reports that two requests or two responses follow each other.
 	startsWithRequest, hasRepeatedDirection bool
-	// The order of the latest pair of the stream before the group.
+	// The order of the latest pair of the stream before the group. See Pairer.hasRequestFirstGroup.
 	followsRequestFirst, followsResponseFirst bool
 	// isClosed is set once no exchange can join the group.
 	isClosed bool
@@ -35,6 +39,40 @@ func (g *exchangeGroup) isContinuedBy(exchange *Exchange) bool {
 	return !isLaterFetch && exchange.isCloseInTime(g.last)
 }
 
+// inheritUnansweredRequests lets the responses of the empty group g answer requests of earlier.
+// first is the exchange that has ended earlier, and will start g.
+func (g *exchangeGroup) inheritUnansweredRequests(earlier *exchangeGroup, first *Exchange) {
+	if earlier.unansweredCount == 0 || !first.isCloseInTime(earlier.last) {
+		return
+	}
+	g.unansweredCount, g.hasRepeatedDirection = earlier.unansweredCount, true
+	if request := earlier.latestVoidingRequest; request != nil && first.isCloseInTime(request) {
+		g.latestVoidingRequest, g.maxRequestKind = request, earlier.maxRequestKind
+	}
+}
+
+// trackRequests updates what later responses may answer, for an entry that has joined its group.
+func (p *Pairer[Item]) trackRequests(entry *pairingEntry[Item]) {
+	exchange, group := &entry.exchange, entry.group
+	voidingRequest := p.voidingRequestByURI[exchange.targetURI]
+	if !exchange.isRequest {
+		group.unansweredCount = max(0, group.unansweredCount-1)
+		// A request that an earlier response has taken may have been this one's.
+		if voidingRequest != nil && !entry.requestKind.IsKnown() && !entry.candidateKind.IsKnown() && !exchange.neighborKind.IsKnown() {
+			entry.takenKind = voidingRequest.requestKind
+		}
+		return
+	}
+	group.unansweredCount++
+	if exchange.requestKind == RequestPage {
+		return
+	}
+	group.latestVoidingRequest = exchange
+	if voidingRequest == nil || exchange.requestKind >= voidingRequest.requestKind {
+		p.voidingRequestByURI[exchange.targetURI] = exchange
+	}
+}
+
 // joinGroup adds entry to the group of its URI, or to emptyGroup. entry has been matched if it
 // can be. previous is the exchange before it, or nil.
 func (p *Pairer[Item]) joinGroup(previous, entry *pairingEntry[Item], emptyGroup exchangeGroup) {
@@ -46,6 +84,7 @@ func (p *Pairer[Item]) joinGroup(previous, entry *pairingEntry[Item], emptyGroup
 	isMatchedByURI := !entry.isNamed && len(exchange.concurrentIDs) == 0 && exchange.targetURI != ""
 	if group != nil && (!isMatchedByURI || !group.isContinuedBy(exchange)) {
 		p.closeGroup(group)
+		emptyGroup.inheritUnansweredRequests(group, exchange)
 		group = nil
 	}
 	if !isMatchedByURI {
@@ -53,9 +92,10 @@ func (p *Pairer[Item]) joinGroup(previous, entry *pairingEntry[Item], emptyGroup
 	}
 	if group == nil {
 		if p.groupByURI == nil {
-			p.groupByURI = map[string]*exchangeGroup{}
+			p.groupByURI, p.voidingRequestByURI = map[string]*exchangeGroup{}, map[string]*Exchange{}
 		}
 		group = new(emptyGroup)
+		group.followsRequestFirst = group.followsRequestFirst && p.hasRequestFirstGroup
 		group.startsWithRequest, p.groupByURI[exchange.targetURI] = exchange.isRequest, group
 	} else if group.last.isRequest == exchange.isRequest {
 		group.hasRepeatedDirection = true
@@ -64,6 +104,7 @@ func (p *Pairer[Item]) joinGroup(previous, entry *pairingEntry[Item], emptyGroup
 	}
 	entry.group, group.last, group.maxRequestKind = group, exchange, max(group.maxRequestKind, exchange.requestKind)
 	group.exchangeCount++
+	p.trackRequests(entry)
 	p.markDependentResponse(entry)
 	if group.followsRequestFirst {
 		p.closeRequestFirstGroup(group)
@@ -99,21 +140,32 @@ func (p *Pairer[Item]) closeRequestFirstGroup(group *exchangeGroup) {
 func (p *Pairer[Item]) closeGroup(group *exchangeGroup) {
 	if !group.isClosed {
 		group.isClosed = true
+		p.hasRequestFirstGroup = p.hasRequestFirstGroup || group.startsWithRequest && group.hasSinglePairing()
 		delete(p.groupByURI, group.last.targetURI)
 	}
 }
 
-// applyGroup returns kind, which is that of the request of entry, unless the pairing of its
+// applyGroup returns the Pairing of entry, whose request has kind unless the pairing of its
 // group is ambiguous. Then the request that voids most counts.
-func (p *Pairer[Item]) applyGroup(entry *pairingEntry[Item], kind RequestKind) RequestKind {
-	group := entry.group
-	switch {
-	case !entry.dependsOnGroup || entry.isNamed || kind == RequestMissing || kind == RequestOutOfReach:
-	case group.hasSinglePairing() && (group.isClosed || !p.isInterrupted):
-	case entry.isLeading && kind == RequestPage:
-		return RequestUnrecorded // A request in another file takes precedence.
-	case group.getWorstRequestKind(&entry.exchange) > RequestPage:
-		return max(kind, group.getWorstRequestKind(&entry.exchange))
+func (p *Pairer[Item]) applyGroup(entry *pairingEntry[Item], kind RequestKind) Pairing {
+	if !entry.dependsOnGroup || entry.isNamed {
+		return Pairing{Request: kind}
 	}
-	return kind
+	group, worstKind := entry.group, RequestUnrecorded
+	if !kind.IsKnown() {
+		worstKind = entry.takenKind
+	}
+	if !group.hasSinglePairing() || !group.isClosed && p.isInterrupted {
+		worstKind = max(worstKind, group.getWorstRequestKind(&entry.exchange))
+		if entry.isLeading && kind == RequestPage {
+			kind = RequestUnrecorded // A request in another file takes precedence.
+		}
+	}
+	switch {
+	case worstKind <= RequestPage:
+		return Pairing{Request: kind}
+	case kind == RequestMissing, kind == RequestOutOfReach, kind == RequestUnrecorded && entry.isLeading:
+		return Pairing{Request: kind, VoidingCandidate: worstKind}
+	}
+	return Pairing{Request: max(kind, worstKind)}
 }

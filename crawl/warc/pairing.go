@@ -40,8 +40,10 @@ type Exchange struct {
 	mayLackStart bool
 	// isWgetPage is set for a live page with a body that GNU Wget has recorded. It answers
 	// neither a HEAD nor a request whose method changes afterwards, as at a redirect, and
-	// is not evidently the tail of a resumed download.
+	// its length or its first tag shows that it is not the tail of a resumed download.
 	isWgetPage bool
+	// isFromWget is set for a record of GNU Wget, which records every request.
+	isFromWget bool
 	recordID   string
 	// concurrentIDs are the other records that its WARC-Concurrent-To fields name.
 	concurrentIDs []string
@@ -60,14 +62,14 @@ func (c *capture) getExchange(result Result) *Exchange {
 			exchange.concurrentIDs = append(exchange.concurrentIDs, strings.Clone(recordID))
 		}
 	}
-	exchange.mayLackStart = c.mayLackStart()
+	exchange.mayLackStart, exchange.isFromWget = c.mayLackStart(), c.isFromWget
 	if exchange.isRequest {
 		exchange.requestKind = c.classifyRequest()
 	} else if change := result.Change; change != nil {
 		exchange.changesPage, exchange.isFragment = change.Kind != crawl.KindNotModified, result.isFragment
 		exchange.isOtherDocument = change.Kind == crawl.KindDeleted && hasContent(c.response.status)
 		exchange.isWgetPage = c.isFromWget && change.Kind == crawl.KindLive && c.response.bodyLength > 0 &&
-			(!exchange.mayLackStart || !exchange.isFragment)
+			(!exchange.mayLackStart || result.hasDocumentStart)
 	}
 	date := c.header.getValue("WARC-Date")
 	exchange.targetURI, exchange.date = strings.Clone(c.header.getURI("WARC-Target-URI")), strings.Clone(date[:min(len(date), len(exchangeDateLayout))])
@@ -143,7 +145,9 @@ type Pairer[Item any] struct {
 	byteCount   int
 	entryByKey  map[pairingKey]*pairingEntry[Item]
 	groupByURI  map[string]*exchangeGroup
-	hasRequests bool
+	// voidingRequestByURI has the request that voids most among those of the window that are in a group.
+	voidingRequestByURI map[string]*Exchange
+	hasRequests         bool
 	// hasLostRequest reports that a request which can void a response has left the window unmatched.
 	hasLostRequest bool
 	// hasLateRequest reports that a request has voided a provisional response.
@@ -156,6 +160,9 @@ type Pairer[Item any] struct {
 	isFinished, isInterrupted bool
 	// The order of the latest pair. Neither is set before the first, or once records contradict it.
 	isRequestFirst, isResponseFirst bool
+	// hasRequestFirstGroup reports that a whole group has confirmed isRequestFirst. A pair alone
+	// may be a failed fetch and the response of its retry.
+	hasRequestFirstGroup bool
 	// isOrderFromIDs reports that the latest pair was matched through an ID.
 	isOrderFromIDs bool
 }
@@ -175,12 +182,16 @@ type pairingEntry[Item any] struct {
 	hasCloseCandidate bool
 	// precedingKind is that of the exchange before a response, if that is a request for its URI.
 	precedingKind RequestKind
+	// takenKind is that of an earlier request that can void a response, if it has no other candidate.
+	takenKind RequestKind
 	// isMatched is set by a match that is final, and isNamed by one through an ID.
 	isMatched, isNamed bool
 	// isAdjacent reports that the other half of a final match is the next or previous record.
 	isAdjacent bool
 	// expectsRequest is set for the response after a request that has an earlierResponse.
 	expectsRequest bool
+	// startsWgetFile is set for a response whose request is the last one of wget's previous file.
+	startsWgetFile bool
 	// isProvisional is Pairing.IsProvisional, once the item is popped.
 	isProvisional bool
 	// isPassed is set once PopReadyItems has returned the item.
@@ -198,9 +209,21 @@ type pairingEntry[Item any] struct {
 type Pairing struct {
 	// Request is the kind of the request of a response.
 	Request RequestKind
+	// VoidingCandidate, if it is known, is the kind of a request in the window that the response
+	// may answer although Request is not known.
+	VoidingCandidate RequestKind
 	// IsProvisional is set for a response that a full window forces out with RequestUnrecorded.
 	// Its request may still follow: see GetProvisionalRequestKind.
 	IsProvisional bool
+}
+
+// ApplyFoundRequest returns the kind of the request of a response whose Request is not known.
+// found is the result of a search outside the window.
+func (p Pairing) ApplyFoundRequest(found RequestKind) RequestKind {
+	if found == RequestUnrecorded && p.Request == RequestMissing {
+		return RequestMissing
+	}
+	return max(found, p.VoidingCandidate)
 }
 
 // PushItem appends the outcome of the next record, which holds itemBytes of memory.
@@ -217,7 +240,8 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 		if last := p.lastEntry; last != nil && last.exchange.isWgetPage && !last.requestKind.IsKnown() && exchange.requestKind == RequestPage {
 			last.candidateKind, last.hasCloseCandidate, last.isHeld = max(last.candidateKind, RequestPage), true, false
 		}
-		if p.mayLackRequest && !exchange.isRequest && !exchange.isWgetPage {
+		entry.startsWgetFile = p.lastEntry == nil && !exchange.isRequest && exchange.isFromWget && len(exchange.concurrentIDs) > 0
+		if (p.mayLackRequest || entry.startsWgetFile) && !exchange.isRequest && !exchange.isWgetPage {
 			entry.requestKind = RequestMissing // Unless it is matched.
 		}
 		p.mayLackRequest = false
@@ -226,6 +250,7 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 		emptyGroup := exchangeGroup{followsRequestFirst: p.isRequestFirst, followsResponseFirst: p.isResponseFirst}
 		p.indexEntry(entry)
 		p.joinGroup(previous, entry, emptyGroup)
+		p.hasRequestFirstGroup = p.hasRequestFirstGroup && p.isRequestFirst
 		if previous != nil {
 			p.checkOrder(previous, entry)
 		}
@@ -253,7 +278,7 @@ func (p *Pairer[Item]) indexEntry(entry *pairingEntry[Item]) {
 	exchange := &entry.exchange
 	// A match by target URI is a guess, so a later record can still name this one.
 	keys := exchange.listIDKeys(exchange.isRequest)
-	if !p.matchByID(entry) && !p.matchByURI(entry) {
+	if !p.matchByID(entry) && !p.matchByURI(entry) && !entry.startsWgetFile {
 		keys = append(keys, exchange.listURIKeys(exchange.isRequest)...)
 	}
 	if p.entryByKey == nil {
@@ -379,9 +404,10 @@ func (p *Pairer[Item]) PopReadyItems() iter.Seq2[Item, Pairing] {
 
 func (p *Pairer[Item]) takeItem(entry *pairingEntry[Item]) (item Item, pairing Pairing) {
 	item, entry.item = entry.item, item
-	request := p.applyGroup(entry, p.getRequestKind(entry))
-	entry.isProvisional = entry.isHeld && !p.isFinished && request == RequestUnrecorded
-	return item, Pairing{Request: request, IsProvisional: entry.isProvisional}
+	pairing = p.applyGroup(entry, p.getRequestKind(entry))
+	entry.isProvisional = entry.isHeld && !p.isFinished && pairing.Request == RequestUnrecorded
+	pairing.IsProvisional = entry.isProvisional
+	return item, pairing
 }
 
 func (e *pairingEntry[Item]) isWaiting() bool {
@@ -422,6 +448,9 @@ func (p *Pairer[Item]) evictEntry() {
 	p.hasLostRequest = p.hasLostRequest || entry.isUnmatchedVoidingRequest()
 	if entry.group != nil && entry.group.last == exchange {
 		p.closeGroup(entry.group)
+	}
+	if p.voidingRequestByURI[exchange.targetURI] == exchange {
+		delete(p.voidingRequestByURI, exchange.targetURI)
 	}
 	p.visitIfDistant(entry)
 	p.byteCount -= exchange.countBytes()

@@ -66,9 +66,18 @@ func (c *capture) classifyRequest() RequestKind {
 // documentTagPattern matches the tags that the HTML of a whole page has, and a fragment lacks.
 var documentTagPattern = regexp.MustCompile(`<(?i:!doctype|html|head|body)[\s>]`)
 
+// documentStartPattern matches HTML whose first tag is that of a whole page.
+var documentStartPattern = regexp.MustCompile(`\A(?:[\s\x{FEFF}]|<\?[^>]*>|<!--(?:[^-]|-[^-]|--+[^->])*--+>)*<(?i:!doctype|html)[\s>]`)
+
+// maxTagSearchBytes bounds the input of both patterns.
+const maxTagSearchBytes = 64 << 10
+
 func isFragment(document []byte) bool {
-	const maxSearchBytes = 64 << 10
-	return !documentTagPattern.Match(document[:min(len(document), maxSearchBytes)])
+	return !documentTagPattern.Match(document[:min(len(document), maxTagSearchBytes)])
+}
+
+func hasDocumentStart(document []byte) bool {
+	return documentStartPattern.Match(document[:min(len(document), maxTagSearchBytes)])
 }
 
 // ClassifyResponse returns the reason why a request of kind voids the outcome of the

@@ -1,0 +1,92 @@
+package input
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/crawl/warc"
+)
+
+// formatDatedFetches is formatFetches for words that may end in "@" and the second of their date.
+func formatDatedFetches(t *testing.T, description string) (records []string) {
+	t.Helper()
+	for word := range strings.FieldsSeq(description) {
+		fetch, secondText, _ := strings.Cut(word, "@")
+		second, err := strconv.Atoi(cmp.Or(secondText, "0"))
+		require.NoError(t, err)
+		records = append(records, strings.Replace(formatFetches([]string{fetch})[0], "T00:00:00", fmt.Sprintf("T00:%02d:%02d", second/60, second%60), 1))
+	}
+	return records
+}
+
+// readAsFile reads records as a file whose search for any request returns found.
+func readAsFile(t *testing.T, records []string, found warc.RequestKind) (outcomes []string) {
+	t.Helper()
+	options := testOptions
+	options.FindRequest = func(*warc.Exchange) (warc.RequestKind, error) { return found, nil }
+	require.NoError(t, ReadRecords(t.Context(), strings.NewReader(strings.Join(records, "")), options, func(record Record) error {
+		outcomes = append(outcomes, listResponseOutcomes([]Record{record})...)
+		return nil
+	}))
+	return outcomes
+}
+
+func TestResponseThatMayAnswerOverlappingPOSTIsSkipped(t *testing.T) {
+	for description, expected := range map[string]string{
+		"POST/a POST/a -/a POST/a@1 -/a@1 -/a@3":                           "non_get non_get non_get",
+		"GET/a POST/a -/a GET/a@1 -/a@1 -/a@3":                             "non_get non_get non_get",
+		"GET/a GET/a -/a POST/a@1 -/a@1 GET/a@2 -/a@2 -/a@3":               "live non_get non_get non_get",
+		"GET/b -/b POST/a GET/a@65 -/a@65 -/a@70":                          "live live non_get",
+		"GET/b -/b GET/b GET/a -/a POST/a":                                 "live non_get",
+		"POST/a GET/a -/a GET/a@40 -/a@40 GET/a@80 -/a@80 GET/a@81 -/a@81": "non_get non_get live live",
+		"POST/a -/a GET/a@1 -/a@1":                                         "non_get live",
+	} {
+		records := formatDatedFetches(t, description)
+		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readWithPauses(t, records...)), description)
+		require.Equal(t, strings.Fields(expected), readAsFile(t, records, warc.RequestUnrecorded), description)
+	}
+}
+
+func TestDistantGETDoesNotHidePOSTBeforeResponse(t *testing.T) {
+	records := formatDatedFetches(t, "-/a POST/b -/b GET/a -/a GET/a -/a POST/a -/a")
+	require.Equal(t, []string{"live", "non_get", "live", "non_get", "non_get"}, readAsFile(t, records, warc.RequestPage))
+}
+
+func TestPairsWithoutIDsAreDeliveredWhileReaderBlocks(t *testing.T) {
+	// Each description maps to the number of responses that are delivered after each of its records.
+	for description, expectedCounts := range map[string][]int{
+		"-/a GET/a -/b GET/b -/b@1 GET/b@1":         {0, 1, 1, 2, 2, 3},
+		"GET/a -/a GET/b -/b POST/c -/c GET/c -/c":  {0, 0, 1, 2, 2, 3, 3, 4},
+		"GET/a -/a GET/a@1 -/a@1 GET/a@2 -/a@2":     {0, 0, 1, 2, 2, 3},
+		"GET/a -/a GET/b GET/b -/b GET/b@1 -/b@1":   {0, 0, 1, 1, 2, 2, 3},
+		"GET/a -/a POST/b GET/c -/c GET/d@1 -/d@90": {0, 0, 1, 1, 2, 2, 3},
+	} {
+		records := formatDatedFetches(t, description)
+		synctest.Test(t, func(t *testing.T) {
+			reader, writer := io.Pipe()
+			defer writer.Close()
+			responses := make(chan Record, len(records))
+			go func() {
+				reader.CloseWithError(ReadRecords(t.Context(), reader, testOptions, func(record Record) error {
+					if record.SkipReason != warc.SkipRequest {
+						responses <- record
+					}
+					return nil
+				}))
+			}()
+			for index, record := range records {
+				_, err := io.WriteString(writer, record)
+				require.NoError(t, err)
+				synctest.Wait()
+				require.Len(t, responses, expectedCounts[index], "record %d of %s", index, description)
+			}
+		})
+	}
+}
