@@ -24,3 +24,5 @@ Keeping the old group open was the first idea. One failed fetch of a URL that is
 | Each request right after its response | 14 | 0 | 1,996 | 2,229 |
 | The same without its first record | 58 | 0 | 3,506 | 3,641 |
 | Each request up to 0.3 s after its response | 98 | 91 | 4,199 | 4,469 |
+
+The rest is [still open](bug-overlap-without-ids-resembles-pairs.md).

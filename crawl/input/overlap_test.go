@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/crawl/warc"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // formatDatedFetches is formatFetches for words that may end in "@" and the second of their date.
@@ -57,6 +58,19 @@ func TestResponseThatMayAnswerOverlappingPOSTIsSkipped(t *testing.T) {
 func TestDistantGETDoesNotHidePOSTBeforeResponse(t *testing.T) {
 	records := formatDatedFetches(t, "-/a POST/b -/b GET/a -/a GET/a -/a POST/a -/a")
 	require.Equal(t, []string{"live", "non_get", "live", "non_get", "non_get"}, readAsFile(t, records, warc.RequestPage))
+}
+
+// In each description the response for /a answers a GET if the POST has failed, and may
+// also answer that POST. Only IDs would tell.
+func TestOverlappingFetchesWithoutIDsThatResemblePlainPairs(t *testing.T) {
+	var outcomes []string
+	for _, description := range []string{"-/a GET/a POST/a", "GET/b -/b GET/a -/a POST/a"} {
+		records := readAll(t, []byte(strings.Join(formatDatedFetches(t, description), "")))
+		outcomes = append(outcomes, getOutcome(records[strings.Count(strings.Split(description, "-/a")[0], " ")]))
+	}
+	knownbug.ExpectFailure(t, "overlap-without-ids-resembles-pairs", func(t require.TestingT) {
+		require.Equal(t, []string{"non_get", "non_get"}, outcomes)
+	})
 }
 
 func TestPairsWithoutIDsAreDeliveredWhileReaderBlocks(t *testing.T) {
