@@ -147,5 +147,5 @@ func (g *Group) ReadCommittedMembership() (membership *pb.Membership, err error)
 // CommitMembership tells the replica of a membership that is committed. If the leader was lost
 // before it announced that, the previous membership may have no quorum to commit it again.
 func (g *Group) CommitMembership(committed *pb.Membership) {
-	g.post(func() { g.commitRemoval(committed.NextReplicaId, committed) })
+	g.post(func() { g.commitRemoval(nonMemberReplicaID, committed) })
 }

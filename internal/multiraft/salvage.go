@@ -2,9 +2,14 @@ package multiraft
 
 import (
 	"errors"
+	"math"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 )
+
+// nonMemberReplicaID is the sender of the messages by which a replica raises its own commit index.
+// Raft takes it for the leader, so no later membership may have it.
+const nonMemberReplicaID uint64 = math.MaxInt64
 
 // GetLastPosition returns the end of the replica's stored log.
 func (g *Group) GetLastPosition() raftlog.Position { return g.getLogState().Last }
@@ -19,7 +24,7 @@ func (g *Group) CommitLog() (err error) {
 		case g.leadership != nil:
 			err = errors.New("the replica leads its group")
 		default:
-			g.commitThrough(g.GetLastPosition().Index, g.membership.NextReplicaId)
+			g.commitThrough(g.GetLastPosition().Index, nonMemberReplicaID)
 			g.markChanged()
 		}
 	})

@@ -253,7 +253,7 @@ func (g *Group) CommitPosition(position raftlog.Position) {
 	g.post(func() {
 		// Unlike a heartbeat, an append makes Raft compare the term of the entry. Its sender is no member.
 		_ = g.node.Step(&raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), From: new(g.membership.NextReplicaId), Term: new(g.node.BasicStatus().GetTerm()),
+			Type: raftpb.MsgApp.Enum(), From: new(nonMemberReplicaID), Term: new(g.node.BasicStatus().GetTerm()),
 			LogTerm: &position.Term, Index: &position.Index, Commit: &position.Index,
 		})
 	})

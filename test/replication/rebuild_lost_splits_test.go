@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
@@ -152,5 +154,50 @@ func TestAcceptedLossWaitsForSurveyOfRebuild(t *testing.T) {
 		f.requireRebuildWait("recover-shards --accept-data-loss")
 		f.acceptLossAndRecoverShards()
 		require.Equal(t, []string{"old", "new"}, []string{f.getCell(leftRow), f.getCell(rightRow)})
+	})
+}
+
+// The copies do not know the replica of the fourth store, which keeps asking for their votes.
+// Failure: the source takes that replica for its leader once its log is committed, and cannot be salvaged meanwhile.
+func TestCopyWithUncommittedEntriesIsSalvagedBesideLaterMember(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		rolledBack := slices.Clone(f.StoreNodes)
+		f.transferLeader(leftRow, rolledBack[1])
+		f.setCell(rightRow, "old")
+		f.workload.verifyReplicas()
+		unsplit := f.getShard(leftRow)
+		// The leader's copy has the longest log, and so becomes the source.
+		resumeEntries := f.addFilter(func(m message) bool { return m.isInGroup(firstShardID) && m.hasType(raftpb.MsgApp) })
+		result := startCall(func() error { _, err := f.fetchShard(f.ctx, leftRow); return err })
+		f.advanceTime(200 * time.Millisecond)
+		var disks []*vfs.MemFS
+		for _, store := range rolledBack {
+			disks = append(disks, store.CopyDisk())
+		}
+		resumeEntries()
+		require.NoError(t, <-result)
+		f.splitShard(boundaryRow)
+		f.moveReplica(leftRow, rolledBack[0], f.AddStore())
+		f.setCell(leftRow, "new")
+		f.workload.verifyReplicas()
+		stopNodes(rolledBack)
+		f.RebuildStoreCount = 4
+		f.RebuildCoordinators()
+		for index, store := range rolledBack {
+			store.Disk, store.Memory = disks[index], vfs.NewMem()
+			f.restartWithAcceptedLoss(store)
+		}
+		f.requireRebuildWait("recover-shards --accept-data-loss")
+		// The request fails while the replica has a leader. The duration covers several requests for its vote.
+		f.connectClients()
+		sourceID, commitLog := f.getStoreID(rolledBack[1]), &pb.Request{Body: &pb.Request_CommitLog{CommitLog: unsplit}}
+		for range 50 {
+			_, err := f.router.CallStore(f.ctx, sourceID, commitLog)
+			require.NoError(t, err)
+			f.advanceTime(100 * time.Millisecond)
+		}
+		f.acceptLossAndRecoverShards()
+		require.Equal(t, []string{"new", "old"}, []string{f.getCell(leftRow), f.getCell(rightRow)})
 	})
 }
