@@ -74,7 +74,7 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 
 // findDeadVoter returns the voter to remove before the promotion of a move's learner, or nil.
 // As a surplus voter it would raise the quorum, and so make the newest disk indispensable.
-func (g *Group) findDeadVoter(move Move, caughtUp []uint64) *pb.Member {
+func (g *Group) findDeadVoter(move Move) *pb.Member {
 	if g.membership.CountVoters() < move.MinVoterCount {
 		return nil
 	}
@@ -82,7 +82,7 @@ func (g *Group) findDeadVoter(move Move, caughtUp []uint64) *pb.Member {
 	for _, member := range g.membership.Members {
 		isFrom := member.NodeId == move.FromNodeID
 		// A source that has returned is removed last, or one more failure would end the quorum.
-		isDead := (isFrom && move.IsFromDead && !slices.Contains(caughtUp, member.ReplicaId)) || g.host.config.Owner.IsLost(member.NodeId)
+		isDead := (isFrom && move.IsFromDead && !g.probe.IsActive(member.ReplicaId)) || g.host.config.Owner.IsLost(member.NodeId)
 		if isDead && !member.IsLearner && member.ReplicaId != g.id.Replica && (deadVoter == nil || isFrom) {
 			deadVoter = member
 		}
@@ -110,7 +110,7 @@ func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNod
 		next.NextReplicaId++
 		return newChange(raftpb.ConfChangeAddLearnerNode, added)
 	case slices.Contains(caughtUp, added.ReplicaId):
-		if deadVoter := g.findDeadVoter(move, caughtUp); deadVoter != nil {
+		if deadVoter := g.findDeadVoter(move); deadVoter != nil {
 			removedNodeID, minVoterCount = deadVoter.NodeId, minVoterCount-1
 			break
 		}

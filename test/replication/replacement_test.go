@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // hasMembershipChange reports whether a Raft message carries a change of changeType.
@@ -322,4 +323,44 @@ func TestMovePromotesFirstIfItsDeadSourceHasReturned(t *testing.T) {
 		require.NoError(t, err)
 		f.setCell(leftRow, "committed by the leader and the new voter")
 	})
+}
+
+// A voter is lost during the promotion of a learner, and the source of the move then catches up.
+// Failure: the source has been removed, so the two remaining voters were the quorum.
+func TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns(t *testing.T) {
+	t.Parallel()
+	for _, isSourceSilent := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSourceSilent=", isSourceSilent), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.transferLeader(leftRow, f.StoreNodes[0])
+				source, lost := f.StoreNodes[1], f.StoreNodes[2]
+				move := newMove(firstShardID, f.getStoreID(source), f.getStoreID(f.AddStore()))
+				move.GetMove().IsFromDead, move.GetMove().MinVoterCount = true, 3
+				var hasPromotion atomic.Bool
+				f.addFilter(func(m message) bool {
+					if m.isInGroup(firstShardID) && m.hasMembershipChange(raftpb.ConfChangeAddNode) {
+						hasPromotion.Store(true)
+					}
+					if hasPromotion.Load() {
+						return m.involvesNode(lost.Name)
+					}
+					return m.isInGroup(firstShardID) && m.involvesNode(source.Name) && (isSourceSilent || m.hasType(raftpb.MsgApp))
+				})
+				for index := range 300 {
+					f.setCell(leftRow, fmt.Sprint(index))
+				}
+				f.advanceTime(3 * time.Second)
+				ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+				defer cancel()
+				_, err := f.router.CallRow(ctx, encodeRow(leftRow), move)
+				require.True(t, hasPromotion.Load())
+				if isSourceSilent {
+					knownbug.ExpectFailure(t, "voter-lost-between-removal-and-promotion", func(t require.TestingT) { require.NoError(t, err) })
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
 }
