@@ -11,16 +11,11 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-// FormatVersion is the version of everything in a backup directory.
-const FormatVersion = 1
+// FormatVersion is the version of everything in a backup directory. Version 2 added
+// Manifest.Partition, and version 3 the NameBase64 and RegistrationTimestamp of an observer.
+const FormatVersion = 3
 
-// partitionFormatVersion is FormatVersion with Manifest.Partition. A release that would take
-// such a directory for a whole backup refuses it.
-const partitionFormatVersion = 2
-
-// observerNameFormatVersion is either of the others with an api.Observer.NameBase64. A release
-// that would restore that observer under another name refuses it.
-const observerNameFormatVersion = 3
+const minFormatVersion = 1
 
 const (
 	manifestFileName = "manifest.json"
@@ -76,8 +71,8 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 		FormatVersion int `json:"format_version"`
 	}
 	manifest := &Manifest{}
-	if json.Unmarshal(encoded, &header) == nil && (header.FormatVersion < FormatVersion || header.FormatVersion > observerNameFormatVersion) {
-		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d to %d", header.FormatVersion, FormatVersion, observerNameFormatVersion)
+	if json.Unmarshal(encoded, &header) == nil && (header.FormatVersion < minFormatVersion || header.FormatVersion > FormatVersion) {
+		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d to %d", header.FormatVersion, minFormatVersion, FormatVersion)
 	}
 	if err := json.Unmarshal(encoded, manifest); err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)

@@ -106,11 +106,8 @@ func (w *Writer) Finish(snapshot client.Timestamp, schemaVersion string, observe
 	files := slices.SortedFunc(maps.Values(w.files), func(first, second File) int { return strings.Compare(first.Name, second.Name) })
 	manifest := &Manifest{FormatVersion: FormatVersion, ID: rand.Text(), Snapshot: snapshot, SchemaVersion: schemaVersion, Observers: observers, Files: files}
 	if w.checkpoint != nil && !w.checkpoint.Share.Partition.IsWhole() {
-		manifest.FormatVersion, manifest.Partition = partitionFormatVersion, w.checkpoint.Share.Partition
+		manifest.Partition = w.checkpoint.Share.Partition
 		manifest.ID = fmt.Sprintf("%s-%s", w.checkpoint.Plan.IndexID, snapshot)
-	}
-	if slices.ContainsFunc(observers, func(observer api.Observer) bool { return observer.NameBase64 != "" }) {
-		manifest.FormatVersion = observerNameFormatVersion
 	}
 	encoded, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {

@@ -74,10 +74,16 @@ func TestEveryStoredClusterOpens(t *testing.T) {
 
 func TestEveryStoredBackupRestores(t *testing.T) {
 	t.Parallel()
-	forEachFixture(t, "testdata/backup-*", []string{currentBackupPath}, func(t *testing.T, path string) {
+	forEachFixture(t, "testdata/backup-*", []string{"testdata/backup-1", "testdata/backup-2", currentBackupPath}, func(t *testing.T, path string) {
+		manifestPaths, err := filepath.Glob(filepath.Join(path, "manifest.json"))
+		require.NoError(t, err)
+		partitionPaths, err := filepath.Glob(filepath.Join(path, "partition-*", "manifest.json"))
+		require.NoError(t, err)
 		s := startSystem(t, clustertest.Options{})
 		s.startGateway()
-		s.runCommand("", "restore", "--input-dir", path)
+		for _, manifestPath := range append(manifestPaths, partitionPaths...) {
+			s.runCommand("", "restore", "--input-dir", filepath.Dir(manifestPath))
+		}
 		s.requireContent()
 	})
 }
