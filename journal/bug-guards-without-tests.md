@@ -18,6 +18,6 @@
 
 The first attempt to break the fourth, switching a tree before its commit, failed no test: the catalog holds its own references to the runs.
 
-In the simulation, each client now commits a contended transaction under the sustained fault, and every seed must evaluate `write_conflict`, `read_lock` and `exactly_once`.
+In the simulation, each client now commits a contended transaction under the sustained fault, and every seed must evaluate `write_conflict`, `read_lock` and `exactly_once`. A model that checked this noted that those commits alone satisfy the counts, so a campaign must also have evaluations from the load. Commits and garbage collection are required before the sustained fault again, whose kill could hide a stuck node.
 
 **Cost:** none.

@@ -95,6 +95,11 @@ func TestSimulation(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Fprintf(t.Output(), "%-44s %d\n", name, totals[name])
 	}
+	if *seedCount >= defaultSeedCount {
+		for _, check := range contendedChecks {
+			require.Greater(t, totals["check "+check], totals[contendedAttemptCountName], "the load never evaluated check %q", check)
+		}
+	}
 
 	replayed, err := runSeedProcess(t.Context(), binaryPath, *firstSeed, false)
 	require.NoError(t, err)

@@ -15,7 +15,10 @@ import (
 	"github.com/cutwater/cutwater/test/faults/workload"
 )
 
-const passedSeedCountName = "passed seeds"
+const (
+	passedSeedCountName       = "passed seeds"
+	contendedAttemptCountName = "contended attempts"
+)
 
 // requiredChecks must each be evaluated in a run, or it has shown nothing.
 var requiredChecks = []string{
@@ -23,6 +26,10 @@ var requiredChecks = []string{
 	workload.CheckQueryAfterWait, workload.CheckVerify, workload.CheckFinalViews, workload.CheckQueueTotals, operator.CheckReplicas,
 	history.CheckWriteConflict, history.CheckReadLock, history.CheckExactlyOnce,
 }
+
+// contendedChecks are evaluated at most once for each contended attempt. In any defaultSeedCount
+// seeds, the load must add evaluations of its own.
+var contendedChecks = []string{history.CheckWriteConflict, history.CheckReadLock, history.CheckExactlyOnce}
 
 // checkHistory checks the promises, and writes the result of a run that keeps them.
 // lastRandomValue depends on every wakeup of a goroutine in the run.

@@ -80,6 +80,21 @@ func (s *simulation) injectSustainedFault() (heal func()) {
 	return heal
 }
 
+// requireRepair requires that every client commits and that garbage collection advances, before
+// a sustained fault can restart a node that is stuck.
+func (s *simulation) requireRepair() {
+	var timestamp client.Timestamp
+	s.requireProgress("allocate a timestamp after the faults", func(ctx context.Context) (err error) {
+		timestamp, err = s.storage.Client.AllocateTimestamp(ctx)
+		return err
+	})
+	s.requireProgress("repair the stores", s.operator.CheckStoresRepaired)
+	forEachProcess(s.listProcesses(roleClient), func(p *process) {
+		s.requireProgress("commit after the faults from "+p.name, p.storage.CommitToAllTables)
+	})
+	s.requireProgress("collect garbage after the faults", func(ctx context.Context) error { return s.operator.CheckCollected(ctx, uint64(timestamp)) })
+}
+
 // requireAvailability requires that every client commits, that the gateway and the workers
 // index a page, and that garbage collection passes the time of the call.
 func (s *simulation) requireAvailability() {
@@ -90,7 +105,10 @@ func (s *simulation) requireAvailability() {
 	})
 	forEachProcess(s.listProcesses(roleClient), func(p *process) {
 		s.requireProgress("commit to all tables from "+p.name, p.storage.CommitToAllTables)
-		s.requireProgress("commit a contended transaction from "+p.name, p.storage.TryContendedCommit)
+		s.requireProgress("commit a contended transaction from "+p.name, func(ctx context.Context) error {
+			s.counts[contendedAttemptCountName]++
+			return p.storage.TryContendedCommit(ctx)
+		})
 	})
 	s.requireProgress("index a page, and check the views", s.crawl.CheckFinalViews)
 	s.requireProgress("collect garbage", func(ctx context.Context) error { return s.operator.CheckCollected(ctx, uint64(timestamp)) })

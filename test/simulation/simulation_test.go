@@ -189,7 +189,7 @@ func (s *simulation) runLoad() {
 	}
 	s.injectFaults()
 	s.logger.Info("all faults are healed")
-	s.requireProgress("repair the stores", s.operator.CheckStoresRepaired)
+	s.requireRepair()
 
 	defer s.injectSustainedFault()()
 	stopLoad()
