@@ -113,6 +113,9 @@ type Options struct {
 	Cluster launcher.Config `json:"-"`
 	// Logf receives lines of progress, from several goroutines. It may be nil.
 	Logf func(format string, arguments ...any) `json:"-"`
+
+	// sharesProcess is set if the nodes run in one process with other clusters, whose disk writes they count too.
+	sharesProcess bool
 }
 
 // NewDefaultOptions returns the options of the 60-second crawl scenario.

@@ -69,7 +69,7 @@ func startIndex(t *testing.T, intercept interceptor) Options {
 	t.Cleanup(server.Close)
 	options := NewDefaultOptions()
 	options.Endpoint, options.PreloadPages, options.Rate, options.QueryRate, options.Duration = server.URL, 600, 200, 50, time.Second
-	options.Cluster.Retention = testRetention
+	options.Cluster.Retention, options.sharesProcess = testRetention, true
 	return options
 }
 

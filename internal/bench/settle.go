@@ -67,7 +67,7 @@ func (s *session) waitUntilQuiet(ctx context.Context) (time.Duration, error) {
 		}
 		s.readStatus(ctx)
 		current := s.counters.getUsage()
-		if current.sumDiskTraffic().WrittenBytes-previous.sumDiskTraffic().WrittenBytes < quietBytesPerSecond*max(current.countProcesses(launcher.RoleStore)/3, 1) || elapsed >= maxCompactionTime {
+		if current.sumDiskTraffic().WrittenBytes-previous.sumDiskTraffic().WrittenBytes < quietBytesPerSecond*max(current.countProcesses(launcher.RoleStore)/3, 1) || elapsed >= maxCompactionTime || s.sharesProcess {
 			return elapsed, nil
 		}
 		previous = current
