@@ -6,7 +6,7 @@
 
 **Cause:** [a dead source is removed first](bug-replica-failed-replacement-loses-quorum.md), and the move kept the state that the source had at its start. The source committed its own removal, and the promotion then needed the failed voter.
 
-**Fix:** a source that answers the leader is removed last, as in a drain. The first version required it to have caught up. Simulation seed 246 then removed a source 30 ms after its return, and wiped another voter before the promotion. A source that is still silent leaves [that window open](bug-voter-lost-between-removal-and-promotion.md).
+**Fix:** a source that answers the leader is removed last, as in a drain. The first version required it to have caught up, which a source that has just returned has not. One that is still silent leaves [that window open](bug-voter-lost-between-removal-and-promotion.md).
 
 **Test:** `TestMovePromotesFirstIfItsDeadSourceHasReturned` and `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`.
 

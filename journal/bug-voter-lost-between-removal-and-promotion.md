@@ -2,12 +2,12 @@
 
 **Who found it:** simulation seed 246.
 
-**How it showed:** a move removed a source that had been cut off, and another voter's disk was wiped 95 ms later, before the promotion had committed. The shard stayed without a leader, although the source had returned. The remaining voter had every commit.
+**How it showed:** a move removed a source that was just returning, and another voter's disk was wiped 95 ms later, before the promotion had committed. The shard stayed without a leader, although the source had returned. The remaining voter had every commit.
 
 **Cause:** between the two entries the shard has two voters, and needs both.
 
 **Fix:** none if the source is silent at its removal; the bug is **open**. Promoting first has [the opposite window](bug-replica-failed-replacement-loses-quorum.md). Raft's joint consensus would close both, and was not built: the recovery of replicas, the registries of memberships and commits, and `recover-shards` all assume one set of voters.
 
-**Test:** `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`, whose case with a silent source is expected to fail.
+**Test:** `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`, whose case with a silent source is expected to fail. So is a simulation seed that ends in exactly this state, for at most one seed in 200.
 
 **Cost:** none.
