@@ -13,17 +13,18 @@ Let A and B commit an entry, B return to an earlier state that it cannot recogni
 | Report positions in heartbeats | Not built for shards. It misses the commits since the last heartbeat. |
 | Register only that C lags | Unsafe by argument: B's copy may be from after that registration. |
 | Delay the apply until the position is registered | Unsafe by argument: A would have committed an entry that the others may replace. |
-| **Commit an entry once one voter more than a quorum has it, or its position is registered** | Chosen. |
+| Skip the registration once one voter more than a quorum has the entry | Built first. [Unsafe with five replicas](bug-commits2-five-replicas-lose-commits-after-two-snapshots.md). |
+| **Commit an entry once all voters have it, or its position is registered** | Chosen. |
 
 ## The rules
 
-- A leader keeps acknowledgements from Raft until one of the two holds. It registers at once if the additional voter is already behind, and otherwise after 25 ms.
+- A leader keeps acknowledgements from Raft until one of the two holds. It registers at once if a voter is already behind, and otherwise after 25 ms.
 - A candidate registers the end of its log. The coordinators give it the term only if that reaches the position and no one else has the term, so a forgotten vote elects no second leader.
 - They refuse a position of an earlier term, so none can arrive behind a candidate's check.
 - A position names the replicas that acknowledged it. One whose log ends before it has [lost writes](bug-known-log-tail-loss-is-silent.md). A store checks that at its start, and accepting the loss clears its positions.
 - A leader names its previous position, so one that was resumed from a snapshot is refused, and exits.
 
-An entry that more than a quorum holds is on two replicas of any electing quorum, and so survives one rollback. A registered position is on a quorum, so plain faults leave an electable replica. No model checks these rules.
+An entry that all voters hold is on every replica of an electing quorum, and so survives the rollback of a minority. A registered position is on a quorum, so plain faults leave an electable replica. No model checks these rules.
 
 ## Cost
 

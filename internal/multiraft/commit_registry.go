@@ -12,10 +12,10 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// Two quorums may share only one replica, which can be rolled back without any sign of it. So an
-// entry commits only once one voter more than a quorum has it, or a registry outside the group has
-// its position. The registry gives each term to one candidate, whose log must reach that position,
-// and then refuses the positions of earlier terms.
+// A minority of replicas can be rolled back without any sign of it, and may form a quorum with a
+// voter that lacks an entry. So an entry commits only once all of three or more voters have it, or
+// a registry outside the group has its position. The registry gives each term to one candidate,
+// whose log must reach that position, and then refuses the positions of earlier terms.
 
 // commitRegistrationDelay is how long a leader waits for a voter that has kept up so far. It
 // exceeds the usual difference between two fsyncs, so that a healthy group registers little.
@@ -40,7 +40,7 @@ type commitGate struct {
 	// registered is the last position that the leader has registered, or else that before its term.
 	registered    raftlog.Position
 	isRegistering bool
-	// timer is nil unless the leader waits for one more acknowledgement of timerIndex.
+	// timer is nil unless the leader waits for the remaining acknowledgements of timerIndex.
 	timer                    *time.Timer
 	timerIndex, overdueIndex uint64
 }
@@ -100,7 +100,7 @@ func (g *Group) stepMessage(message *raftpb.Message) {
 	_ = g.node.Step(message)
 }
 
-// advanceCommitGate releases what more than a quorum has acknowledged, and registers what only a quorum has.
+// advanceCommitGate releases what all voters have acknowledged, and registers what a quorum has.
 func (g *Group) advanceCommitGate() {
 	l := g.leadership
 	if l == nil || g.host.config.CommitRegistry == nil {
@@ -115,7 +115,7 @@ func (g *Group) advanceCommitGate() {
 	}
 	slices.Sort(indexes)
 	quorumRank := len(indexes) / 2
-	quorumIndex, redundantIndex := indexes[quorumRank], indexes[quorumRank-1]
+	quorumIndex, redundantIndex := indexes[quorumRank], indexes[min(1, quorumRank-1)]
 	g.releaseAcknowledgements(redundantIndex)
 	switch {
 	case quorumIndex <= gate.releasedIndex || gate.isRegistering:
