@@ -119,13 +119,14 @@ func (n *Node) TrackIncarnations(witness restart.Witness) restart.Witness {
 func (n *Node) CheckHeldCommits(commits []*pb.ShardCommit) error {
 	for _, commit := range commits {
 		if multiraft.HasForgottenCommit(n.log, n.GetID(), commit) {
-			return n.recordForgottenCommit(fmt.Errorf("the log lacks entry %d of shard %d, which the node has acknowledged", commit.Index, commit.ShardId))
+			return n.RecordForgottenCommit(fmt.Errorf("the log lacks entry %d of shard %d, which the node has acknowledged", commit.Index, commit.ShardId))
 		}
 	}
 	return nil
 }
 
-func (n *Node) recordForgottenCommit(cause error) error {
+// RecordForgottenCommit stores certain evidence of lost writes, and discards the restart proof with cause.
+func (n *Node) RecordForgottenCommit(cause error) error {
 	return cmp.Or(n.recordLostWrites(n.GetPath(logDirectoryName), 0), n.RestartRecord.DiscardProof(cause))
 }
 
@@ -133,7 +134,7 @@ func (n *Node) recordForgottenCommit(cause error) error {
 // the background.
 func (n *Node) FailWithLostWrites(cause error) {
 	go n.lostWritesFailure.Do(func() {
-		n.Fail(errors.Join(fmt.Errorf("the node lacks writes that it had synced: %w", cause), n.recordForgottenCommit(cause)))
+		n.Fail(errors.Join(fmt.Errorf("the node lacks writes that it had synced: %w", cause), n.RecordForgottenCommit(cause)))
 	})
 }
 

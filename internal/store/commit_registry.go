@@ -1,6 +1,10 @@
 package store
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -29,7 +33,34 @@ func (s *store) detectForgottenCommits() error {
 	if err != nil {
 		return err
 	}
-	return s.CheckHeldCommits(commits)
+	return cmp.Or(s.CheckHeldCommits(commits), s.detectForgottenReplicas(commits))
+}
+
+// detectForgottenReplicas records lost writes if a voter on this store has acknowledged one of
+// commits, and the store has no catalog record, tombstone or log of it. Every removal of a replica
+// leaves a tombstone, so the directory is older than that voter.
+func (s *store) detectForgottenReplicas(commits []*pb.ShardCommit) error {
+	tombstoneShardIDs := s.catalog.listShards(recordTombstone)
+	absentReplicaIDs := map[uint64]uint64{}
+	for _, commit := range commits {
+		if _, hasTombstone := slices.BinarySearch(tombstoneShardIDs, commit.ShardId); !hasTombstone && !s.catalog.hasReplica(commit.ShardId) {
+			absentReplicaIDs[commit.ShardId] = commit.FindHolder(s.GetID()).GetReplicaId()
+		}
+	}
+	// The replay of a split recreates a replica that has only a log.
+	for _, id := range s.ListLogs() {
+		delete(absentReplicaIDs, id.Group)
+	}
+	if len(absentReplicaIDs) == 0 {
+		return nil
+	}
+	shards, err := s.listVotedShards()
+	for _, shard := range shards {
+		if absentReplicaIDs[shard.Id] == shard.Membership.FindNode(s.GetID()).GetReplicaId() {
+			return s.RecordForgottenCommit(fmt.Errorf("the store lacks its replica of shard %d, which has acknowledged a commit", shard.Id))
+		}
+	}
+	return err
 }
 
 // abandonHeldCommits lets shards elect leaders without the entries that this store has acknowledged.

@@ -43,3 +43,27 @@ func TestRestoredMinorityOfFiveReplicasElectsNoLeaderThatLacksCommits(t *testing
 		require.Equal(t, "committed", f.getCell(leftRow))
 	})
 }
+
+// Failure: the store runs without the replica and without LOST_WRITES, so no loss can be accepted.
+func TestRebootedCopyThatPredatesItsReplicaIsRefused(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		drained, other := f.StoreNodes[0], f.AddStore()
+		f.getStoreID(other)
+		f.setCell(leftRow, "kept")
+		f.advanceTime(time.Second)
+		drainedDisk, otherDisk := drained.CopyDisk(), other.CopyDisk()
+		f.moveReplica(leftRow, drained, other)
+		f.setCell(leftRow, "lost")
+		f.advanceTime(time.Second)
+		other.Kill()
+		restartWithDisk(drained, drainedDisk)
+		restartWithDisk(other, otherDisk)
+		f.advanceTime(5 * time.Second)
+		require.True(t, other.HasExited())
+		require.ErrorContains(t, other.WaitForExit(), "lacks writes")
+		f.acceptLoss(other)
+		f.recoverAfterAcceptedLoss()
+		require.Equal(t, "kept", f.getCell(leftRow))
+	})
+}
