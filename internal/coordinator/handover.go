@@ -16,7 +16,7 @@ const offerTimeout = 500 * time.Millisecond
 // handOverWhileStalled runs until the coordinator stops.
 func (c *coordinator) handOverWhileStalled() {
 	rpc.Repeat(c.ctx, multiraft.StallCheckInterval, func() {
-		if r := c.replica.Load(); r != nil && r.group.IsStalledLeader() {
+		if r := c.replica.Load(); r != nil && (r.group.IsStalledLeader() || r.group.IsLaggingLeader()) {
 			c.HandOverStalledGroup(c.ctx, r.group, c.handOverLeadership)
 		}
 	})

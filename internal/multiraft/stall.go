@@ -15,6 +15,8 @@ const (
 	// stallTimeout exceeds the apply of the largest entry on a busy machine, and leaves time
 	// for a handover within the 10 s that a gateway waits for a write.
 	stallTimeout = 3 * time.Second
+	// minLaggingWriteAge is the age from which a pending log write counts toward IsLaggingLeader.
+	minLaggingWriteAge = 200 * time.Millisecond
 	// StallCheckInterval is how often an owner should look for stalled leaders.
 	StallCheckInterval = 500 * time.Millisecond
 )
@@ -24,11 +26,32 @@ type applyProgress struct {
 	// commitIndex is Raft's, as of the last process. lastAppliedIndex is as of the last tick.
 	commitIndex, lastAppliedIndex uint64
 	stallDuration                 atomic.Int64
+	// appendedIndex is that of the last entry that was passed to the log writer.
+	appendedIndex uint64
+	// lastAppendedIndex is appendedIndex as of the last tick.
+	lastAppendedIndex uint64
+	// lagDuration grows while only a leader's own log write delays its applies, and shrinks while
+	// no entry waits. A quorum that takes a whole tick to commit resets it.
+	lagDuration atomic.Int64
+}
+
+// updateLag runs at every tick. writeAge is that of the host's pending log write.
+func (p *applyProgress) updateLag(isLeader bool, appliedIndex uint64, writeAge time.Duration) {
+	switch {
+	case !isLeader || p.commitIndex < p.lastAppendedIndex:
+		p.lagDuration.Store(0)
+	case appliedIndex >= p.commitIndex:
+		p.lagDuration.Store(max(p.lagDuration.Load()-int64(tickInterval), 0))
+	case writeAge >= minLaggingWriteAge:
+		p.lagDuration.Add(int64(tickInterval))
+	}
+	p.lastAppendedIndex = p.appendedIndex
 }
 
 // updateStalls runs at every tick, also for quiescent replicas.
 func (h *Host) updateStalls() {
 	var longest int64
+	writeAge := h.getPendingWriteAge()
 	for _, g := range h.groups {
 		p := &g.progress
 		if g.appliedIndex == p.lastAppliedIndex && g.appliedIndex < p.commitIndex {
@@ -37,6 +60,7 @@ func (h *Host) updateStalls() {
 			p.stallDuration.Store(0)
 		}
 		p.lastAppliedIndex = g.appliedIndex
+		p.updateLag(g.leadership != nil, g.appliedIndex, writeAge)
 	}
 	h.longestStall.Store(longest)
 	if time.Duration(longest) >= stallTimeout {
@@ -48,6 +72,12 @@ func (h *Host) updateStalls() {
 // stallTimeout. Its owner should then hand the leadership to a peer that is making progress.
 func (g *Group) IsStalledLeader() bool {
 	return time.Duration(g.progress.stallDuration.Load()) >= stallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
+}
+
+// IsLaggingLeader reports whether the replica leads, and its slow log writes have delayed for
+// stallTimeout the applies of entries that its followers had committed at once.
+func (g *Group) IsLaggingLeader() bool {
+	return time.Duration(g.progress.lagDuration.Load()) >= stallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
 }
 
 // IsMakingProgress reports whether the replica may succeed a stalled leader. Its limit is

@@ -57,6 +57,9 @@ func (g *Group) appendToLog(message *raftpb.Message, mustSync bool) {
 	if len(message.Entries) > 0 || message.Term != nil {
 		write.update = &raftlog.Update{ID: g.id, Entries: message.Entries}
 	}
+	if count := len(message.Entries); count > 0 {
+		g.progress.appendedIndex = message.Entries[count-1].GetIndex()
+	}
 	if message.Term != nil {
 		write.update.HardState = &raftlog.HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}
 	}
