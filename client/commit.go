@@ -39,6 +39,9 @@ type commit struct {
 	freesSpace                      bool
 	// ownsBuffer is cleared by whoever is to release the write buffer.
 	ownsBuffer atomic.Bool
+	// primaryRequestCount counts the prewrites of the primary row, less one that was refused at
+	// admission. At zero, that row has no lock, and none is on its way.
+	primaryRequestCount atomic.Int32
 }
 
 func (c *commit) run(ctx context.Context) (Timestamp, error) {
@@ -92,7 +95,15 @@ func (c *commit) prewrite(ctx context.Context) error {
 			call.Cuts, low, rowKeyBytes = append(call.Cuts, index), index, len(c.rows[index])
 		}
 	}
+	call.HandleError = func(low, _ int, err error) {
+		if code, _ := routing.GetFailureCode(err); low == c.primaryIndex && code == pb.Failure_OVERLOADED {
+			c.primaryRequestCount.Add(-1)
+		}
+	}
 	call.Build = func(low, high int) *pb.Request {
+		if low == c.primaryIndex {
+			c.primaryRequestCount.Add(1)
+		}
 		request := &pb.PrewriteRequest{
 			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
 			UsesDiskReserve: usesDiskReserve(ctx), DrainedObservers: getDrainedObservers(ctx), FreesSpace: c.freesSpace,
@@ -157,7 +168,10 @@ func (c *commit) rollBack(ctx context.Context) {
 		defer close(done)
 		c.resolveSecondaries(ctx, 0)
 	}()
-	_, _ = c.sendAction(ctx, pb.DecideRequest_ROLL_BACK)
+	// The record passes no admission, so one for each refused attempt would fill a full disk.
+	if c.primaryRequestCount.Load() > 0 {
+		_, _ = c.sendAction(ctx, pb.DecideRequest_ROLL_BACK)
+	}
 	<-done
 }
 

@@ -20,7 +20,7 @@
 
 **Result:** on three real stores of 500 MiB with two restarts, one run each: ingest resumed after deleting 70% of the pages from 72, 30 and 0 MiB free, and after `expire` from 30 MiB. `verify --replicas` passed each time.
 
-**What no fix can do:** a deletion is a version, which a quorum must store before anything can be dropped, and a file is immutable, so its live rest must be written before it is deleted. A disk that has under 24 MiB after releasing its ballast, or no room for the live rest of any file with garbage, therefore needs space from the operator. New writes stop at the whole reserve and observers at a third. Only deletions go further, and below a quarter each retention period gives them a quarter of what is left, so they approach 24 MiB only if none of them frees anything.
+**What no fix can do:** a deletion is a version, which a quorum must store before anything can be dropped, and a file is immutable, so its live rest must be written before it is deleted. A disk that has under 24 MiB after releasing its ballast, or no room for the live rest of any file with garbage, therefore needs space from the operator. New writes stop at the whole reserve and observers at a third. Only deletions go further, and below a quarter each retention period gives them a quarter of what is left, so they approach 24 MiB only if none of them frees anything. In a large store [that can happen](bug-sparse-garbage-stays-on-exhausted-disk.md).
 
 **Tests:** `TestGarbageIsFreedBelowSixthOfReserve`, `TestDeletionEndsStallBelowQuarterOfReserve`, `TestDeletionsBelowQuarterOfReserveWaitForTheSafePointAcrossRestarts`, `TestTombstonesAreCollectedBelowSixthOfReserve`, `TestGarbageOfFilesThatTwoShardsShareIsFreedOnExhaustedDisk`, `TestFlushTakesTheBallastThatABacklogCannot` and `TestLogReleasesItsSlackDuringShortage`.
 
