@@ -155,8 +155,9 @@ func (g *Group) registerCommit(index uint64) {
 		case isAdmitted:
 			l.gate.isRegistering, l.gate.registered = false, raftlog.Position{Term: l.term, Index: index}
 			g.releaseAcknowledgements(index)
-		case stored.GrantedTerm <= l.term && !l.gate.registered.IsAtLeast(getRegisteredPosition(stored)):
-			// No other replica has led since, so this process has been resumed from a snapshot.
+		case (stored.GrantedTerm <= l.term || g.membership.CountVoters() == 1) && !l.gate.registered.IsAtLeast(getRegisteredPosition(stored)):
+			// No other replica can have led since, so this process has been resumed from a snapshot. A sole
+			// voter would win the next term unchecked, with the empty entry of this one as its position.
 			g.reportForgottenCommit(stored)
 		default:
 			g.raiseTerm(max(stored.GrantedTerm, l.term+1))

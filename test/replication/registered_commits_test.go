@@ -1,14 +1,18 @@
 package replication
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // Failure: four of five voters commit without a registration, and the fifth is elected by two of
@@ -65,5 +69,55 @@ func TestRebootedCopyThatPredatesItsReplicaIsRefused(t *testing.T) {
 		f.acceptLoss(other)
 		f.recoverAfterAcceptedLoss()
 		require.Equal(t, "kept", f.getCell(leftRow))
+	})
+}
+
+// registerFailedCandidacy raises the granted term of a shard by termIncrement, as candidates do
+// that then get no votes.
+func (f *fixture) registerFailedCandidacy(shardID, termIncrement uint64) {
+	f.t.Helper()
+	register := func(registration *pb.CommitRegistration) *pb.ShardCommit {
+		request := &pb.RegisterCommitsRequest{Registrations: []*pb.CommitRegistration{registration}}
+		response, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.RegisterCommits, request)
+		require.NoError(f.t, err)
+		return response.Commits[0]
+	}
+	stored := register(&pb.CommitRegistration{ShardId: shardID, Nonce: 1})
+	term := stored.GrantedTerm + termIncrement
+	require.Equal(f.t, term, register(&pb.CommitRegistration{ShardId: shardID, Nonce: 1, Term: term, PreviousTerm: stored.Term, PreviousIndex: stored.Index}).GrantedTerm)
+}
+
+// Failure: a sole voter wins terms without a registered candidacy. After a refusal, the empty entry
+// of its previous term takes its log past the registered position, and it leads a second history.
+func TestRestoredFormerSoleVoterLeadsNoSecondHistory(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		// A resumed process does not ask the coordinators what it has acknowledged.
+		f := startFixture(t, clustertest.Options{StoreCount: 1}, grpc.WithChainUnaryInterceptor(func(
+			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			if commits, _ := request.(*pb.RegisterCommitsRequest); commits.GetHolderNodeId() != 0 {
+				return nil
+			}
+			return invoke(ctx, method, request, response, connection, options...)
+		}))
+		restored := f.StoreNodes[0]
+		f.setCell(leftRow, "copied")
+		synctest.Wait()
+		disk, memory := restored.CopyDisk(), f.copyMemory(restored)
+		f.addVoter(f.AddStore())
+		f.addVoter(f.AddStore())
+		f.setCell(leftRow, "committed")
+		for _, store := range f.StoreNodes {
+			store.Kill()
+		}
+		f.registerFailedCandidacy(firstShardID, 5)
+		restored.Disk, restored.Memory = disk, memory
+		restored.Start()
+		f.requireOutage()
+		require.ErrorContains(t, f.waitForExit(restored), "has forgotten the commit")
+		for _, store := range f.StoreNodes[1:] {
+			store.Start()
+		}
+		require.Equal(t, "committed", f.getCell(leftRow))
 	})
 }
