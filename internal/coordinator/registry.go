@@ -42,12 +42,15 @@ func predatesRebuild(shardID uint64, rebuild *pb.Rebuild) bool {
 	return rebuild != nil && (rebuild.Generation == 0 || shardID <= rebuild.Generation)
 }
 
-// forgetMergedShards drops the terms of the shards whose first row successor has taken.
+// forgetMergedShards drops the terms and holders of the shards whose first row successor has taken.
+// Their registered positions stay, or a sole voter on an earlier copy could commit again.
 func (r *replica) forgetMergedShards(successor *pb.ShardDescriptor) {
 	for _, shard := range r.shards.ListOverlapping(successor) {
 		if shard.Id != successor.Id && successor.ContainsRow(shard.Start) {
 			delete(r.state.ShardTerms, shard.Id)
-			delete(r.state.ShardCommits, shard.Id)
+			if stored := r.state.ShardCommits[shard.Id]; stored != nil {
+				r.state.ShardCommits[shard.Id] = &pb.ShardCommit{ShardId: shard.Id, GrantedTerm: stored.GrantedTerm, Nonce: stored.Nonce, Term: stored.Term, Index: stored.Index}
+			}
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: four of five voters commit without a registration, and the fifth is elected by two of
@@ -119,5 +120,58 @@ func TestRestoredFormerSoleVoterLeadsNoSecondHistory(t *testing.T) {
 			store.Start()
 		}
 		require.Equal(t, "committed", f.getCell(leftRow))
+	})
+}
+
+// Failure: the merge deletes the record of the right shard, so its former voter commits again.
+func TestRestoredSoleVoterOfMergedShardCommitsNothing(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		other, restored := f.StoreNodes[0], f.AddStore()
+		f.splitShard(rightRow)
+		f.moveReplica(rightRow, other, restored)
+		f.setCell(rightRow, "copied")
+		f.advanceTime(time.Second)
+		restoredID := f.getStoreID(restored)
+		disk, memory := restored.CopyDisk(), f.copyMemory(restored)
+		f.moveReplica(rightRow, restored, other)
+		f.mergeShards(leftRow, rightRow)
+		f.advanceTime(time.Second)
+		restored.Kill()
+		restored.Disk, restored.Memory = disk, memory
+		request := newPrewrite(rightRow, rightRow, f.allocateTimestamp())
+		// The store keeps its stale replica for as long as it cannot reach the merged shard.
+		defer f.addFilter(func(m message) bool { return m.from == restored.Name && m.to == other.Name })()
+		restored.Start()
+		for range 500 {
+			ctx, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+			_, err := f.router.CallStore(ctx, restoredID, request)
+			cancel()
+			require.Error(t, err)
+			time.Sleep(10 * time.Millisecond)
+		}
+		// A store that deletes its stale replica before that is elected does not exit.
+		if restored.HasExited() {
+			require.ErrorContains(t, restored.WaitForExit(), "has forgotten the commit")
+		}
+	})
+}
+
+// The copy has the tombstone of an earlier replica of the shard, as after a deletion for a rebuild.
+func TestRebootedCopyThatPredatesReturnOfItsReplicaIsRefused(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		restored, other := f.StoreNodes[0], f.AddStore()
+		f.moveReplica(leftRow, restored, other)
+		f.advanceTime(5 * time.Second)
+		require.Nil(t, f.getLocalShard(restored, leftRow))
+		disk := restored.CopyDisk()
+		f.moveReplica(leftRow, other, restored)
+		f.setCell(leftRow, "lost")
+		restartWithDisk(restored, disk)
+		f.advanceTime(5 * time.Second)
+		knownbug.ExpectFailure(t, "copy-with-tombstone-not-detected", func(t require.TestingT) {
+			require.True(t, restored.HasExited())
+		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // measureCommit returns the duration of a transaction that writes one cell.
@@ -35,4 +36,25 @@ func TestCoordinatorWithSlowDiskHandsOverToFasterPeer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With one replica each commit is registered, and so waits for the disks of the coordinators.
+func TestCommitDoesNotWaitForSlowCoordinatorDisks(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const delay = 1200 * time.Millisecond
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		for _, fault := range f.attachDiskFaults(f.CoordinatorNodes) {
+			fault.delayOperations(isLogSync, delay)
+			defer fault.removeInjector()
+		}
+		leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+		shortestDuration := time.Hour
+		for range 5 {
+			shortestDuration = min(shortestDuration, f.measureCommit())
+		}
+		require.Equal(t, leader.Name, f.findLeader(coordinatorGroupID, f.CoordinatorNodes).Name)
+		knownbug.ExpectFailure(t, "slow-coordinator-disks-delay-commits", func(t require.TestingT) {
+			require.Less(t, shortestDuration, delay)
+		})
+	})
 }
