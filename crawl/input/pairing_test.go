@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/crawl/warc"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const postRecord = "WARC/1.1\r\nWARC-Type: request\r\nWARC-Date: 2027-01-01T00:00:00Z\r\n" +
@@ -275,6 +276,19 @@ func TestTailAtStartOfRotatedWgetFileIsSkipped(t *testing.T) {
 			require.Equal(t, []string{expected}, listResponseOutcomes(readAll(t, []byte(warcinfo+response+next))), "%s: %q", name, body)
 		}
 	}
+}
+
+// The request is in the previous file, so these are the bytes of a whole answer to a GET.
+func TestResponseAtStartOfRotatedWgetFileThatResemblesWholePage(t *testing.T) {
+	const software = "software: Wget/1.21.3 (linux-gnu)\r\n"
+	const block = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<html>an example in a textarea, or the answer to a POST"
+	text := fmt.Sprintf("WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"+
+		"WARC/1.0\r\nWARC-Type: response\r\nWARC-Concurrent-To: <urn:absent>\r\nWARC-Date: 2026-01-01T00:00:00Z\r\n"+
+		"WARC-Target-URI: https://example.com/0\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(software), software, len(block), block)
+	outcomes := listResponseOutcomes(readAll(t, []byte(text)))
+	knownbug.ExpectFailure(t, "rotated-wget-file-lacks-first-request", func(t require.TestingT) {
+		require.Equal(t, []string{"request_missing"}, outcomes)
+	})
 }
 
 func TestOrderOfPairsFollowsTheStream(t *testing.T) {
