@@ -8,6 +8,6 @@
 
 **Fix:** none if the source is silent at its removal; the bug is **open**. Promoting first has [the opposite window](bug-replica-failed-replacement-loses-quorum.md). Raft's joint consensus would close both, and was not built: the recovery of replicas, the registries of memberships and commits, and `recover-shards` all assume one set of voters.
 
-**Test:** `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`, whose case with a silent source is expected to fail. So is a simulation seed that ends in exactly this state, for at most one seed in 200.
+**Test:** `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`, whose case with a silent source is expected to fail. So is a simulation seed that ends in exactly this state, for at most one seed plus one in 200. Such a seed gets no check of its history, and the mark cannot tell this cause from another with the same result.
 
 **Cost:** none.

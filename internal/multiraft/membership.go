@@ -57,6 +57,14 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 	if change == nil {
 		return isComplete, err
 	}
+	isReplacement := change.GetType() == raftpb.ConfChangeRemoveNode && move.ToNodeID != 0
+	if isReplacement {
+		// A voter counts as live for a second after it has failed. A removal appended then
+		// could be committed by its own source, and leave no quorum for the promotion.
+		if err := g.ConfirmLeadership(term); err != nil {
+			return false, err
+		}
+	}
 	data, err := proto.Marshal(change)
 	if err != nil {
 		return false, err
@@ -65,7 +73,7 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 	if errors.Is(err, ErrRejected) {
 		return false, nil
 	}
-	if err == nil && change.GetType() == raftpb.ConfChangeRemoveNode && move.ToNodeID != 0 {
+	if err == nil && isReplacement {
 		// The group may lack a voter until the promotion, which therefore waits for no poll.
 		return g.AdvanceMove(term, move)
 	}

@@ -364,3 +364,34 @@ func TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns(t *testing.T) {
 		})
 	}
 }
+
+// Failure: the failed voter still counts as live, and the source commits its own removal on its return.
+func TestMoveAppendsNoRemovalAfterAnotherVoterHasFailed(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.transferLeader(leftRow, f.StoreNodes[0])
+		source, failed, target := f.StoreNodes[1], f.StoreNodes[2], f.AddStore()
+		move := newMove(firstShardID, f.getStoreID(source), f.getStoreID(target))
+		move.GetMove().IsFromDead, move.GetMove().MinVoterCount = true, 3
+		reconnectSource := f.isolateReplica(firstShardID, source.Name)
+		f.advanceTime(3 * time.Second)
+		var hasFailed atomic.Bool
+		f.addFilter(func(m message) bool {
+			if m.from == target.Name && m.isInGroup(firstShardID) && m.hasType(raftpb.MsgAppResp) {
+				hasFailed.Store(true)
+			}
+			return hasFailed.Load() && m.involvesNode(failed.Name)
+		})
+		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+		defer cancel()
+		_, err := f.router.CallRow(ctx, encodeRow(leftRow), move)
+		require.Error(t, err)
+		require.True(t, hasFailed.Load())
+		reconnectSource()
+		f.advanceTime(10 * time.Second)
+		ctx, cancel = context.WithTimeout(f.ctx, 30*time.Second)
+		defer cancel()
+		_, err = f.router.CallRow(ctx, encodeRow(leftRow), move)
+		require.NoError(t, err)
+	})
+}

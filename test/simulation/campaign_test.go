@@ -99,7 +99,7 @@ func TestSimulation(t *testing.T) {
 	slices.Sort(failedSeeds)
 	require.Empty(t, failedSeeds, "seeds that failed, beside %d that passed", totals[passedSeedCountName])
 	if len(knownFailures) > 0 {
-		// The window of that bug is about 100 ms in each repair.
+		// The window of that bug is about 100 ms in each repair, so more failures have another cause.
 		require.LessOrEqual(t, uint64(len(knownFailures)), 1+*seedCount/200, "%v", knownFailures)
 		t.Run("known bug", func(t *testing.T) {
 			knownbug.ExpectFailure(t, "voter-lost-between-removal-and-promotion", func(t require.TestingT) { require.NoError(t, errors.Join(knownFailures...)) })
