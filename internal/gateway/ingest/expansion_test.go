@@ -3,13 +3,16 @@ package ingest
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
@@ -102,5 +105,28 @@ func TestExpansionWindowRefusesAfterItsTimeoutAndReusesTheRoomOfAFailure(t *test
 		window.finishPage(oversized, 0)
 		_, err = window.admitPage(t.Context(), "", minWindowBytes)
 		require.NoError(t, err)
+	})
+}
+
+func TestExpansionsInProgressAreBounded(t *testing.T) {
+	const slotCount = 2
+	runBatcherTest(t, Limits{MaxQueuedBytes: slotCount * crawl.MaxLinkBytesPerPage}, func(t *testing.T, f *fixture) {
+		var startedCount atomic.Int64
+		var calls sync.WaitGroup
+		release := make(chan struct{})
+		for range 4 * slotCount {
+			calls.Go(func() {
+				assert.NoError(t, f.NewSubmission().RunWithExpansionSlot(t.Context(), func() error {
+					startedCount.Add(1)
+					<-release
+					return nil
+				}))
+			})
+		}
+		synctest.Wait()
+		assert.EqualValues(t, slotCount, startedCount.Load())
+		close(release)
+		calls.Wait()
+		require.EqualValues(t, 4*slotCount, startedCount.Load())
 	})
 }
