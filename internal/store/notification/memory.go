@@ -31,7 +31,7 @@ func (s *Queues) getStepKeyBytes() int { return s.getReadyWeightLimit() / stepWe
 
 // hasWeightCapacity reports whether q is light enough for a reload or a backfill step.
 func (s *Queues) hasWeightCapacity(q *queue) bool {
-	return q.weight-q.measureBlocked().weight <= 2*s.getStepKeyBytes()
+	return q.measureRunnable().weight <= 2*s.getStepKeyBytes()
 }
 
 // queueSize measures some notifications of a queue.
@@ -44,6 +44,22 @@ func (r *notifiedRow) getWeight(notificationCount int) int {
 func (q *queue) measureBlocked() (size queueSize) {
 	for row := range q.blocked {
 		size.count, size.weight = size.count+len(row.timestamps), size.weight+row.getWeight(len(row.timestamps))
+	}
+	return size
+}
+
+// measureRunnable returns the size of the rows that are not blocked. A claimed row counts with at
+// most two notifications: it cannot be spilled, and one that is written often always has those of
+// one run's duration, which would otherwise prevent every reload and backfill step.
+func (q *queue) measureRunnable() queueSize {
+	blocked := q.measureBlocked()
+	size := queueSize{q.notificationCount - blocked.count, q.weight - blocked.weight}
+	for c, rows := range q.claimed {
+		for _, row := range rows {
+			if redundantCount := len(row.timestamps) - 2; redundantCount > 0 && row.claim == c && row.blockage == nil {
+				size.count, size.weight = size.count-redundantCount, size.weight-row.getWeight(redundantCount)
+			}
+		}
 	}
 	return size
 }

@@ -59,7 +59,7 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 }
 
 func (s *Queues) hasReloadCapacity(q *queue) bool {
-	return q.notificationCount-q.measureBlocked().count <= max(s.maxBacklog/reloadDivisor, 1) && s.hasWeightCapacity(q)
+	return q.measureRunnable().count <= max(s.maxBacklog/reloadDivisor, 1) && s.hasWeightCapacity(q)
 }
 
 // selectExcess returns unclaimed rows whose spill leaves half of the limit of the ready or the
@@ -74,11 +74,10 @@ func (s *Queues) selectExcess(observer string, q *queue, readyLimit, blockedLimi
 			}
 		}
 	}
-	blocked := q.measureBlocked()
-	if ready := (queueSize{q.notificationCount - blocked.count, q.weight - blocked.weight}); ready.count > readyLimit.count || ready.weight > readyLimit.weight {
+	if ready := q.measureRunnable(); ready.count > readyLimit.count || ready.weight > readyLimit.weight {
 		selectRows(q.ready, ready, readyLimit)
 	}
-	if blocked.count > blockedLimit.count || blocked.weight > blockedLimit.weight {
+	if blocked := q.measureBlocked(); blocked.count > blockedLimit.count || blocked.weight > blockedLimit.weight {
 		selectRows(slices.Collect(maps.Keys(q.blocked)), blocked, blockedLimit)
 	}
 	slices.SortFunc(selected, func(first, second *pb.SpilledRow) int { return bytes.Compare(first.Row, second.Row) })
