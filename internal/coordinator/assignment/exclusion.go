@@ -2,6 +2,7 @@ package assignment
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,4 +43,22 @@ func (p *pool) updateExclusion(caller *worker, isCutOff bool, now time.Time) boo
 		}
 	}
 	return false
+}
+
+// saveExclusion keeps the exclusion state of an expired worker for exclusionDuration, since
+// the calls of a worker on a delayed link can be more than leaseTimeout apart.
+func (p *pool) saveExclusion(expired *worker, now time.Time) {
+	if expired.cutOffTime.IsZero() && !expired.isExcluded(now) {
+		return
+	}
+	maps.DeleteFunc(p.expiredCutOff, func(_ uint64, w *worker) bool { return now.Sub(w.expiry) > exclusionDuration })
+	p.expiredCutOff[expired.id] = expired
+}
+
+// restoreExclusion gives caller the state that saveExclusion kept under its ID, if any.
+func (p *pool) restoreExclusion(caller *worker) {
+	if expired := p.expiredCutOff[caller.id]; expired != nil {
+		caller.cutOffTime, caller.exclusionEnd = expired.cutOffTime, expired.exclusionEnd
+		delete(p.expiredCutOff, caller.id)
+	}
 }

@@ -59,6 +59,8 @@ type pool struct {
 	warm map[uint64]*worker
 	// orphanLoads has the last load of the stores whose worker is gone.
 	orphanLoads map[uint64]float64
+	// expiredCutOff has the workers that expired while cut off or excluded.
+	expiredCutOff map[uint64]*worker
 }
 
 type worker struct {
@@ -138,7 +140,7 @@ func (t *Table) getPool(observer string) *pool {
 		t.pools = map[string]*pool{}
 	}
 	if t.pools[observer] == nil {
-		t.pools[strings.Clone(observer)] = &pool{workers: map[uint64]*worker{}, active: map[uint64]*worker{}, warm: map[uint64]*worker{}, orphanLoads: map[uint64]float64{}}
+		t.pools[strings.Clone(observer)] = &pool{workers: map[uint64]*worker{}, active: map[uint64]*worker{}, warm: map[uint64]*worker{}, orphanLoads: map[uint64]float64{}, expiredCutOff: map[uint64]*worker{}}
 	}
 	return t.pools[observer]
 }
@@ -149,6 +151,7 @@ func (p *pool) removeExpired(candidates map[uint64]*worker, now time.Time) {
 	for _, w := range candidates {
 		if now.After(w.expiry) {
 			p.removeWorker(w)
+			p.saveExclusion(w, now)
 		}
 	}
 }
@@ -171,6 +174,7 @@ func (p *pool) recordReport(request *pb.AssignmentRequest) *worker {
 	if w == nil {
 		w = &worker{id: request.WorkerId, loads: map[uint64]float64{}, failing: map[uint64]bool{}}
 		p.workers[w.id] = w
+		p.restoreExclusion(w)
 		// A worker keeps its stores through a change of the coordinators' leader.
 		for _, store := range request.Stores {
 			for _, other := range p.active {
