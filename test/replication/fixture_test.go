@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -67,7 +68,7 @@ func startFixture(t *testing.T, options clustertest.Options, dialOptions ...grpc
 	}
 	options.GetDialOptions = func(nodeName string) []grpc.DialOption { return append(f.getDialOptions(nodeName), dialOptions...) }
 	options.GetServerOptions = f.getServerOptions
-	options.Network = &memnet.Network{}
+	options.Network = cmp.Or(options.Network, &memnet.Network{})
 	f.Cluster = clustertest.Start(t, options)
 	f.connectClients()
 	f.workload = newWorkload(f)
