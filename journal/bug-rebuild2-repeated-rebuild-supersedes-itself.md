@@ -10,4 +10,4 @@ That alone lost a commit. A restored store that reported first got a shard ID be
 
 **Tests.** `TestRepeatedRebuildExceedsEarlierAttempts`, `TestCopyThatReportsFirstTakesNoFormerShardForNew`.
 
-**Cost.** The command has a new field. On a store that has ever rebooted, a replica that a snapshot creates hears from its peers first if its shard precedes the rebuild. An abandoned attempt that is left running no longer exits when it meets a later group's store. It allocates no timestamp, but takes over each store that is started with its addresses, as a new rebuild would.
+**Cost.** The command has a new field. On a store that has ever rebooted, a replica that a snapshot creates hears from its peers first if its shard precedes the rebuild. An abandoned attempt could then [replace the current group](bug-rebuild4-abandoned-rebuild-supersedes-current-group.md).

@@ -22,6 +22,8 @@ const (
 	generationCheckTimeout = 500 * time.Millisecond
 	// generationCheckCount bounds the stores that one check asks.
 	generationCheckCount = 5
+	// laterGroupCheckDelay allows for several heartbeats of a store.
+	laterGroupCheckDelay = time.Second
 )
 
 var (
@@ -80,10 +82,35 @@ func (l *leader) askSilentStores() {
 			response, _ := l.router.CallStore(ctx, stores[index].NodeId, &pb.Request{Body: &pb.Request_Describe{Describe: request}})
 			if description := response.GetDescription(); description.GetClusterId() == l.getStoreClusterID() {
 				_ = l.checkGeneration(description.Generation, description.CoordinatorGroup, description.CoordinatorPosition) // Its error is for a heartbeat's sender.
+				l.exitIfLaterGroupAnswers(description)
 			}
 		})
 	}
 	group.Wait()
+}
+
+// exitIfLaterGroupAnswers stops the node if a later, finished group has answered a heartbeat of the
+// store since its previous description. An unfinished rebuild may only replace groups that have stopped.
+func (l *leader) exitIfLaterGroupAnswers(description *pb.StoreDescription) {
+	if description.Generation <= l.replica.getRebuild().GetGeneration() {
+		return
+	}
+	previous, _ := l.answeredHeartbeatCounts.Swap(description.NodeId, description.AnsweredHeartbeatCount)
+	if previousCount, exists := previous.(uint64); exists && description.AnsweredHeartbeatCount > previousCount {
+		l.Fail(errSuperseded)
+	}
+}
+
+// checkNoLaterGroupRuns asks the silent stores twice, and fails if that has stopped the node.
+func (l *leader) checkNoLaterGroupRuns() error {
+	l.askSilentStores()
+	if rpc.Sleep(l.ctx, laterGroupCheckDelay) == nil {
+		l.askSilentStores()
+	}
+	if l.ctx.Err() != nil {
+		return errNotLeader
+	}
+	return nil
 }
 
 // awaitOracle returns once this leader may allocate timestamps.

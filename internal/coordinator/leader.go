@@ -37,6 +37,8 @@ type leader struct {
 	lostSplitRemedies sync.Map
 	// refusedBarredStores has, as keys, the node IDs of the barred stores that have reported with their data.
 	refusedBarredStores sync.Map
+	// answeredHeartbeatCounts has, by node ID, the last such count of a store with a later generation.
+	answeredHeartbeatCounts sync.Map
 
 	// limitSignal is signalled when a store reports a timestamp limit above the committed one.
 	limitSignal chan struct{}

@@ -106,6 +106,10 @@ func (l *leader) adoptCluster(request *pb.HeartbeatRequest) error {
 		case rebuild.Generation == 0:
 		case request.ClusterId != rebuild.ClusterId || request.Generation == rebuild.Generation || request.Generation+generationMargin <= rebuild.Generation:
 			return nil
+		default:
+			if err := l.checkNoLaterGroupRuns(); err != nil {
+				return err
+			}
 		}
 		// The random term separates two groups whose first stores had the same generation.
 		generation := max(l.getClockMilliseconds(), max(request.Generation, rebuild.Generation)+rand.Uint64N(generationMargin)) + generationMargin

@@ -90,8 +90,10 @@ func (l *leader) attemptSurvey() (waits []*pb.RecoveryWait, err error) {
 	storeCount := 0
 	for _, store := range stores {
 		_, hasReportedAsBarred := l.refusedBarredStores.Load(store.NodeId)
+		// An earlier attempt gives an empty store the cluster ID, but no timestamp limit.
+		hasData := heartbeats[store.NodeId].timestampLimit != 0 || len(descriptions[store.NodeId].GetReplicas()) > 0
 		// Until the rebuild ends, exactly the stores that registered empty have HasNoPendingMove.
-		if (hasReportedAsBarred || !store.IsLost) && !store.HasNoPendingMove {
+		if (hasReportedAsBarred || (hasData && !store.IsLost)) && !store.HasNoPendingMove {
 			storeCount++
 		}
 	}

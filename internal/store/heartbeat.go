@@ -143,6 +143,9 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	h.router.UpdateDirectory(response.Directory)
 	h.coordinatorPosition.Store(cmp.Or(response.CoordinatorPosition, request.CoordinatorPosition))
 	h.requestBarriers(response.TimestampLimit)
+	if response.TimestampLimit != 0 {
+		h.answeredHeartbeatCount.Add(1)
+	}
 	h.setLimitingDisk(response.LimitingDisk)
 	return response, nil
 }

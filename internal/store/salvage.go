@@ -13,7 +13,7 @@ import (
 
 func (s *store) describe(request *pb.DescribeRequest) (*pb.StoreDescription, error) {
 	description := &pb.StoreDescription{ClusterId: s.GetClusterID(), Generation: s.GetGeneration(), NodeId: s.GetID(), IsAcceptingLoss: s.isAcceptingLoss()}
-	description.CoordinatorPosition = s.coordinatorPosition.Load()
+	description.CoordinatorPosition, description.AnsweredHeartbeatCount = s.coordinatorPosition.Load(), s.answeredHeartbeatCount.Load()
 	s.learnCoordinatorGroup(request.CoordinatorGroup)
 	if description.CoordinatorGroup = s.barriers.coordinatorGroup.Load(); !request.ListsReplicas {
 		return description, nil

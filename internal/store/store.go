@@ -87,6 +87,8 @@ type store struct {
 	limitingDisk atomic.Pointer[pb.DiskStatus]
 	// coordinatorPosition is that of the last pb.HeartbeatResponse that had one.
 	coordinatorPosition atomic.Pointer[pb.CoordinatorPosition]
+	// answeredHeartbeatCount is as in pb.StoreDescription.
+	answeredHeartbeatCount atomic.Uint64
 	// leaderList is current while its changeCount equals leaderChangeCount.
 	leaderList        atomic.Pointer[leaderList]
 	leaderChangeCount atomic.Uint64

@@ -2693,6 +2693,8 @@ type StoreDescription struct {
 	StoreNodeIds  []uint64 `protobuf:"fixed64,122,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
 	// The store has lost writes, and will not catch up with a descriptor that is newer than its replica.
 	IsAcceptingLoss bool `protobuf:"varint,123,opt,name=is_accepting_loss,json=isAcceptingLoss,proto3" json:"is_accepting_loss,omitempty"`
+	// The heartbeats of this process that coordinators without an unfinished rebuild have answered.
+	AnsweredHeartbeatCount uint64 `protobuf:"varint,124,opt,name=answered_heartbeat_count,json=answeredHeartbeatCount,proto3" json:"answered_heartbeat_count,omitempty"`
 	// The newest that the store knows.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2783,6 +2785,13 @@ func (x *StoreDescription) GetIsAcceptingLoss() bool {
 		return x.IsAcceptingLoss
 	}
 	return false
+}
+
+func (x *StoreDescription) GetAnsweredHeartbeatCount() uint64 {
+	if x != nil {
+		return x.AnsweredHeartbeatCount
+	}
+	return 0
 }
 
 func (x *StoreDescription) GetCoordinatorGroup() *CoordinatorGroup {
@@ -4428,7 +4437,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xbb\x03\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xf5\x03\n" +
 	"\x10StoreDescription\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4440,7 +4449,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\anode_id\x18x \x01(\x06R\x06nodeId\x12&\n" +
 	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\x12$\n" +
 	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\x12*\n" +
-	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\x12H\n" +
+	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\x128\n" +
+	"\x18answered_heartbeat_count\x18| \x01(\x04R\x16answeredHeartbeatCount\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"|\n" +
 	"\x12ReplicaDescription\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +

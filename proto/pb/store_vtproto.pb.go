@@ -974,6 +974,7 @@ func (m *StoreDescription) CloneVT() *StoreDescription {
 	r.Generation = m.Generation
 	r.NodeId = m.NodeId
 	r.IsAcceptingLoss = m.IsAcceptingLoss
+	r.AnsweredHeartbeatCount = m.AnsweredHeartbeatCount
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaDescription, len(rhs))
@@ -3332,6 +3333,9 @@ func (this *StoreDescription) EqualVT(that *StoreDescription) bool {
 		}
 	}
 	if this.IsAcceptingLoss != that.IsAcceptingLoss {
+		return false
+	}
+	if this.AnsweredHeartbeatCount != that.AnsweredHeartbeatCount {
 		return false
 	}
 	if !this.CoordinatorGroup.EqualVT(that.CoordinatorGroup) {
@@ -6467,6 +6471,13 @@ func (m *StoreDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.AnsweredHeartbeatCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredHeartbeatCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsAcceptingLoss {
 		i--
 		if m.IsAcceptingLoss {
@@ -8885,6 +8896,9 @@ func (m *StoreDescription) SizeVT() (n int) {
 	}
 	if m.IsAcceptingLoss {
 		n += 3
+	}
+	if m.AnsweredHeartbeatCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnsweredHeartbeatCount))
 	}
 	if m.CoordinatorGroup != nil {
 		l = m.CoordinatorGroup.SizeVT()
@@ -15108,6 +15122,25 @@ func (m *StoreDescription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAcceptingLoss = bool(v != 0)
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredHeartbeatCount", wireType)
+			}
+			m.AnsweredHeartbeatCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnsweredHeartbeatCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorGroup", wireType)
@@ -23876,6 +23909,25 @@ func (m *StoreDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAcceptingLoss = bool(v != 0)
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredHeartbeatCount", wireType)
+			}
+			m.AnsweredHeartbeatCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnsweredHeartbeatCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorGroup", wireType)
