@@ -11,3 +11,5 @@
 **Test:** `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`, whose case with a silent source is expected to fail. So is a simulation seed that ends in exactly this state, for at most one seed plus one in 200. Such a seed gets no check of its history, and the mark cannot tell this cause from another with the same result.
 
 **Cost:** none.
+
+A model testing moves reached the same state on real processes in 1 of 6 runs after [the confirmation was added](bug-last2-pending-removal-ends-quorum.md), with a source that had returned on a slow link, and in none of 21 before. That run was not traced. The source itself may have answered the confirmation.
