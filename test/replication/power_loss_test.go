@@ -36,7 +36,12 @@ func TestPowerLossUnderLoadLosesNoAcknowledgedWrite(t *testing.T) {
 				f.workload.valueBytes = 1 << 10
 				random := rand.New(rand.NewPCG(uint64(nodeCount), 0))
 				stopLoad := f.workload.startLoad()
-				for range 6 {
+				const cycleCount = 6
+				for cycleIndex := range cycleCount {
+					if cycleIndex == cycleCount-1 {
+						// The earlier power losses may have interrupted every split.
+						f.waitUntil("a shard has split", func() bool { return len(f.getStatus().Shards) > 1 })
+					}
 					f.workload.commitTransactions(5 + random.IntN(20))
 					f.cyclePower(random, slices.Concat(f.StoreNodes, f.CoordinatorNodes)...)
 				}
