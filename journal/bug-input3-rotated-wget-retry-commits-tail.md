@@ -10,4 +10,4 @@
 
 **Cost.** A whole page without such a length or tag, at the start of a rotated file, needs the previous file in the same `ingest`. So does a redirect or 404 that is a file's only fetch. If a tool has removed the requests from a wget file, its first response is skipped under the same conditions.
 
-**Still open** as `rotated-wget-file-lacks-first-request`: a tail that starts exactly at an embedded `html` tag, and the answer to a POST in a file without other requests, have the bytes of a whole answer to a GET. Only skipping every such page would exclude them. `TestResponseAtStartOfRotatedWgetFileThatResemblesWholePage` is expected to fail.
+A tail can also start at an `html` tag, so [a later fix](bug-rotated-wget-file-lacks-first-request.md) replaced the test of the first tag.

@@ -4,10 +4,10 @@
 
 **How it showed:** of 200 pages without a `Content-Length`, a doctype or a leading `html` tag, in tiny files that were ingested one by one, 14 were skipped as `request_missing`. One `ingest` of all files lost none.
 
-**Cause:** [such a page cannot be told from the tail of a resumed download](bug-input3-rotated-wget-retry-commits-tail.md) without its request.
+**Cause:** the first tag decided whether a page was whole, although its chunk framing showed that.
 
-**Fix:** none; the skip is intended and counted. Accepting an `html` tag anywhere before `body` would commit a tail that has lost a leading `meta` tag.
+**Fix:** [an intact first chunk counts](bug-rotated-wget-file-lacks-first-request.md), whatever the first tag is. The same crawl now gives 200 of 200 pages. Accepting an `html` tag anywhere before `body` would have committed a tail that has lost a leading `meta` tag.
 
-**Test:** `TestTailAtStartOfRotatedWgetFileIsSkipped`.
+**Test:** the case "chunked page" of `TestPageAtStartOfRotatedWgetFileIsRead`.
 
-**Cost:** at most one page for each file that is ingested without the previous one.
+**Cost:** none.

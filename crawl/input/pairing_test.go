@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/crawl/warc"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const postRecord = "WARC/1.1\r\nWARC-Type: request\r\nWARC-Date: 2027-01-01T00:00:00Z\r\n" +
@@ -241,54 +240,70 @@ func TestUnansweredRequestDoesNotHideRequestInAnotherFile(t *testing.T) {
 	require.Equal(t, []string{"live", "non_get"}, listResponseOutcomes(records))
 }
 
+// formatRotatedWgetFile returns the start of a file whose first response has lost its request.
+// message is the end of the HTTP header, and the body.
+func formatRotatedWgetFile(version, message string) string {
+	software, block := "software: Wget/"+version+" (linux-gnu)\r\n", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n"+message
+	return fmt.Sprintf("WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"+
+		"WARC/1.0\r\nWARC-Type: response\r\nWARC-Concurrent-To: <urn:absent>\r\nWARC-Date: 2026-01-01T00:00:00Z\r\n"+
+		"WARC-Target-URI: https://example.com/0\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(software), software, len(block), block)
+}
+
+const (
+	wgetVersion   = "1.21.3"
+	chunkedHeader = "Transfer-Encoding: chunked\r\n\r\n"
+)
+
 func TestPageAtStartOfRotatedWgetFileIsRead(t *testing.T) {
-	response := formatExchangeRecord("", "01T00:00:00", "WARC-Concurrent-To: <urn:absent>\r\n")
-	for name, testCase := range map[string]struct{ software, response, nextMethod, expected string }{
-		"GET crawl":        {"Wget/1.21.3 (linux-gnu)", response, "GET", "live"},
-		"POST crawl":       {"Wget/1.21.3 (linux-gnu)", response, "POST", "request_missing"},
-		"answer to a HEAD": {"Wget/1.21.3 (linux-gnu)", strings.Replace(response, "\r\n\r\n<html>", "      \r\n\r\n", 1), "GET", "request_missing"},
-		"scriptable fork":  {"Wget/1.21.3-at.20231213.03 (linux-gnu)", response, "GET", "request_missing"},
+	const page = "Content-Length: 6\r\n\r\n<html>"
+	for name, testCase := range map[string]struct{ version, message, nextMethod, expected string }{
+		"GET crawl":        {wgetVersion, page, "GET", "live"},
+		"chunked page":     {wgetVersion, chunkedHeader + "6\r\n<meta>\r\n6\r\n<html>\r\n0\r\n\r\n", "GET", "live"},
+		"POST crawl":       {wgetVersion, page, "POST", "request_missing"},
+		"answer to a HEAD": {wgetVersion, "Content-Length: 0\r\n\r\n", "GET", "request_missing"},
+		"scriptable fork":  {"1.21.3-at.20231213.03", page, "GET", "request_missing"},
+		"removed requests": {wgetVersion, "\r\n<p>", "", "live live"},
 	} {
-		block := "software: " + testCase.software + "\r\n"
-		text := fmt.Sprintf("WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(block), block) +
-			testCase.response + formatExchangeRecord(testCase.nextMethod, "02T00:00:00", "")
-		require.Equal(t, []string{testCase.expected}, listResponseOutcomes(readAll(t, []byte(text))), name)
+		text := formatRotatedWgetFile(testCase.version, testCase.message) + formatExchangeRecord(testCase.nextMethod, "02T00:00:00", "")
+		require.Equal(t, strings.Fields(testCase.expected), listResponseOutcomes(readAll(t, []byte(text))), name)
 	}
 }
 
 func TestTailAtStartOfRotatedWgetFileIsSkipped(t *testing.T) {
-	const date, software = "01T00:00:00", "software: Wget/1.21.3 (linux-gnu)\r\n"
-	warcinfo := fmt.Sprintf("WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(software), software)
-	for body, expected := range map[string]string{
-		"gin:0}</style></head><body>":   "request_missing",
-		"<head><title>":                 "request_missing",
-		"<!-- a --><p><!-- b --><html>": "request_missing",
-		"<p>tail":                       "request_missing",
-		"\uFEFF<!DOCTYPE html>":         "live",
-		"<?xml version='1.0'?>\n<!-- a-b -->\n<html lang=en>": "live",
+	for _, body := range []string{
+		"gin:0}</style></head><body>", "<head><title>", "<!-- a --><p><!-- b --><html>", "<p>tail",
+		"\uFEFF<!DOCTYPE html>an example in a textarea", "<?xml version='1.0'?>\n<!-- a-b -->\n<html lang=en>",
 	} {
-		block := "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n" + body
-		response := fmt.Sprintf("WARC/1.0\r\nWARC-Type: response\r\nWARC-Concurrent-To: <urn:absent>\r\nWARC-Date: 2026-01-%sZ\r\n"+
-			"WARC-Target-URI: https://example.com/0\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", date, len(block), block)
 		for name, next := range map[string]string{
-			"no request": "", "same URL": formatExchangeRecord("GET", date, ""), "other URL": formatFetches([]string{"GET/b"})[0],
+			"no request": "", "same URL": formatExchangeRecord("GET", "01T00:00:00", ""), "other URL": formatFetches([]string{"GET/b"})[0],
 		} {
-			require.Equal(t, []string{expected}, listResponseOutcomes(readAll(t, []byte(warcinfo+response+next))), "%s: %q", name, body)
+			text := formatRotatedWgetFile(wgetVersion, "\r\n"+body) + next
+			require.Equal(t, []string{"request_missing"}, listResponseOutcomes(readAll(t, []byte(text))), "%s: %q", name, body)
 		}
 	}
 }
 
-// The request is in the previous file, so these are the bytes of a whole answer to a GET.
+// Wget omits the bytes that it had before its retry, and keeps their chunk framing.
+func TestChunkedTailAtStartOfRotatedWgetFileIsSkipped(t *testing.T) {
+	chunks := []string{strings.Repeat("<html>", 5), "<p>", "<html>", "<a href=/b>"}
+	for omittedBytes := range len(strings.Join(chunks, "")) {
+		message, offset := chunkedHeader, 0
+		for _, chunk := range chunks {
+			message += fmt.Sprintf("%x\r\n%s\r\n", len(chunk), chunk[min(len(chunk), max(0, omittedBytes-offset)):])
+			offset += len(chunk)
+		}
+		text := formatRotatedWgetFile(wgetVersion, message+"0\r\n\r\n") + formatFetches([]string{"GET/b"})[0]
+		require.Equal(t, omittedBytes == 0, len(listPaths(readAll(t, []byte(text)))) == 1, "%q", message)
+	}
+}
+
+// No later request shows the method of the crawl, so this may be the answer to a POST.
 func TestResponseAtStartOfRotatedWgetFileThatResemblesWholePage(t *testing.T) {
-	const software = "software: Wget/1.21.3 (linux-gnu)\r\n"
-	const block = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<html>an example in a textarea, or the answer to a POST"
-	text := fmt.Sprintf("WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"+
-		"WARC/1.0\r\nWARC-Type: response\r\nWARC-Concurrent-To: <urn:absent>\r\nWARC-Date: 2026-01-01T00:00:00Z\r\n"+
-		"WARC-Target-URI: https://example.com/0\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(software), software, len(block), block)
-	outcomes := listResponseOutcomes(readAll(t, []byte(text)))
-	knownbug.ExpectFailure(t, "rotated-wget-file-lacks-first-request", func(t require.TestingT) {
-		require.Equal(t, []string{"request_missing"}, outcomes)
-	})
+	for _, message := range []string{"\r\n<html>", "Content-Length: 6\r\n\r\n<html>"} {
+		text := formatRotatedWgetFile(wgetVersion, message)
+		require.Equal(t, []string{"request_missing"}, listResponseOutcomes(readAll(t, []byte(text))), message)
+		require.Equal(t, []string{"live"}, readAsFile(t, []string{text}, warc.RequestPage), message)
+	}
 }
 
 func TestOrderOfPairsFollowsTheStream(t *testing.T) {

@@ -120,8 +120,7 @@ func visitChunks(body []byte, visit func(data []byte)) error {
 	rest := bytes.TrimLeft(body, "\r\n")
 	for isFirst := true; len(rest) > 0; isFirst = false {
 		line, afterLine, _ := bytes.Cut(rest, []byte("\n"))
-		sizeText, _, _ := bytes.Cut(line[:min(len(line), 32)], []byte(";"))
-		size, err := strconv.ParseUint(string(bytes.TrimSpace(sizeText)), 16, 63)
+		size, sizeText, err := parseChunkSize(line)
 		switch {
 		case err != nil && isFirst:
 			visit(body)
@@ -136,6 +135,13 @@ func visitChunks(body []byte, visit func(data []byte)) error {
 		rest = bytes.TrimLeft(afterLine[size:], "\r\n")
 	}
 	return io.ErrUnexpectedEOF
+}
+
+// parseChunkSize also returns the part of line that it has parsed.
+func parseChunkSize(line []byte) (size uint64, sizeText []byte, err error) {
+	sizeText, _, _ = bytes.Cut(line[:min(len(line), 32)], []byte(";"))
+	size, err = strconv.ParseUint(string(bytes.TrimSpace(sizeText)), 16, 63)
+	return size, sizeText, err
 }
 
 // hasEmptyPayload reports whether the stored body is empty, apart from its chunk framing.

@@ -48,8 +48,6 @@ type Result struct {
 	Exchange *Exchange
 
 	isFragment bool
-	// hasDocumentStart is set only for a record of GNU Wget.
-	hasDocumentStart bool
 }
 
 // Converter interprets records. It is safe for concurrent use, and bounds the
@@ -195,7 +193,7 @@ func (c *Converter) convertPage(change *crawl.Change, capture *capture) (Result,
 	contentType := response.detectContentType()
 	err := c.withDecodedBody(response, capture.isTruncated(), func(body []byte) {
 		document, queryCharset := htmlextract.DecodeDocument(body, contentType)
-		result.isFragment, result.hasDocumentStart = isFragment(document), capture.isFromWget && hasDocumentStart(document)
+		result.isFragment = isFragment(document)
 		result.LinkStats = htmlextract.ExtractPage(change, document, htmlextract.Options{
 			QueryCharset:      queryCharset,
 			Robots:            response.parseRobots(),

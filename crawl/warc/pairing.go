@@ -40,7 +40,7 @@ type Exchange struct {
 	mayLackStart bool
 	// isWgetPage is set for a live page with a body that GNU Wget has recorded. It answers
 	// neither a HEAD nor a request whose method changes afterwards, as at a redirect, and
-	// its length or its first tag shows that it is not the tail of a resumed download.
+	// its length or its chunk framing shows that it is not the tail of a resumed download.
 	isWgetPage bool
 	// isFromWget is set for a record of GNU Wget, which records every request.
 	isFromWget bool
@@ -69,7 +69,7 @@ func (c *capture) getExchange(result Result) *Exchange {
 		exchange.changesPage, exchange.isFragment = change.Kind != crawl.KindNotModified, result.isFragment
 		exchange.isOtherDocument = change.Kind == crawl.KindDeleted && hasContent(c.response.status)
 		exchange.isWgetPage = c.isFromWget && change.Kind == crawl.KindLive && c.response.bodyLength > 0 &&
-			(!exchange.mayLackStart || result.hasDocumentStart)
+			(!exchange.mayLackStart || c.response.hasIntactFirstChunk())
 	}
 	date := c.header.getValue("WARC-Date")
 	exchange.targetURI, exchange.date = strings.Clone(c.header.getURI("WARC-Target-URI")), strings.Clone(date[:min(len(date), len(exchangeDateLayout))])
@@ -239,9 +239,14 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 		// Wget starts a new file between a request and its response too, and has one method for a whole crawl.
 		if last := p.lastEntry; last != nil && last.exchange.isWgetPage && !last.requestKind.IsKnown() && exchange.requestKind == RequestPage {
 			last.candidateKind, last.hasCloseCandidate, last.isHeld = max(last.candidateKind, RequestPage), true, false
+			last.requestKind = RequestUnrecorded
+		}
+		// Wget never writes two responses in a row, so a tool has removed the requests of this file.
+		if last := p.lastEntry; last != nil && last.startsWgetFile && !exchange.isRequest && !p.mayLackRequest {
+			last.requestKind = RequestUnrecorded
 		}
 		entry.startsWgetFile = p.lastEntry == nil && !exchange.isRequest && exchange.isFromWget && len(exchange.concurrentIDs) > 0
-		if (p.mayLackRequest || entry.startsWgetFile) && !exchange.isRequest && !exchange.isWgetPage {
+		if entry.startsWgetFile || p.mayLackRequest && !exchange.isRequest && !exchange.isWgetPage {
 			entry.requestKind = RequestMissing // Unless it is matched.
 		}
 		p.mayLackRequest = false

@@ -1,8 +1,10 @@
 package warc
 
 import (
+	"bytes"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -48,6 +50,23 @@ func (c *capture) mayLackStart() bool {
 		c.response.header.getValue("Content-Length") != strconv.FormatInt(c.response.bodyLength, 10)
 }
 
+// chunkBoundaryPattern matches the end of a chunk and the size of the next one.
+var chunkBoundaryPattern = regexp.MustCompile(`\r\n[ \t]*[[:xdigit:]]+[ \t]*[;\r\n]`)
+
+// hasIntactFirstChunk reports whether the stored body starts with a chunk that lacks no byte.
+// Wget records the framing of the bytes that it omits from a resumed download, so the declared
+// size of a shortened chunk extends over the next boundary.
+func (r *response) hasIntactFirstChunk() bool {
+	const lineEnd = "\r\n"
+	if !slices.Contains(r.listCodings(), "chunked") {
+		return false
+	}
+	line, rest, _ := bytes.Cut(r.body, []byte(lineEnd))
+	size, _, err := parseChunkSize(line)
+	return err == nil && size <= uint64(len(rest)) && bytes.HasPrefix(rest[size:], []byte(lineEnd)) &&
+		!chunkBoundaryPattern.Match(rest[:int(size)+len(lineEnd)])
+}
+
 func (c *capture) classifyRequest() RequestKind {
 	fields := c.requestHeader
 	switch mode := fields.getValue("Sec-Fetch-Mode"); {
@@ -66,18 +85,11 @@ func (c *capture) classifyRequest() RequestKind {
 // documentTagPattern matches the tags that the HTML of a whole page has, and a fragment lacks.
 var documentTagPattern = regexp.MustCompile(`<(?i:!doctype|html|head|body)[\s>]`)
 
-// documentStartPattern matches HTML whose first tag is that of a whole page.
-var documentStartPattern = regexp.MustCompile(`\A(?:[\s\x{FEFF}]|<\?[^>]*>|<!--(?:[^-]|-[^-]|--+[^->])*--+>)*<(?i:!doctype|html)[\s>]`)
-
-// maxTagSearchBytes bounds the input of both patterns.
+// maxTagSearchBytes bounds the input of documentTagPattern.
 const maxTagSearchBytes = 64 << 10
 
 func isFragment(document []byte) bool {
 	return !documentTagPattern.Match(document[:min(len(document), maxTagSearchBytes)])
-}
-
-func hasDocumentStart(document []byte) bool {
-	return documentStartPattern.Match(document[:min(len(document), maxTagSearchBytes)])
 }
 
 // ClassifyResponse returns the reason why a request of kind voids the outcome of the
