@@ -81,7 +81,7 @@ It talks to the coordinators and the stores, so it needs no gateway.`,
 		if !acceptsDataLoss {
 			return errors.New("nothing was changed; --accept-data-loss recovers these ranges, without the commits that only the lost stores had")
 		}
-		fmt.Fprintln(command.ErrOrStderr(), "These ranges serve again, and may lack commits. Run 'cutwater verify --repair', then ingest the recent crawl again.")
+		fmt.Fprintln(command.ErrOrStderr(), "These ranges serve again, and may lack commits. Run 'cutwater verify --repair', repeat the recent block and unblock commands, then ingest the recent crawl again.")
 		return nil
 	}
 	return command
