@@ -18,4 +18,4 @@
 
 A later model found a secret that WAT records do share: the envelope repeats the crawler's `WARC-Warcinfo-ID`. The search now parses the envelope of each candidate, and resumes at one that has an ID of the envelope before the damage. A plain search of the block would be unsafe, since a forged header can extend its block over a real record. `TestWATResumesAtEnvelopeWithKnownID` shows both. Damage before the first envelope still costs the rest.
 
-Heritrix and ArchiveWeb.page have no such ID. Their damaged file can be byte for byte a corrupt download that is cut after one of its own members, so no rule reads the one and refuses the other.
+Heritrix and ArchiveWeb.page have no such ID. Their damaged file can be byte for byte a corrupt download that is cut after one of its own members, so no rule reads the one and refuses the other. `TestOverwrittenMemberHasBytesOfCutDownload` builds both files, and checks that they are equal. Damage that leaves most of a member, such as one flipped bit, does not make them equal. A search for that bit could restore the member, but decodes it once for each of its bits, and was not built.

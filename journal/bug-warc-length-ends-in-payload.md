@@ -31,4 +31,4 @@ Take a writer without digests that records a download without an HTTP length, an
 | The next record lacks the `WARC-Warcinfo-ID` of the others | The payload can start with a `warcinfo`, as a second file after `cat` does. |
 | The next record starts inside a gzip member | Valid files have any member boundaries, and a live stream puts any number of records in one. |
 
-`TestTooShortLengthThatEndsAtTerminatorInPayload` is expected to fail.
+`TestTooShortLengthThatEndsAtTerminatorInPayload` builds both files, checks that they are equal, and is expected to fail.

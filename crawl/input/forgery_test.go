@@ -222,8 +222,10 @@ func TestRecordThatFillsMemberIsAcceptedAfterLookahead(t *testing.T) {
 
 // Without a digest or an HTTP Content-Length, these bytes are also a valid file of two records.
 func TestTooShortLengthThatEndsAtTerminatorInPayload(t *testing.T) {
-	payload := slices.Concat([]byte("\r\n\r\n"), formatForgedRecord())
-	records := readAll(t, slices.Concat(removeDigest(bytes.TrimSuffix(formatDownload("", nil), []byte("\r\n\r\n"))), payload, []byte("\r\n\r\n")))
+	forged := string(formatForgedRecord())
+	miscounted := formatMiscountedDownload("", "", "start", "\r\n\r\n"+strings.TrimSuffix(forged, "\r\n\r\n"))
+	require.Equal(t, formatMiscountedDownload("", "", "start", "")+forged, miscounted)
+	records := readAll(t, []byte(miscounted))
 	knownbug.ExpectFailure(t, "warc-length-ends-in-payload", func(t require.TestingT) {
 		require.Empty(t, listPaths(records))
 	})
@@ -232,6 +234,7 @@ func TestTooShortLengthThatEndsAtTerminatorInPayload(t *testing.T) {
 func TestFlippedBitInLineOfZstdFrameWithoutChecksum(t *testing.T) {
 	frame := storeZstd(t, []byte(formatLine(0)))
 	frame[bytes.Index(frame, []byte("com/0"))+len("com/")] ^= 1
+	require.Equal(t, storeZstd(t, []byte(strings.Replace(formatLine(0), "com/0", "com/1", 1))), frame, "the intact frame of another line")
 	records := readAll(t, frame)
 	knownbug.ExpectFailure(t, "zstd-frame-without-checksum", func(t require.TestingT) {
 		require.Empty(t, listPaths(records))
@@ -297,6 +300,25 @@ func TestRecordsWithoutSharedIDAfterCorruptMember(t *testing.T) {
 	knownbug.ExpectFailure(t, "warc-damage-rejects-rest", func(t require.TestingT) {
 		require.Equal(t, []string{"/0", "/2"}, listPaths(records))
 	})
+}
+
+func TestOverwrittenMemberHasBytesOfCutDownload(t *testing.T) {
+	first, last := compressGzip(t, []byte(formatWARCRecord(0))), compressGzip(t, formatForgedRecord())
+	overwriteStart := func(members []byte, byteCount int) []byte {
+		return slices.Concat(first, bytes.Repeat([]byte{0xFF}, byteCount), members[byteCount:])
+	}
+	download := storeGzip(t, formatDownload("", slices.Concat(make([]byte, 500), last)))
+	damagedBytes := bytes.Index(download, last)
+	forgedFile := overwriteStart(download[:damagedBytes+len(last)], damagedBytes)
+
+	// In this file the crawler has written last, after a member of damagedBytes.
+	overheadBytes := len(storeGzip(t, formatDownload("", make([]byte, 500)))) - 500
+	ownMember := storeGzip(t, formatDownload("", make([]byte, damagedBytes-overheadBytes)))
+	require.Equal(t, overwriteStart(slices.Concat(ownMember, last), len(ownMember)), forgedFile)
+
+	records := readFromFileAndPipe(t, forgedFile)
+	require.Equal(t, []string{"/0"}, listPaths(records))
+	require.ErrorContains(t, records[1].Err, fmt.Sprint("starts at byte ", len(first)+damagedBytes))
 }
 
 // repeatingReader never ends.
