@@ -43,6 +43,8 @@ FORWARDED_REQUEST_HEADERS = ("Sec-Fetch-Mode", "X-Requested-With", "X-PJAX", "HX
 INCOMPLETE_FLAGS = {"dataloss", "download_stopped"}
 # The coarsest modification time among file systems, that of FAT.
 MTIME_RESOLUTION_SECONDS = 2
+# The pipeline adds this file to each entry of the HTTP cache.
+CACHE_DIGEST_NAME = "cutwater_digest"
 
 # Scrapy decompresses as much of a damaged body as it can, and reports no error. The gateway
 # therefore gets the Content-Encoding values and the body as they were downloaded.
@@ -69,17 +71,64 @@ def record_revalidation(response: Response, request: Request) -> None:
                 response.headers.pop(name, None)
 
 
-def is_cache_entry_cut(storage: Any, spider: Spider, request: Request, response: Response) -> bool:
+def is_cache_write_unfinished(entry_directory: Path, cache_timestamp: float) -> bool:
     """Scrapy writes an entry in place, so a full disk or a kill leaves a part of one that it reads as valid."""
-    if isinstance(storage, FilesystemCacheStorage):
-        last_written_path = Path(storage._get_request_path(spider, request), "request_body")
-        min_mtime = request.meta.get("cache_timestamp", 0) - MTIME_RESOLUTION_SECONDS
-        if not last_written_path.exists() or last_written_path.stat().st_mtime < min_mtime:
-            return True
+    last_written_path = entry_directory / "request_body"
+    if not last_written_path.exists():
+        return True
+    last_mtime, body_mtime = last_written_path.stat().st_mtime, (entry_directory / "response_body").stat().st_mtime
+    # The files of a copied cache have later times, in any order.
+    is_body_newer = last_mtime < body_mtime <= cache_timestamp + MTIME_RESOLUTION_SECONDS
+    return is_body_newer or last_mtime < cache_timestamp - MTIME_RESOLUTION_SECONDS
+
+
+def is_cache_entry_cut(request: Request, response: Response) -> bool:
     # Older releases of Scrapy did not store INCOMPLETE_FLAGS.
     has_body = request.method != "HEAD" and response.status not in (204, 304) and INCOMPLETE_FLAGS.isdisjoint(response.flags)
     declared_length = response.headers.get("Content-Length") or b""
     return has_body and declared_length.isdigit() and len(response.body) < int(declared_length)
+
+
+def compute_response_digest(response: Response) -> bytes:
+    # The cache does not keep the white space around header values.
+    header_words = response.headers.to_string().split()
+    digest = hashlib.sha256(b"%d %d %s\n" % (response.status, INCOMPLETE_FLAGS.isdisjoint(response.flags), b" ".join(header_words)))
+    digest.update(response.body)
+    return digest.hexdigest().encode()
+
+
+def get_entry_version(entry_directory: Path) -> set[tuple[str, int, int]]:
+    """Return the name, size and modification time of each file of a cache entry."""
+    stats = {path.name: path.stat() for path in entry_directory.glob("*")}
+    return {(name, stat.st_size, stat.st_mtime_ns) for name, stat in stats.items()}
+
+
+def guard_against_concurrent_writes(storage: FilesystemCacheStorage) -> None:
+    """Make an entry a miss if another crawl was writing it during the read. Scrapy takes no lock."""
+    store_response, retrieve_response = storage.store_response, storage.retrieve_response
+
+    def store_response_with_digest(spider: Spider, request: Request, response: Response) -> None:
+        entry_directory = Path(storage._get_request_path(spider, request))
+        entry_directory.mkdir(parents=True, exist_ok=True)
+        # The digest is written first and read last, so a read that sees a part of this response sees it too.
+        (entry_directory / CACHE_DIGEST_NAME).write_bytes(compute_response_digest(response))
+        store_response(spider, request, response)
+
+    def retrieve_consistent_response(spider: Spider, request: Request) -> Response | None:
+        entry_directory = Path(storage._get_request_path(spider, request))
+        initial_version = get_entry_version(entry_directory)
+        response = retrieve_response(spider, request)
+        if response is None or is_cache_write_unfinished(entry_directory, request.meta["cache_timestamp"]):
+            return None
+        digest_path = entry_directory / CACHE_DIGEST_NAME
+        if digest_path.exists():
+            is_consistent = digest_path.read_bytes() == compute_response_digest(response)
+        else:  # A crawl without this pipeline has written the entry.
+            is_consistent = get_entry_version(entry_directory) == initial_version
+        return response if is_consistent else None
+
+    storage.store_response = store_response_with_digest  # type: ignore[method-assign]
+    storage.retrieve_response = retrieve_consistent_response  # type: ignore[method-assign]
 
 
 def check_cache_reads(spider: Spider) -> None:
@@ -87,11 +136,14 @@ def check_cache_reads(spider: Spider) -> None:
     middleware = spider.crawler.get_downloader_middleware(HttpCacheMiddleware)
     if middleware is None:
         return
-    storage, retrieve_response = middleware.storage, middleware.storage.retrieve_response
+    storage = middleware.storage
+    if isinstance(storage, FilesystemCacheStorage):
+        guard_against_concurrent_writes(storage)
+    retrieve_response = storage.retrieve_response
 
     def retrieve_complete_response(spider: Spider, request: Request) -> Response | None:
         response = retrieve_response(spider, request)
-        if response is None or is_cache_entry_cut(storage, spider, request, response):
+        if response is None or is_cache_entry_cut(request, response):
             return None
         if encodings := response.headers.getlist("Content-Encoding"):
             cached_body_by_request[request] = (list(encodings), response.body)

@@ -1,5 +1,6 @@
 """Check what the Scrapy pipeline sends, and how it fails, against a site and a gateway on loopback."""
 
+import ast
 import gzip
 import hashlib
 import json
@@ -50,6 +51,21 @@ class RefetchSpider(scrapy.Spider):
         yield FetchedPage.from_response(response)
         if options is not None:
             yield scrapy.Request(response.url, dont_filter=True, **options)
+"""
+# Reads the start of a body, as during a write of another crawl that ends just after the read.
+RACING_STORAGE = """
+from pathlib import Path
+from scrapy.extensions.httpcache import FilesystemCacheStorage
+
+class RacingStorage(FilesystemCacheStorage):
+    def retrieve_response(self, spider, request):
+        body_path = Path(self._get_request_path(spider, request), "response_body")
+        body = body_path.read_bytes()
+        body_path.write_bytes(body[:1000])
+        response = super().retrieve_response(spider, request)
+        body_path.write_bytes(body)
+        body_path.with_name("request_body").touch()
+        return response
 """
 
 
@@ -107,7 +123,7 @@ class PipelineTest(unittest.TestCase):
 
     def run_spider(self, spider_path, endpoint, arguments, expected_exit_code):
         command = [sys.executable, "-m", "scrapy", "runspider", spider_path, "-s", f"CUTWATER_ENDPOINT={endpoint}", *arguments]
-        run_crawler(command, self.work_directory, (expected_exit_code,), PYTHONPATH=str(EXAMPLE_DIRECTORY))
+        run_crawler(command, self.work_directory, (expected_exit_code,), PYTHONPATH=f"{EXAMPLE_DIRECTORY}{os.pathsep}{self.work_directory}")
 
     def post_in_virtual_time(self):
         """Return the result or error of one record, and the seconds that it has waited."""
@@ -147,11 +163,19 @@ class PipelineTest(unittest.TestCase):
         self.assertEqual(self.server.request_counts["/unavailable"], 2)
         self.assertEqual(versions, [(LINK_COUNT, versions[0][1])] * 3)
 
-    def crawl_with_cache(self, path: str, endpoint: str, policy: str) -> None:
+    def crawl_with_cache(self, path: str, endpoint: str, policy: str, *extra_arguments: str) -> None:
         (self.work_directory / "urls.txt").write_text(self.site_url + path)
         arguments = ["-a", "url_file=urls.txt", "-s", "ROBOTSTXT_OBEY=False", "-s", "HTTPCACHE_ENABLED=True", "-s", "DEPTH_LIMIT=-1"]
         arguments += ["-s", f"HTTPCACHE_DIR={self.work_directory}/cache", "-s", f"HTTPCACHE_POLICY=scrapy.extensions.httpcache.{policy}"]
-        self.run_spider(EXAMPLE_DIRECTORY / "site_spider.py", endpoint, arguments, 0)
+        self.run_spider(EXAMPLE_DIRECTORY / "site_spider.py", endpoint, [*arguments, *extra_arguments], 0)
+
+    def fill_cache_entry(self, path: str, has_digest: bool) -> Path:
+        """Return the directory of the entry. Without a digest, it is that of a crawl without the pipeline."""
+        self.crawl_with_cache(path, self.site_url, "DummyPolicy")
+        (meta_path,) = (found for found in self.work_directory.glob("cache/**/meta") if path in found.read_text())
+        if not has_digest:
+            meta_path.with_name("cutwater_digest").unlink(missing_ok=True)
+        return meta_path.parent
 
     def test_cached_response_is_committed_as_downloaded(self) -> None:
         cluster = self.enterContext(run_cluster())
@@ -174,13 +198,39 @@ class PipelineTest(unittest.TestCase):
             ("/cache-gzip", Path.touch, None),
         ):
             with self.subTest(path):
-                self.crawl_with_cache(path, self.site_url, "DummyPolicy")
-                (meta_path,) = (found for found in self.work_directory.glob("cache/**/meta") if path in found.read_text())
-                os.truncate(meta_path.with_name("response_body"), 1000)
-                damage_last_file(meta_path.with_name("request_body"))
+                entry_directory = self.fill_cache_entry(path, has_digest=False)
+                os.truncate(entry_directory / "response_body", 1000)
+                damage_last_file(entry_directory / "request_body")
                 self.crawl_with_cache(path, cluster.endpoint, "DummyPolicy")
                 cluster.run_command("wait")
                 self.assertEqual(cluster.run_command("page", self.site_url + path).get("link_count") or None, link_count)
+
+    def test_entry_that_another_crawl_writes_replaces_no_page(self) -> None:
+        cluster = self.enterContext(run_cluster())
+        (self.work_directory / "racing_storage.py").write_text(RACING_STORAGE)
+        # last_file_age is that of request_body in seconds, relative to a body that stays cut. None means RacingStorage.
+        for path, has_digest, last_file_age in (
+            ("/cache-two-writers", True, -1),
+            ("/cache-quick-overwrite", False, 0.5),
+            ("/cache-write-during-read", False, None),
+        ):
+            with self.subTest(path):
+                entry_directory, arguments = self.fill_cache_entry(path, has_digest), []
+                if last_file_age is None:
+                    arguments = ["-s", "HTTPCACHE_STORAGE=racing_storage.RacingStorage"]
+                else:
+                    os.truncate(entry_directory / "response_body", 1000)
+                    write_time = ast.literal_eval((entry_directory / "meta").read_text())["timestamp"]
+                    os.utime(entry_directory / "response_body", (write_time, write_time))
+                    os.utime(entry_directory / "request_body", (write_time, write_time - last_file_age))
+                self.crawl_with_cache(path, cluster.endpoint, "DummyPolicy", *arguments)
+                cluster.run_command("wait")
+                self.assertEqual(cluster.run_command("page", self.site_url + path).get("link_count"), LINK_COUNT)
+
+    def test_whole_entry_without_digest_is_cache_hit(self) -> None:
+        self.fill_cache_entry("/cache-whole", has_digest=False)
+        self.crawl_with_cache("/cache-whole", self.site_url, "DummyPolicy")
+        self.assertEqual(self.server.request_counts["/cache-whole"], 1)
 
     def test_json_of_another_service_fails_spider(self) -> None:
         self.server.ingest_result = {"status": "ok"}
