@@ -10,7 +10,7 @@
 
 Keeping the old group open was the first idea. One failed fetch of a URL that is polled would then have delayed and skipped its earlier responses too.
 
-**Test.** `TestResponseThatMayAnswerOverlappingPOSTIsSkipped` and `TestDistantGETDoesNotHidePOSTBeforeResponse` in `crawl/input`, and `TestNotModifiedConfirmsNoResponseThatMayAnswerPOST` in `crawl/revisit`. `TestPairsWithoutIDsAreDeliveredWhileReaderBlocks` shows that plain pairs do not wait.
+**Test.** `TestResponseThatMayAnswerOverlappingPOSTIsSkipped` and `TestDistantGETDoesNotHidePOSTBeforeResponse` in `crawl/input`, and `TestNotModifiedConfirmsNoResponseThatMayAnswerPOST` in `crawl/revisit`.
 
 **Cost.** Only for writers without `WARC-Concurrent-To`. After a failed fetch, a GET within a minute after a POST of its URL is skipped as `non_get`, until that URL has not been fetched for a minute.
 
@@ -25,4 +25,4 @@ Keeping the old group open was the first idea. One failed fetch of a URL that is
 | The same without its first record | 58 | 0 | 3,506 | 3,641 |
 | Each request up to 0.3 s after its response | 98 | 91 | 4,199 | 4,469 |
 
-The rest is [still open](bug-overlap-without-ids-resembles-pairs.md).
+The rest has [its own entry](bug-overlap-without-ids-resembles-pairs.md).

@@ -61,26 +61,39 @@ func TestDistantGETDoesNotHidePOSTBeforeResponse(t *testing.T) {
 }
 
 // In each description the response for /a answers a GET if the POST has failed, and may
-// also answer that POST. Only IDs would tell.
+// also answer that POST.
 func TestOverlappingFetchesWithoutIDsThatResemblePlainPairs(t *testing.T) {
-	var outcomes []string
-	for _, description := range []string{"-/a GET/a POST/a", "GET/b -/b GET/a -/a POST/a"} {
-		records := readAll(t, []byte(strings.Join(formatDatedFetches(t, description), "")))
-		outcomes = append(outcomes, getOutcome(records[strings.Count(strings.Split(description, "-/a")[0], " ")]))
+	for description, expected := range map[string]string{
+		"-/a GET/a POST/a":                  "non_get",
+		"GET/b -/b GET/a -/a POST/a":        "live non_get",
+		"-/a@1 GET/a@1 -/b@30 GET/b POST/a": "non_get live",
+		// The minute starts at the arrival of a slow fetch, not at its date.
+		"-/b@70 GET/b@70 -/a GET/a -/c@75 GET/c@75 POST/a": "live non_get live",
+	} {
+		records := formatDatedFetches(t, description)
+		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readWithPauses(t, records...)), description)
+		require.Equal(t, strings.Fields(expected), readAsFile(t, records, warc.RequestUnrecorded), description)
 	}
+}
+
+func TestOverlapAfterRotationHasBytesOfPlainPairs(t *testing.T) {
+	// The first GET is answered during the POST, and the second GET fails.
+	rotated := formatDatedFetches(t, "GET/a POST/a -/a GET/a -/a")[1:]
+	require.Equal(t, formatDatedFetches(t, "POST/a -/a GET/a -/a"), rotated)
+	outcomes := readAsFile(t, rotated, warc.RequestUnrecorded)
 	knownbug.ExpectFailure(t, "overlap-without-ids-resembles-pairs", func(t require.TestingT) {
 		require.Equal(t, []string{"non_get", "non_get"}, outcomes)
 	})
 }
 
-func TestPairsWithoutIDsAreDeliveredWhileReaderBlocks(t *testing.T) {
+func TestPairsWithoutIDsAreDeliveredOnceNoRequestCanFollow(t *testing.T) {
 	// Each description maps to the number of responses that are delivered after each of its records.
 	for description, expectedCounts := range map[string][]int{
-		"-/a GET/a -/b GET/b -/b@1 GET/b@1":         {0, 1, 1, 2, 2, 3},
-		"GET/a -/a GET/b -/b POST/c -/c GET/c -/c":  {0, 0, 1, 2, 2, 3, 3, 4},
-		"GET/a -/a GET/a@1 -/a@1 GET/a@2 -/a@2":     {0, 0, 1, 2, 2, 3},
-		"GET/a -/a GET/b GET/b -/b GET/b@1 -/b@1":   {0, 0, 1, 1, 2, 2, 3},
-		"GET/a -/a POST/b GET/c -/c GET/d@1 -/d@90": {0, 0, 1, 1, 2, 2, 3},
+		"-/a GET/a -/b@60 GET/b@60 -/c@61 GET/c@61 -/d@122": {0, 0, 0, 0, 1, 1, 3},
+		"GET/a -/a GET/b -/b POST/c -/c GET/d@61 -/d@61":    {0, 0, 0, 0, 0, 0, 3, 3},
+		"GET/a -/a GET/a@1 -/a@1 GET/a@2 -/a@2":             {0, 0, 1, 1, 2, 2},
+		"GET/a -/a GET/b GET/b -/b GET/b@1 -/b@1 GET/c@62":  {0, 0, 0, 0, 0, 0, 0, 2},
+		"GET/a -/a POST/b GET/c -/c GET/d@1 -/d@90":         {0, 0, 0, 0, 0, 0, 2},
 	} {
 		records := formatDatedFetches(t, description)
 		synctest.Test(t, func(t *testing.T) {

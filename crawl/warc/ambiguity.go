@@ -1,5 +1,7 @@
 package warc
 
+import "time"
+
 // exchangeGroup is a sequence of requests and responses for one URI that name no record, and of
 // which each may belong to the same fetch as the one before it.
 //
@@ -14,9 +16,9 @@ type exchangeGroup struct {
 	// unansweredCount is the number of requests that a later response may still answer.
 	unansweredCount int
 	// hasRepeatedDirection reports that two requests or two responses follow each other.
-	startsWithRequest, hasRepeatedDirection bool
-	// The order of the latest pair of the stream before the group. See Pairer.hasRequestFirstGroup.
-	followsRequestFirst, followsResponseFirst bool
+	hasRepeatedDirection bool
+	// followsResponseFirst reports that the latest pair before the group had its response first.
+	followsResponseFirst bool
 	// isClosed is set once no exchange can join the group.
 	isClosed bool
 }
@@ -74,12 +76,9 @@ func (p *Pairer[Item]) trackRequests(entry *pairingEntry[Item]) {
 }
 
 // joinGroup adds entry to the group of its URI, or to emptyGroup. entry has been matched if it
-// can be. previous is the exchange before it, or nil.
-func (p *Pairer[Item]) joinGroup(previous, entry *pairingEntry[Item], emptyGroup exchangeGroup) {
+// can be.
+func (p *Pairer[Item]) joinGroup(entry *pairingEntry[Item], emptyGroup exchangeGroup) {
 	exchange := &entry.exchange
-	if previous != nil && previous.exchange.targetURI != exchange.targetURI {
-		p.closeRequestFirstGroup(previous.group)
-	}
 	group := p.groupByURI[exchange.targetURI]
 	isMatchedByURI := !entry.isNamed && len(exchange.concurrentIDs) == 0 && exchange.targetURI != ""
 	if group != nil && (!isMatchedByURI || !group.isContinuedBy(exchange)) {
@@ -95,8 +94,7 @@ func (p *Pairer[Item]) joinGroup(previous, entry *pairingEntry[Item], emptyGroup
 			p.groupByURI, p.voidingRequestByURI = map[string]*exchangeGroup{}, map[string]*Exchange{}
 		}
 		group = new(emptyGroup)
-		group.followsRequestFirst = group.followsRequestFirst && p.hasRequestFirstGroup
-		group.startsWithRequest, p.groupByURI[exchange.targetURI] = exchange.isRequest, group
+		p.groupByURI[exchange.targetURI] = group
 	} else if group.last.isRequest == exchange.isRequest {
 		group.hasRepeatedDirection = true
 	} else {
@@ -106,41 +104,44 @@ func (p *Pairer[Item]) joinGroup(previous, entry *pairingEntry[Item], emptyGroup
 	group.exchangeCount++
 	p.trackRequests(entry)
 	p.markDependentResponse(entry)
-	if group.followsRequestFirst {
-		p.closeRequestFirstGroup(group)
-	}
 }
 
-// markDependentResponse decides whether the response that entry is, or was just matched with,
-// must wait for the end of its group.
+// markDependentResponse makes the response that entry is, or was just matched with, wait for the
+// end of its group. Until then, a request that voids it can follow even a plain pair.
 func (p *Pairer[Item]) markDependentResponse(entry *pairingEntry[Item]) {
 	group, response := entry.group, entry
-	var mayHaveOtherRequest bool
-	if !entry.exchange.isRequest {
-		// A request at the start of a stream may belong to the last response of the previous file.
-		mayHaveOtherRequest = entry.isHeld || !group.followsRequestFirst
-	} else if response = entry.earlierResponse; response != nil && response.group == group {
-		// Likewise, a response there may belong to the last request of that file.
-		response.isLeading = p.HasOtherInputs && group.exchangeCount == 2 && !group.followsRequestFirst && !group.followsResponseFirst
-		mayHaveOtherRequest = response.isLeading || group.hasRepeatedDirection
-	} else {
-		return
+	if entry.exchange.isRequest {
+		if response = entry.earlierResponse; response == nil || response.group != group {
+			return
+		}
+		// A response at the start of a stream may belong to the last request of the previous file.
+		response.isLeading = p.HasOtherInputs && group.exchangeCount == 2 && !group.followsResponseFirst
 	}
-	response.dependsOnGroup = response.dependsOnMethod && response.requestKind != RequestNonGET &&
-		(mayHaveOtherRequest || group.getWorstRequestKind(&response.exchange) > response.requestKind)
+	response.dependsOnGroup = response.dependsOnMethod && response.requestKind != RequestNonGET
 }
 
-// closeRequestFirstGroup closes group, which may be nil, if each request has been followed by its response.
-func (p *Pairer[Item]) closeRequestFirstGroup(group *exchangeGroup) {
-	if group != nil && group.startsWithRequest && group.hasSinglePairing() {
-		p.closeGroup(group)
+// closeExpiredGroups closes each group with a single pairing since whose last record the dates of
+// the stream have advanced by more than maxExchangeDuration. entry is the latest exchange.
+func (p *Pairer[Item]) closeExpiredGroups(entry *pairingEntry[Item]) {
+	if date, err := time.Parse(exchangeDateLayout, entry.exchange.date); err == nil && date.After(p.latestDate) {
+		p.latestDate = date
+	}
+	entry.streamDate = p.latestDate
+	firstIndex := p.window[0].index
+	for p.expiredCount = max(p.expiredCount, firstIndex); ; p.expiredCount++ {
+		oldest := p.window[p.expiredCount-firstIndex]
+		if p.latestDate.Sub(oldest.streamDate) <= maxExchangeDuration {
+			return
+		}
+		if group := oldest.group; group != nil && group.last == &oldest.exchange && group.hasSinglePairing() {
+			p.closeGroup(group)
+		}
 	}
 }
 
 func (p *Pairer[Item]) closeGroup(group *exchangeGroup) {
 	if !group.isClosed {
 		group.isClosed = true
-		p.hasRequestFirstGroup = p.hasRequestFirstGroup || group.startsWithRequest && group.hasSinglePairing()
 		delete(p.groupByURI, group.last.targetURI)
 	}
 }

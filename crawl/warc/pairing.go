@@ -160,11 +160,12 @@ type Pairer[Item any] struct {
 	isFinished, isInterrupted bool
 	// The order of the latest pair. Neither is set before the first, or once records contradict it.
 	isRequestFirst, isResponseFirst bool
-	// hasRequestFirstGroup reports that a whole group has confirmed isRequestFirst. A pair alone
-	// may be a failed fetch and the response of its retry.
-	hasRequestFirstGroup bool
 	// isOrderFromIDs reports that the latest pair was matched through an ID.
 	isOrderFromIDs bool
+	// latestDate is the greatest date of an exchange so far.
+	latestDate time.Time
+	// expiredCount is the number of entries that closeExpiredGroups has passed.
+	expiredCount int
 }
 
 type pairingEntry[Item any] struct {
@@ -200,6 +201,8 @@ type pairingEntry[Item any] struct {
 	earlierResponse *pairingEntry[Item]
 	// group is nil unless the entry can be matched only by its URI.
 	group *exchangeGroup
+	// streamDate is Pairer.latestDate at the arrival of an exchange.
+	streamDate time.Time
 	// dependsOnGroup is set for a response whose request may be another one of its group, and
 	// isLeading if it may be in the previous file.
 	dependsOnGroup, isLeading bool
@@ -252,10 +255,10 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 		p.mayLackRequest = false
 		previous := p.lastEntry
 		p.hasRequests, p.lastEntry = p.hasRequests || exchange.isRequest, entry
-		emptyGroup := exchangeGroup{followsRequestFirst: p.isRequestFirst, followsResponseFirst: p.isResponseFirst}
+		emptyGroup := exchangeGroup{followsResponseFirst: p.isResponseFirst}
 		p.indexEntry(entry)
-		p.joinGroup(previous, entry, emptyGroup)
-		p.hasRequestFirstGroup = p.hasRequestFirstGroup && p.isRequestFirst
+		p.joinGroup(entry, emptyGroup)
+		p.closeExpiredGroups(entry)
 		if previous != nil {
 			p.checkOrder(previous, entry)
 		}

@@ -59,7 +59,7 @@ func TestPairing(t *testing.T) {
 		"absent record named by the request after":  {[]string{"HTTP/1.1 a - 1", "POST b x 0", "HTTP/1.1 c - 1", "GET d y 1"}, "    0!123"},
 		"orphaned request before a pair":            {[]string{"POST a x 0", "HTTP/1.1 b - 0", "GET c b 0"}, "0  12 "},
 		"two requests that name absent records":     {[]string{"GET a x 0", "HTTP/1.1 b - 1", "GET c b 1", "HTTP/1.1 d - 1", "POST e y 1"}, "0  12   3!4"},
-		"one ID for all records":                    {[]string{"HTTP/1.1 a a 0", "GET a a 0", "HTTP/1.1 a a 1", "POST a a 1"}, " 01  2!3 "},
+		"one ID for all records":                    {[]string{"HTTP/1.1 a a 0", "GET a a 0", "HTTP/1.1 a a 1", "POST a a 1"}, "    012!3"},
 		"one ID for all responses":                  {[]string{"HTTP/1.1 a - 0", "GET b a 0", "HTTP/1.1 a - 1", "POST c a 1"}, " 01  2!3 "},
 		"two responses to one request":              {[]string{"POST a - 0", "HTTP/1.1 b a 0", "HTTP/1.1 c a 0"}, "0 1!  2!"},
 	} {
