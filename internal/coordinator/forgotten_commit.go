@@ -7,8 +7,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// The coordinators have no registry for their own commits. But each running store remembers one
-// from its last heartbeat, and a leader hears from a store before its first timestamp.
+// The coordinators have no registry for their own commits. But each store remembers one from its
+// last heartbeat, also in its barriers, and a leader hears from a store before its first timestamp.
 
 func (r *replica) getPosition() *pb.CoordinatorPosition {
 	r.mutex.RLock()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -18,9 +19,10 @@ const barriersFileName = "BARRIERS"
 // apart from the heartbeats, so that a slow or full disk does not delay them.
 type barrierState struct {
 	// stored is immutable, and nil until the first heartbeat reads the file.
-	stored         atomic.Pointer[pb.Barriers]
-	requestedLimit atomic.Uint64
-	signal         chan struct{}
+	stored atomic.Pointer[pb.Barriers]
+	// lastResponse has what the coordinators have last asked the store to keep.
+	lastResponse atomic.Pointer[pb.HeartbeatResponse]
+	signal       chan struct{}
 	// coordinatorGroup is the newest that the store knows, which may not be stored yet.
 	coordinatorGroup atomic.Pointer[pb.CoordinatorGroup]
 }
@@ -37,9 +39,9 @@ func (s *store) readBarriers() (*pb.Barriers, error) {
 	return stored, s.SyncDirectory(s.DataDirectory)
 }
 
-// requestBarriers has timestampLimit and the cached directory stored.
-func (h *heartbeater) requestBarriers(timestampLimit uint64) {
-	h.barriers.requestedLimit.Store(timestampLimit)
+// requestBarriers has the barriers of response and the cached directory stored.
+func (h *heartbeater) requestBarriers(response *pb.HeartbeatResponse) {
+	h.barriers.lastResponse.Store(response)
 	queue.Signal(h.barriers.signal)
 }
 
@@ -49,6 +51,7 @@ func (h *heartbeater) runBarrierWrites() {
 		select {
 		case <-h.barriers.signal:
 		case <-h.ctx.Done():
+			h.writeLastPosition()
 			return
 		}
 		if err := h.writeBarriers(); err != nil {
@@ -61,16 +64,36 @@ func (h *heartbeater) runBarrierWrites() {
 }
 
 func (h *heartbeater) writeBarriers() error {
-	stored, requestedLimit := h.barriers.stored.Load(), h.barriers.requestedLimit.Load()
-	next := mergeBarriers(stored, requestedLimit, h.router.GetDirectory().Stores)
-	if next.CoordinatorGroup = h.barriers.coordinatorGroup.Load(); !next.EqualVT(stored) {
-		if err := h.WriteChecksummedFile(barriersFileName, pb.MustMarshal(next)); err != nil {
-			return err
-		}
-		h.barriers.stored.Store(next)
-		queue.Signal(h.heartbeatSignal)
+	stored, response := h.barriers.stored.Load(), h.barriers.lastResponse.Load()
+	next := mergeBarriers(stored, response.GetTimestampLimit(), h.router.GetDirectory().Stores)
+	next.CoordinatorGroup, next.RebuildAttempts = h.barriers.coordinatorGroup.Load(), stored.RebuildAttempts.Merge(response.GetRebuildAttempts())
+	// The position changes with most heartbeats, so it waits for another change, such as the next limit.
+	if next.CoordinatorPosition = stored.CoordinatorPosition; next.EqualVT(stored) {
+		return nil
 	}
+	return h.storeBarriers(next)
+}
+
+// storeBarriers adds the present position of the coordinators to next.
+func (h *heartbeater) storeBarriers(next *pb.Barriers) error {
+	next.CoordinatorPosition = h.coordinatorPosition.Load()
+	if err := h.WriteChecksummedFile(barriersFileName, pb.MustMarshal(next)); err != nil {
+		return err
+	}
+	h.barriers.stored.Store(next)
+	queue.Signal(h.heartbeatSignal)
 	return nil
+}
+
+// writeLastPosition stores the position of the coordinators when the store stops, unless it has failed.
+func (h *heartbeater) writeLastPosition() {
+	stored := h.barriers.stored.Load()
+	if node.HasFailed(h.ctx) || stored.CoordinatorPosition.EqualVT(h.coordinatorPosition.Load()) {
+		return
+	}
+	if err := h.storeBarriers(stored.CloneVT()); err != nil {
+		h.Logger.Warn("the position of the coordinators was not stored at shutdown", "error", err)
+	}
 }
 
 func listStoreNodeIDs(barriers *pb.Barriers) (nodeIDs []uint64) {
@@ -112,11 +135,12 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 		}
 		h.barriers.stored.Store(stored)
 		h.barriers.coordinatorGroup.Store(stored.CoordinatorGroup)
+		h.coordinatorPosition.Store(stored.CoordinatorPosition)
 	}
 	if h.reported == nil {
 		return stored, nil
 	}
-	return &pb.Barriers{TimestampLimit: stored.TimestampLimit, FencedNodeIds: stored.FencedNodeIds}, nil
+	return &pb.Barriers{TimestampLimit: stored.TimestampLimit, FencedNodeIds: stored.FencedNodeIds, RebuildAttempts: stored.RebuildAttempts}, nil
 }
 
 // describeBarriers adds the durable barriers to description.

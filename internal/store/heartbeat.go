@@ -142,7 +142,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	h.router.BindCluster(response.ClusterId)
 	h.router.UpdateDirectory(response.Directory)
 	h.coordinatorPosition.Store(cmp.Or(response.CoordinatorPosition, request.CoordinatorPosition))
-	h.requestBarriers(response.TimestampLimit)
+	h.requestBarriers(response)
 	if response.TimestampLimit != 0 {
 		h.answeredHeartbeatCount.Add(1)
 	}

@@ -73,7 +73,7 @@ func (x DiskStatus_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskStatus_Level.Descriptor instead.
 func (DiskStatus_Level) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10, 0}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Empty struct {
@@ -463,8 +463,12 @@ type Barriers struct {
 	Stores []*StoreRecord `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The newest that the store knows.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the last HeartbeatResponse before the file was written.
+	CoordinatorPosition *CoordinatorPosition `protobuf:"bytes,220,opt,name=coordinator_position,json=coordinatorPosition,proto3" json:"coordinator_position,omitempty"`
+	// The union of those in all of the store's HeartbeatResponses.
+	RebuildAttempts *RebuildAttempts `protobuf:"bytes,221,opt,name=rebuild_attempts,json=rebuildAttempts,proto3" json:"rebuild_attempts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Barriers) Reset() {
@@ -525,6 +529,75 @@ func (x *Barriers) GetCoordinatorGroup() *CoordinatorGroup {
 	return nil
 }
 
+func (x *Barriers) GetCoordinatorPosition() *CoordinatorPosition {
+	if x != nil {
+		return x.CoordinatorPosition
+	}
+	return nil
+}
+
+func (x *Barriers) GetRebuildAttempts() *RebuildAttempts {
+	if x != nil {
+		return x.RebuildAttempts
+	}
+	return nil
+}
+
+// RebuildAttempts names groups of coordinators by their own cluster IDs, in ascending order.
+type RebuildAttempts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has answered a heartbeat while its rebuild was unfinished.
+	StartedGroupIds []uint64 `protobuf:"fixed64,1,rep,packed,name=started_group_ids,json=startedGroupIds,proto3" json:"started_group_ids,omitempty"`
+	// Each was started before another group finished its rebuild.
+	SupersededGroupIds []uint64 `protobuf:"fixed64,2,rep,packed,name=superseded_group_ids,json=supersededGroupIds,proto3" json:"superseded_group_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RebuildAttempts) Reset() {
+	*x = RebuildAttempts{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildAttempts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildAttempts) ProtoMessage() {}
+
+func (x *RebuildAttempts) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildAttempts.ProtoReflect.Descriptor instead.
+func (*RebuildAttempts) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RebuildAttempts) GetStartedGroupIds() []uint64 {
+	if x != nil {
+		return x.StartedGroupIds
+	}
+	return nil
+}
+
+func (x *RebuildAttempts) GetSupersededGroupIds() []uint64 {
+	if x != nil {
+		return x.SupersededGroupIds
+	}
+	return nil
+}
+
 type Directory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -535,7 +608,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +620,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[5]
+	mi := &file_cutwater_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +633,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Directory) GetVersion() uint64 {
@@ -589,7 +662,7 @@ type LocateShardsRequest struct {
 
 func (x *LocateShardsRequest) Reset() {
 	*x = LocateShardsRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +674,7 @@ func (x *LocateShardsRequest) String() string {
 func (*LocateShardsRequest) ProtoMessage() {}
 
 func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[6]
+	mi := &file_cutwater_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +687,7 @@ func (x *LocateShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsRequest.ProtoReflect.Descriptor instead.
 func (*LocateShardsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateShardsRequest) GetStart() []byte {
@@ -650,7 +723,7 @@ type LocateShardsResponse struct {
 
 func (x *LocateShardsResponse) Reset() {
 	*x = LocateShardsResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +735,7 @@ func (x *LocateShardsResponse) String() string {
 func (*LocateShardsResponse) ProtoMessage() {}
 
 func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[7]
+	mi := &file_cutwater_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +748,7 @@ func (x *LocateShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateShardsResponse.ProtoReflect.Descriptor instead.
 func (*LocateShardsResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LocateShardsResponse) GetLocations() []*ShardLocation {
@@ -708,7 +781,7 @@ type AllocateShardIDResponse struct {
 
 func (x *AllocateShardIDResponse) Reset() {
 	*x = AllocateShardIDResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +793,7 @@ func (x *AllocateShardIDResponse) String() string {
 func (*AllocateShardIDResponse) ProtoMessage() {}
 
 func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[8]
+	mi := &file_cutwater_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +806,7 @@ func (x *AllocateShardIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateShardIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateShardIDResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AllocateShardIDResponse) GetShardId() uint64 {
@@ -762,7 +835,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +847,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[9]
+	mi := &file_cutwater_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +860,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardReport) GetShard() *ShardDescriptor {
@@ -864,7 +937,7 @@ type DiskStatus struct {
 
 func (x *DiskStatus) Reset() {
 	*x = DiskStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +949,7 @@ func (x *DiskStatus) String() string {
 func (*DiskStatus) ProtoMessage() {}
 
 func (x *DiskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[10]
+	mi := &file_cutwater_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +962,7 @@ func (x *DiskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskStatus.ProtoReflect.Descriptor instead.
 func (*DiskStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiskStatus) GetLevel() DiskStatus_Level {
@@ -1011,7 +1084,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1096,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[11]
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1109,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatRequest) GetCoordinatorPosition() *CoordinatorPosition {
@@ -1174,6 +1247,8 @@ func (x *HeartbeatRequest) GetCoordinatorGroup() *CoordinatorGroup {
 
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the store is to add to Barriers.rebuild_attempts.
+	RebuildAttempts *RebuildAttempts `protobuf:"bytes,221,opt,name=rebuild_attempts,json=rebuildAttempts,proto3" json:"rebuild_attempts,omitempty"`
 	// The leader's last applied entry.
 	CoordinatorPosition *CoordinatorPosition `protobuf:"bytes,210,opt,name=coordinator_position,json=coordinatorPosition,proto3" json:"coordinator_position,omitempty"`
 	ClusterId           uint64               `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1202,7 +1277,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1289,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1302,14 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HeartbeatResponse) GetRebuildAttempts() *RebuildAttempts {
+	if x != nil {
+		return x.RebuildAttempts
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetCoordinatorPosition() *CoordinatorPosition {
@@ -1344,7 +1426,7 @@ type AssignmentRequest struct {
 
 func (x *AssignmentRequest) Reset() {
 	*x = AssignmentRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1438,7 @@ func (x *AssignmentRequest) String() string {
 func (*AssignmentRequest) ProtoMessage() {}
 
 func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1451,7 @@ func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentRequest.ProtoReflect.Descriptor instead.
 func (*AssignmentRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AssignmentRequest) GetWorkerId() uint64 {
@@ -1448,7 +1530,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1542,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1555,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreLoad) GetNodeId() uint64 {
@@ -1512,7 +1594,7 @@ type AssignmentResponse struct {
 
 func (x *AssignmentResponse) Reset() {
 	*x = AssignmentResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1606,7 @@ func (x *AssignmentResponse) String() string {
 func (*AssignmentResponse) ProtoMessage() {}
 
 func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1619,7 @@ func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentResponse.ProtoReflect.Descriptor instead.
 func (*AssignmentResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AssignmentResponse) GetStoreNodeIds() []uint64 {
@@ -1581,7 +1663,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1675,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1688,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinRequest) GetPinId() uint64 {
@@ -1639,7 +1721,7 @@ type AdvanceOracleRequest struct {
 
 func (x *AdvanceOracleRequest) Reset() {
 	*x = AdvanceOracleRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1733,7 @@ func (x *AdvanceOracleRequest) String() string {
 func (*AdvanceOracleRequest) ProtoMessage() {}
 
 func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1746,7 @@ func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceOracleRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceOracleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdvanceOracleRequest) GetTimestamp() uint64 {
@@ -1683,7 +1765,7 @@ type StartHistoryRequest struct {
 
 func (x *StartHistoryRequest) Reset() {
 	*x = StartHistoryRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1777,7 @@ func (x *StartHistoryRequest) String() string {
 func (*StartHistoryRequest) ProtoMessage() {}
 
 func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1790,7 @@ func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartHistoryRequest.ProtoReflect.Descriptor instead.
 func (*StartHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StartHistoryRequest) GetTimestamp() uint64 {
@@ -1729,7 +1811,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1823,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1836,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -1780,7 +1862,7 @@ type AdmitMoveRequest struct {
 
 func (x *AdmitMoveRequest) Reset() {
 	*x = AdmitMoveRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1874,7 @@ func (x *AdmitMoveRequest) String() string {
 func (*AdmitMoveRequest) ProtoMessage() {}
 
 func (x *AdmitMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1887,7 @@ func (x *AdmitMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitMoveRequest.ProtoReflect.Descriptor instead.
 func (*AdmitMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdmitMoveRequest) GetToNodeId() uint64 {
@@ -1825,7 +1907,7 @@ type FenceStoresRequest struct {
 
 func (x *FenceStoresRequest) Reset() {
 	*x = FenceStoresRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1919,7 @@ func (x *FenceStoresRequest) String() string {
 func (*FenceStoresRequest) ProtoMessage() {}
 
 func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1932,7 @@ func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
 func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FenceStoresRequest) GetNodeIds() []uint64 {
@@ -1870,7 +1952,7 @@ type FenceStoresResponse struct {
 
 func (x *FenceStoresResponse) Reset() {
 	*x = FenceStoresResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1964,7 @@ func (x *FenceStoresResponse) String() string {
 func (*FenceStoresResponse) ProtoMessage() {}
 
 func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1977,7 @@ func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresResponse.ProtoReflect.Descriptor instead.
 func (*FenceStoresResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FenceStoresResponse) GetTimestamp() uint64 {
@@ -1915,7 +1997,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2009,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2022,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardTerms) GetTerms() map[uint64]uint64 {
@@ -1959,7 +2041,7 @@ type RegisteredShards struct {
 
 func (x *RegisteredShards) Reset() {
 	*x = RegisteredShards{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2053,7 @@ func (x *RegisteredShards) String() string {
 func (*RegisteredShards) ProtoMessage() {}
 
 func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2066,7 @@ func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisteredShards.ProtoReflect.Descriptor instead.
 func (*RegisteredShards) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RegisteredShards) GetShards() []*ShardDescriptor {
@@ -2007,7 +2089,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2101,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2114,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerMembership) GetMembership() *Membership {
@@ -2069,7 +2151,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2163,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2176,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IncarnationRequest) GetNodeId() uint64 {
@@ -2128,7 +2210,7 @@ type IncarnationResponse struct {
 
 func (x *IncarnationResponse) Reset() {
 	*x = IncarnationResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2222,7 @@ func (x *IncarnationResponse) String() string {
 func (*IncarnationResponse) ProtoMessage() {}
 
 func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2235,7 @@ func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationResponse.ProtoReflect.Descriptor instead.
 func (*IncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IncarnationResponse) GetIncarnation() uint64 {
@@ -2174,7 +2256,7 @@ type PeerIncarnations struct {
 
 func (x *PeerIncarnations) Reset() {
 	*x = PeerIncarnations{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2268,7 @@ func (x *PeerIncarnations) String() string {
 func (*PeerIncarnations) ProtoMessage() {}
 
 func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2281,7 @@ func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIncarnations.ProtoReflect.Descriptor instead.
 func (*PeerIncarnations) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PeerIncarnations) GetIncarnations() map[uint64]uint64 {
@@ -2225,7 +2307,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2319,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2332,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoveryWait) GetWaitingNode() string {
@@ -2300,7 +2382,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2394,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2407,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -2405,7 +2487,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2499,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2512,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -2489,7 +2571,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2583,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2596,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -2568,7 +2650,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2662,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2675,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -2655,7 +2737,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2749,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2762,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -2732,7 +2814,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2826,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2839,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -2898,7 +2980,7 @@ type CollectorState struct {
 
 func (x *CollectorState) Reset() {
 	*x = CollectorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +2992,7 @@ func (x *CollectorState) String() string {
 func (*CollectorState) ProtoMessage() {}
 
 func (x *CollectorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3005,7 @@ func (x *CollectorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState.ProtoReflect.Descriptor instead.
 func (*CollectorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CollectorState) GetElapsedNs() int64 {
@@ -2978,7 +3060,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3072,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3085,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -3056,7 +3138,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[38]
+	mi := &file_cutwater_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3150,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[38]
+	mi := &file_cutwater_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3163,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -3186,7 +3268,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[47]
+	mi := &file_cutwater_coordinator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3280,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[47]
+	mi := &file_cutwater_coordinator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3293,7 @@ func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState_Sample.ProtoReflect.Descriptor instead.
 func (*CollectorState_Sample) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36, 0}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *CollectorState_Sample) GetElapsedNs() int64 {
@@ -3270,12 +3352,17 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_fenced\x18( \x01(\bR\bisFenced\x12-\n" +
-	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\"\xd4\x01\n" +
+	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\"\xee\x02\n" +
 	"\bBarriers\x12'\n" +
 	"\x0ftimestamp_limit\x18\x01 \x01(\x04R\x0etimestampLimit\x12&\n" +
 	"\x0ffenced_node_ids\x18\x02 \x03(\x06R\rfencedNodeIds\x12-\n" +
 	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"T\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12Q\n" +
+	"\x14coordinator_position\x18\xdc\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12E\n" +
+	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\"o\n" +
+	"\x0fRebuildAttempts\x12*\n" +
+	"\x11started_group_ids\x18\x01 \x03(\x06R\x0fstartedGroupIds\x120\n" +
+	"\x14superseded_group_ids\x18\x02 \x03(\x06R\x12supersededGroupIds\"T\n" +
 	"\tDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\"n\n" +
@@ -3349,8 +3436,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\x8d\x05\n" +
-	"\x11HeartbeatResponse\x12Q\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\xd4\x05\n" +
+	"\x11HeartbeatResponse\x12E\n" +
+	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -3594,7 +3682,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),           // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                   // 1: cutwater.Empty
@@ -3602,179 +3690,183 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*ProcessUsage)(nil),            // 3: cutwater.ProcessUsage
 	(*StoreRecord)(nil),             // 4: cutwater.StoreRecord
 	(*Barriers)(nil),                // 5: cutwater.Barriers
-	(*Directory)(nil),               // 6: cutwater.Directory
-	(*LocateShardsRequest)(nil),     // 7: cutwater.LocateShardsRequest
-	(*LocateShardsResponse)(nil),    // 8: cutwater.LocateShardsResponse
-	(*AllocateShardIDResponse)(nil), // 9: cutwater.AllocateShardIDResponse
-	(*ShardReport)(nil),             // 10: cutwater.ShardReport
-	(*DiskStatus)(nil),              // 11: cutwater.DiskStatus
-	(*HeartbeatRequest)(nil),        // 12: cutwater.HeartbeatRequest
-	(*HeartbeatResponse)(nil),       // 13: cutwater.HeartbeatResponse
-	(*AssignmentRequest)(nil),       // 14: cutwater.AssignmentRequest
-	(*StoreLoad)(nil),               // 15: cutwater.StoreLoad
-	(*AssignmentResponse)(nil),      // 16: cutwater.AssignmentResponse
-	(*PinRequest)(nil),              // 17: cutwater.PinRequest
-	(*AdvanceOracleRequest)(nil),    // 18: cutwater.AdvanceOracleRequest
-	(*StartHistoryRequest)(nil),     // 19: cutwater.StartHistoryRequest
-	(*RetireStoreRequest)(nil),      // 20: cutwater.RetireStoreRequest
-	(*AdmitMoveRequest)(nil),        // 21: cutwater.AdmitMoveRequest
-	(*FenceStoresRequest)(nil),      // 22: cutwater.FenceStoresRequest
-	(*FenceStoresResponse)(nil),     // 23: cutwater.FenceStoresResponse
-	(*ShardTerms)(nil),              // 24: cutwater.ShardTerms
-	(*RegisteredShards)(nil),        // 25: cutwater.RegisteredShards
-	(*PeerMembership)(nil),          // 26: cutwater.PeerMembership
-	(*IncarnationRequest)(nil),      // 27: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),     // 28: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),        // 29: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),            // 30: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),           // 31: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 32: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 33: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 34: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 35: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 36: cutwater.CoordinatorState
-	(*CollectorState)(nil),          // 37: cutwater.CollectorState
-	(*Rebuild)(nil),                 // 38: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 39: cutwater.CoordinatorCommand
-	nil,                             // 40: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 41: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                             // 42: cutwater.ShardTerms.TermsEntry
-	nil,                             // 43: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                             // 44: cutwater.StoreStatus.EventsEntry
-	nil,                             // 45: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 46: cutwater.CoordinatorState.ShardCommitsEntry
-	nil,                             // 47: cutwater.CoordinatorState.StoreIncarnationsEntry
-	(*CollectorState_Sample)(nil),   // 48: cutwater.CollectorState.Sample
-	nil,                             // 49: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*CoordinatorGroup)(nil),        // 50: cutwater.CoordinatorGroup
-	(*ShardLocation)(nil),           // 51: cutwater.ShardLocation
-	(*History)(nil),                 // 52: cutwater.History
-	(*ShardDescriptor)(nil),         // 53: cutwater.ShardDescriptor
-	(*CoordinatorPosition)(nil),     // 54: cutwater.CoordinatorPosition
-	(*Membership)(nil),              // 55: cutwater.Membership
-	(*LinkFault)(nil),               // 56: cutwater.LinkFault
-	(*RegisterCommitsRequest)(nil),  // 57: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),             // 58: cutwater.ShardCommit
-	(*TimestampRequest)(nil),        // 59: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 60: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 61: cutwater.TimestampResponse
-	(*RegisterCommitsResponse)(nil), // 62: cutwater.RegisterCommitsResponse
+	(*RebuildAttempts)(nil),         // 6: cutwater.RebuildAttempts
+	(*Directory)(nil),               // 7: cutwater.Directory
+	(*LocateShardsRequest)(nil),     // 8: cutwater.LocateShardsRequest
+	(*LocateShardsResponse)(nil),    // 9: cutwater.LocateShardsResponse
+	(*AllocateShardIDResponse)(nil), // 10: cutwater.AllocateShardIDResponse
+	(*ShardReport)(nil),             // 11: cutwater.ShardReport
+	(*DiskStatus)(nil),              // 12: cutwater.DiskStatus
+	(*HeartbeatRequest)(nil),        // 13: cutwater.HeartbeatRequest
+	(*HeartbeatResponse)(nil),       // 14: cutwater.HeartbeatResponse
+	(*AssignmentRequest)(nil),       // 15: cutwater.AssignmentRequest
+	(*StoreLoad)(nil),               // 16: cutwater.StoreLoad
+	(*AssignmentResponse)(nil),      // 17: cutwater.AssignmentResponse
+	(*PinRequest)(nil),              // 18: cutwater.PinRequest
+	(*AdvanceOracleRequest)(nil),    // 19: cutwater.AdvanceOracleRequest
+	(*StartHistoryRequest)(nil),     // 20: cutwater.StartHistoryRequest
+	(*RetireStoreRequest)(nil),      // 21: cutwater.RetireStoreRequest
+	(*AdmitMoveRequest)(nil),        // 22: cutwater.AdmitMoveRequest
+	(*FenceStoresRequest)(nil),      // 23: cutwater.FenceStoresRequest
+	(*FenceStoresResponse)(nil),     // 24: cutwater.FenceStoresResponse
+	(*ShardTerms)(nil),              // 25: cutwater.ShardTerms
+	(*RegisteredShards)(nil),        // 26: cutwater.RegisteredShards
+	(*PeerMembership)(nil),          // 27: cutwater.PeerMembership
+	(*IncarnationRequest)(nil),      // 28: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),     // 29: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),        // 30: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),            // 31: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),           // 32: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),            // 33: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),       // 34: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),             // 35: cutwater.StoreStatus
+	(*ShardStatus)(nil),             // 36: cutwater.ShardStatus
+	(*CoordinatorState)(nil),        // 37: cutwater.CoordinatorState
+	(*CollectorState)(nil),          // 38: cutwater.CollectorState
+	(*Rebuild)(nil),                 // 39: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),      // 40: cutwater.CoordinatorCommand
+	nil,                             // 41: cutwater.HeartbeatRequest.EventsEntry
+	nil,                             // 42: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                             // 43: cutwater.ShardTerms.TermsEntry
+	nil,                             // 44: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                             // 45: cutwater.StoreStatus.EventsEntry
+	nil,                             // 46: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                             // 47: cutwater.CoordinatorState.ShardCommitsEntry
+	nil,                             // 48: cutwater.CoordinatorState.StoreIncarnationsEntry
+	(*CollectorState_Sample)(nil),   // 49: cutwater.CollectorState.Sample
+	nil,                             // 50: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*CoordinatorGroup)(nil),        // 51: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),     // 52: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),           // 53: cutwater.ShardLocation
+	(*History)(nil),                 // 54: cutwater.History
+	(*ShardDescriptor)(nil),         // 55: cutwater.ShardDescriptor
+	(*Membership)(nil),              // 56: cutwater.Membership
+	(*LinkFault)(nil),               // 57: cutwater.LinkFault
+	(*RegisterCommitsRequest)(nil),  // 58: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),             // 59: cutwater.ShardCommit
+	(*TimestampRequest)(nil),        // 60: cutwater.TimestampRequest
+	(*LinkReport)(nil),              // 61: cutwater.LinkReport
+	(*TimestampResponse)(nil),       // 62: cutwater.TimestampResponse
+	(*RegisterCommitsResponse)(nil), // 63: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	30, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	31, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	50, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	4,  // 4: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	51, // 5: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	6,  // 6: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	52, // 7: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	53, // 8: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	0,  // 9: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	54, // 10: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	4,  // 11: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	10, // 12: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	40, // 13: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	41, // 14: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,  // 15: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	30, // 16: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	11, // 17: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,  // 18: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	50, // 19: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	54, // 20: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	6,  // 21: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	53, // 22: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	53, // 23: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	11, // 24: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
-	50, // 25: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	15, // 26: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,  // 27: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	6,  // 28: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	52, // 29: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	42, // 30: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	53, // 31: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	55, // 32: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	43, // 33: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	33, // 34: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	34, // 35: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	35, // 36: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	32, // 37: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	17, // 38: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	56, // 39: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	52, // 40: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,  // 41: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 42: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 43: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	44, // 44: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	11, // 45: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 46: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	10, // 47: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	55, // 48: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	6,  // 49: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	53, // 50: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	53, // 51: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	45, // 52: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	46, // 53: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	38, // 54: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	47, // 55: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	53, // 56: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	37, // 57: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	48, // 58: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,  // 59: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	53, // 60: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	53, // 61: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	49, // 62: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	57, // 63: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	38, // 64: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	27, // 65: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	53, // 66: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	37, // 67: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	58, // 68: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	1,  // 69: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	59, // 70: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	7,  // 71: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 72: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	12, // 73: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	14, // 74: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	17, // 75: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	18, // 76: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	19, // 77: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	20, // 78: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	22, // 79: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	21, // 80: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	24, // 81: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	57, // 82: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	25, // 83: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 84: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	60, // 85: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	27, // 86: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	27, // 87: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 88: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 89: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	61, // 90: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	8,  // 91: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	9,  // 92: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	13, // 93: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	16, // 94: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 95: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 96: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 97: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 98: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	23, // 99: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 100: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	24, // 101: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	62, // 102: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	25, // 103: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	26, // 104: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 105: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	28, // 106: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	28, // 107: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	31, // 108: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	89, // [89:109] is the sub-list for method output_type
-	69, // [69:89] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	51, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	52, // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	6,  // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	4,  // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	53, // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	7,  // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	54, // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	55, // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,  // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	52, // 12: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	4,  // 13: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	11, // 14: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	41, // 15: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	42, // 16: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,  // 17: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	31, // 18: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	12, // 19: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,  // 20: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	51, // 21: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	6,  // 22: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	52, // 23: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,  // 24: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	55, // 25: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	55, // 26: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	12, // 27: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
+	51, // 28: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	16, // 29: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,  // 30: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,  // 31: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	54, // 32: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	43, // 33: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	55, // 34: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	56, // 35: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	44, // 36: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	34, // 37: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	35, // 38: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	36, // 39: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	33, // 40: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	18, // 41: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	57, // 42: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	54, // 43: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,  // 44: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 45: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 46: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	45, // 47: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12, // 48: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 49: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11, // 50: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	56, // 51: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,  // 52: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	55, // 53: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	55, // 54: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	46, // 55: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	47, // 56: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39, // 57: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	48, // 58: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	55, // 59: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 60: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	49, // 61: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,  // 62: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	55, // 63: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	55, // 64: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	50, // 65: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	58, // 66: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39, // 67: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	28, // 68: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	55, // 69: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 70: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	59, // 71: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	1,  // 72: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	60, // 73: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,  // 74: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 75: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	13, // 76: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	15, // 77: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	18, // 78: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	19, // 79: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	20, // 80: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	21, // 81: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	23, // 82: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	22, // 83: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	25, // 84: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	58, // 85: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26, // 86: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 87: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	61, // 88: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28, // 89: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	28, // 90: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 91: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 92: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	62, // 93: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,  // 94: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10, // 95: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	14, // 96: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	17, // 97: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 98: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 99: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 100: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 101: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	24, // 102: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 103: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	25, // 104: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	63, // 105: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26, // 106: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27, // 107: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 108: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29, // 109: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	29, // 110: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32, // 111: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	92, // [92:112] is the sub-list for method output_type
+	72, // [72:92] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -3794,7 +3886,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,17 @@ func (f *fixture) rollBackCoordinatorWithMemory(beforeKill func()) (shardID uint
 	return shardID
 }
 
+// rollBackCoordinatorWithStoreDown restarts the sole coordinator on a copy that lacks a commit, and
+// then the sole store, which has run for runDuration after that commit.
+func (f *fixture) rollBackCoordinatorWithStoreDown(runDuration time.Duration, stopStore func(*clustertest.Node)) {
+	disk := f.CoordinatorNodes[0].CopyDisk()
+	f.allocateShardID()
+	f.advanceTime(runDuration)
+	stopStore(f.StoreNodes[0])
+	restartWithDisk(f.CoordinatorNodes[0], disk)
+	f.StoreNodes[0].Start()
+}
+
 // Failure: the group goes on without commits of which a store has heard.
 func TestCoordinatorsExitIfStoreKnowsForgottenCommit(t *testing.T) {
 	t.Parallel()
@@ -48,6 +59,9 @@ func TestCoordinatorsExitIfStoreKnowsForgottenCommit(t *testing.T) {
 			f.advanceTime(2 * time.Second)
 			restartWithDisk(f.CoordinatorNodes[0], disk)
 		}},
+		// The store writes its barriers with each step of the timestamp limit.
+		"store that was killed":    {1, func(f *fixture) { f.rollBackCoordinatorWithStoreDown(8*time.Second, (*clustertest.Node).Kill) }},
+		"store that was shut down": {1, func(f *fixture) { f.rollBackCoordinatorWithStoreDown(time.Second, (*clustertest.Node).Shutdown) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {

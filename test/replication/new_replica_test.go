@@ -105,8 +105,11 @@ func TestCoordinatorsAllocateNoReportedShardID(t *testing.T) {
 		coordinator := f.CoordinatorNodes[0]
 		disk := coordinator.CopyDisk()
 		right := f.splitShard(boundaryRow)
-		// A store that kept running would expose the rollback.
+		// A store that kept running, or its barriers, would expose the rollback.
 		stopNodes(f.StoreNodes)
+		for _, store := range f.StoreNodes {
+			require.NoError(t, store.Disk.Remove(barriersPath))
+		}
 		restartWithDisk(coordinator, disk)
 		startNodes(f.StoreNodes)
 		f.waitUntil("the split is reported", func() bool { return len(f.getStatus().Shards) == 2 })
