@@ -29,7 +29,10 @@ func measureLiveHeapBytes() int64 {
 // Failure: a line is expanded before it is admitted, so each waiting request holds megabytes
 // that no limit counts. The test is not parallel, since it measures the heap of the process.
 func TestRequestsThatWaitWithExpandedLinesStayWithinTheIngestLimits(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+	// RunInVirtualTime would mark the test as parallel.
+	synctest.Test(t, func(t *testing.T) {
+		// The clock stops after this cleanup, so the goroutines that outlive their nodes end first.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
 		const requestCount = 16
 		limits, network := defaultIngestLimits.scaleTo(1<<30), new(memnet.Network)
 		cluster := clustertest.Start(t, clustertest.Options{Network: network})

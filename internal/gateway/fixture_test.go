@@ -76,7 +76,10 @@ func startGateway(t *testing.T, cluster *clustertest.Cluster, limits ingestLimit
 func openTestIndex(t testing.TB, cluster *clustertest.Cluster) (*client.Client, *linkindex.Index) {
 	t.Helper()
 	clusterClient := cluster.NewClient()
-	index, err := linkindex.Open(t.Context(), clusterClient)
+	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
+	defer cancel()
+	// The first transaction can outlast a short retention, and is then repeated, as in a worker.
+	index, err := linkindex.OpenWhenAvailable(ctx, clusterClient, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return clusterClient, index
 }
