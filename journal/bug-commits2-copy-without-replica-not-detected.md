@@ -8,7 +8,7 @@
 
 **Fix:** a store has also lost writes if it has no replica, log or tombstone of a shard in which it is a voter and the registered holder of a commit. Each removal of a replica leaves a tombstone, so no current directory meets that.
 
-**Open** as `copy-with-tombstone-not-detected` (`TestRebootedCopyThatPredatesReturnOfItsReplicaIsRefused`): a copy with the tombstone of an earlier replica of the same shard. A replica that is deleted to be rebuilt from a snapshot leaves that tombstone as it is, so the two look alike. The loss is then accepted by creating `LOST_WRITES.accepted`.
+A copy with the tombstone of an earlier replica needed [a further fix](bug-copy-with-tombstone-not-detected.md).
 
 **Test:** `TestRebootedCopyThatPredatesItsReplicaIsRefused`.
 

@@ -4,11 +4,15 @@
 
 **How it showed:** a snapshot of an idle `up` was taken, `up` was stopped before the coordinators' next write, and the snapshot was put back without a reboot. Each store exited with "lacks writes that this node had synced", and `up` kept restarting it.
 
-**Cause:** `up` recognizes a rollback only by the exit of a coordinator. A store writes a checkpoint at shutdown, and a coordinator writes nothing then.
+**Cause:** `up` recognized a rollback only by the exit of a coordinator. A store writes a checkpoint at shutdown, and a coordinator writes nothing then.
 
-**Open** as `up-refuses-recent-snapshot`. The store's message names the remedy. Neither option was built:
+**Fix:** a store's evidence now says whether only its restart record shows the loss: the log is intact up to its tail mark, and the coordinators know no later incarnation or commit. If every store exits with that evidence, or any one with `--replicas 1`, `up` treats it as a rollback.
+
+Not built:
 
 - Accepting the loss whenever all stores exit would, with one store, also discard commits after damage to its log, without the operator's decision.
-- A write by each coordinator at shutdown would miss coordinators that are killed, and would make more copies of coordinators need a rebuild in every cluster.
+- A write by each coordinator at shutdown would miss coordinators that are killed.
 
-**Test:** `TestClusterStartsOnSnapshotAfterWhichOnlyItsStoreWrote`, marked as expected to fail.
+**Test:** `TestClusterStartsOnSnapshotAfterWhichOnlyItsStoreWrote`.
+
+**Cost:** with three replicas the coordinators know few commits. So `up` also starts a new history, with its warning, if only the directories of all stores were put back to copies from their last run.

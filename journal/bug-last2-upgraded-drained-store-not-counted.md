@@ -6,8 +6,8 @@
 
 **Cause:** such a store has neither a replica nor a timestamp limit, like [an empty one that must not count](bug-rebuild4-repeated-rebuild-counts-empty-store.md).
 
-**Fix:** the code is unchanged, since that store has nothing that a rebuild needs. The runbook now leaves it out of the count, and the wait suggests a lower one.
+**Fix:** a store without a limit stores the limit 1 at its start, if it has run under the cluster's first coordinators or has a tombstone. The first attempt looked only for a tombstone, and the script still failed. Counting every upgraded directory was rejected: an unfinished rebuild of the earlier release may have given an empty store its cluster ID. So a store that has run under rebuilt coordinators of 997f42e and has never held a replica still does not count, as the runbook says.
 
-**Test:** `TestRepeatedRebuildDoesNotCountEmptyStore` holds the rule; no test has an upgraded drained store.
+**Test:** `TestRebuildCountsDrainedStoreOfEarlierRelease`, `TestRebuildCountsUnusedStoreOfEarlierRelease`.
 
-**Cost:** none.
+**Cost:** one small file write at the first start after the upgrade.

@@ -9,12 +9,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // After the snapshot only the store writes: the checkpoint at its shutdown.
@@ -51,10 +49,6 @@ func TestClusterStartsOnSnapshotAfterWhichOnlyItsStoreWrote(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Join(snapshotDirectory, process.Name), process.DataDirectory))
 	}
 
-	config.StartTimeout = 10 * time.Second
-	cluster, err := launcher.Start(t.Context(), config)
-	if err == nil {
-		require.NoError(t, cluster.Stop())
-	}
-	knownbug.ExpectFailure(t, "up-refuses-recent-snapshot", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, startCluster(t, config).Stop())
+	require.DirExists(t, filepath.Join(config.DataDirectory, "former-coordinators"))
 }

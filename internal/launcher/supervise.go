@@ -8,11 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strings"
 	"syscall"
 	"time"
 
-	storednode "github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
@@ -119,7 +117,7 @@ func (c *Cluster) runProcess(ctx context.Context, supervised *node) error {
 	err = fmt.Errorf("%s: %s", command.ProcessState, readFailureLine(logFile))
 	if exitCode == usageExitCode {
 		c.abortStart(fmt.Errorf("%s: %w (log: %s)", supervised.process.Name, err, logFile.Name()))
-	} else if supervised.process.Role == RoleCoordinator && strings.Contains(err.Error(), storednode.LostWritesMessage) {
+	} else if c.isRollback(supervised, err) {
 		c.abortStart(fmt.Errorf("%w: %s: %w", errRolledBack, supervised.process.Name, err))
 	}
 	return err

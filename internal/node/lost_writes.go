@@ -32,6 +32,9 @@ const (
 // LostWritesMessage is part of the error with which a node exits if no peer can restore its writes.
 const LostWritesMessage = "lacks writes that this node had synced"
 
+// ConsistentCopyMessage follows LostWritesMessage if only the restart record shows the loss.
+const ConsistentCopyMessage = ", although it is intact and the coordinators know of no later write"
+
 // lostWrites is the content of lostWritesFileName.
 type lostWrites struct {
 	// Path is that of the last file of the log.
@@ -39,6 +42,9 @@ type lostWrites struct {
 	// Incarnation is zero if the loss is certain. Otherwise the log may also have been continued
 	// on another machine, unless the witnesses hold this incarnation as the node's last.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// IsOnlyInRecord is set if neither a tail mark nor the coordinators show the loss, as when all
+	// directories of the cluster were rolled back together.
+	IsOnlyInRecord bool `json:"only_in_record,omitempty"`
 }
 
 func (n *Node) readLostWrites() error {
@@ -67,9 +73,9 @@ func (n *Node) storeLostWrites(loss *lostWrites) error {
 }
 
 // recordLostWrites stores the evidence for the log in logDirectory, unless it has evidence
-// that is as certain.
-func (n *Node) recordLostWrites(logDirectory string, incarnation uint64) error {
-	if known := n.lostWrites.Load(); known != nil && (known.Incarnation == 0 || incarnation != 0) {
+// that is as strong.
+func (n *Node) recordLostWrites(logDirectory string, loss lostWrites) error {
+	if known := n.lostWrites.Load(); known != nil && (loss.Incarnation != 0 || (known.Incarnation == 0 && !known.IsOnlyInRecord)) {
 		return nil
 	}
 	names, err := n.FS.List(logDirectory)
@@ -77,7 +83,8 @@ func (n *Node) recordLostWrites(logDirectory string, incarnation uint64) error {
 		return err
 	}
 	segmentNames := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
-	return n.storeLostWrites(&lostWrites{Path: n.FS.PathJoin(logDirectory, slices.Max(append(segmentNames, ""))), Incarnation: incarnation})
+	loss.Path = n.FS.PathJoin(logDirectory, slices.Max(append(segmentNames, "")))
+	return n.storeLostWrites(&loss)
 }
 
 // resolveLostWrites confirms or discards uncertain evidence, given the witnesses' incarnations.
@@ -90,7 +97,7 @@ func (n *Node) resolveLostWrites(witnessed []uint64) error {
 		return n.discardLostWrites()
 	}
 	n.Logger.Warn("the log lacks writes that this node had synced; its replicas must recover them from their peers", "path", loss.Path)
-	return n.storeLostWrites(&lostWrites{Path: loss.Path})
+	return n.storeLostWrites(&lostWrites{Path: loss.Path, IsOnlyInRecord: loss.IsOnlyInRecord})
 }
 
 // TrackIncarnations returns a witness that stores each incarnation in the data directory before
@@ -108,7 +115,7 @@ func (n *Node) TrackIncarnations(witness restart.Witness) restart.Witness {
 		}
 		witnessed, err := witness(incarnation)
 		if err == nil && incarnation == 0 && witnessed > floor {
-			err = n.recordLostWrites(n.GetPath(logDirectoryName), 0)
+			err = n.recordLostWrites(n.GetPath(logDirectoryName), lostWrites{})
 		}
 		return witnessed, err
 	}
@@ -127,7 +134,7 @@ func (n *Node) CheckHeldCommits(commits []*pb.ShardCommit) error {
 
 // RecordForgottenCommit stores certain evidence of lost writes, and discards the restart proof with cause.
 func (n *Node) RecordForgottenCommit(cause error) error {
-	return cmp.Or(n.recordLostWrites(n.GetPath(logDirectoryName), 0), n.RestartRecord.DiscardProof(cause))
+	return cmp.Or(n.recordLostWrites(n.GetPath(logDirectoryName), lostWrites{}), n.RestartRecord.DiscardProof(cause))
 }
 
 // FailWithLostWrites is Fail for a cause that shows lost writes, whose evidence it first stores in
@@ -158,12 +165,15 @@ func (n *Node) CheckLostWrites() error {
 	if loss == nil {
 		return nil
 	}
-	remedy := "rebuild the coordinators with --rebuild-from"
+	message, remedy := LostWritesMessage, "rebuild the coordinators with --rebuild-from"
 	if n.identity.Role == "store" {
+		if loss.IsOnlyInRecord {
+			message += ConsistentCopyMessage
+		}
 		remedy = fmt.Sprintf("restore a backup or, to go on without those commits in a new history, rename %s to %s and start the store again",
 			n.GetPath(lostWritesFileName), acceptedLossFileName)
 	}
-	return fmt.Errorf("%s %s; put the current data directory back if it exists; otherwise %s", loss.Path, LostWritesMessage, remedy)
+	return fmt.Errorf("%s %s; put the current data directory back if it exists; otherwise %s", loss.Path, message, remedy)
 }
 
 // AcceptLoss does for the stopped store in dataDirectory what an operator does by renaming its

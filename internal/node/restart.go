@@ -42,6 +42,12 @@ func (n *Node) openRestartRecord(config Config) *restart.Record {
 	return cmp.Or(record, &restart.Record{})
 }
 
+// HasRaftLog reports whether a run on this directory has opened the Raft log.
+func (n *Node) HasRaftLog() bool {
+	_, err := n.FS.Stat(n.GetPath(logDirectoryName))
+	return err == nil
+}
+
 // OpenLog opens a log in the data directory, whose tail RestartRecord then tracks.
 func (n *Node) OpenLog(kind restart.LogKind, path string) (*raftlog.Log, error) {
 	recordTail, isChecked := n.RestartRecord.TrackLog(kind), false
@@ -54,7 +60,7 @@ func (n *Node) OpenLog(kind restart.LogKind, path string) (*raftlog.Log, error) 
 				isLost, incarnation = n.RestartRecord.DetectLostWrites(kind, tail)
 			}
 			if isLost {
-				if err := n.recordLostWrites(path, incarnation); err != nil {
+				if err := n.recordLostWrites(path, lostWrites{Incarnation: incarnation, IsOnlyInRecord: !tail.IsTruncated && incarnation == 0}); err != nil {
 					return err
 				}
 			}

@@ -38,18 +38,31 @@ func (s *store) detectForgottenCommits() error {
 
 // detectForgottenReplicas records lost writes if a voter on this store has acknowledged one of
 // commits, and the store has no catalog record, tombstone or log of it. Every removal of a replica
-// leaves a tombstone, so the directory is older than that voter.
+// leaves a tombstone with its ID, so the directory is older than that voter.
 func (s *store) detectForgottenReplicas(commits []*pb.ShardCommit) error {
 	tombstoneShardIDs := s.catalog.listShards(recordTombstone)
 	absentReplicaIDs := map[uint64]uint64{}
 	for _, commit := range commits {
-		if _, hasTombstone := slices.BinarySearch(tombstoneShardIDs, commit.ShardId); !hasTombstone && !s.catalog.hasReplica(commit.ShardId) {
-			absentReplicaIDs[commit.ShardId] = commit.FindHolder(s.GetID()).GetReplicaId()
+		if s.catalog.hasReplica(commit.ShardId) {
+			continue
 		}
+		holderID := commit.FindHolder(s.GetID()).GetReplicaId()
+		if _, hasTombstone := slices.BinarySearch(tombstoneShardIDs, commit.ShardId); hasTombstone {
+			tombstone := &pb.Tombstone{}
+			if err := s.catalog.readRecord(commit.ShardId, recordTombstone, tombstone); err != nil {
+				return err
+			} else if tombstone.DeletedReplicaId == 0 || holderID <= max(tombstone.ReplicaId, tombstone.DeletedReplicaId) {
+				continue
+			}
+		}
+		absentReplicaIDs[commit.ShardId] = holderID
 	}
-	// The replay of a split recreates a replica that has only a log.
+	// The replay of a split recreates a replica that has only a log. An earlier replica's log may
+	// remain, since its removal is not synced.
 	for _, id := range s.ListLogs() {
-		delete(absentReplicaIDs, id.Group)
+		if id.Replica >= absentReplicaIDs[id.Group] {
+			delete(absentReplicaIDs, id.Group)
+		}
 	}
 	if len(absentReplicaIDs) == 0 {
 		return nil

@@ -128,13 +128,20 @@ func (s *store) stopReplica(r *replica) {
 
 // recordTombstone bars the replicas up to replicaID from returning. removal, which
 // may be nil, is a committed membership that has none of this store's replicas up to
-// replicaID. It returns the record that must be stored.
+// replicaID. It returns the record that must be stored. The replica's log must still exist.
 func (s *store) recordTombstone(shardID, replicaID uint64, removal *pb.Membership) *pb.Tombstone {
+	deletedID := replicaID
+	for _, id := range s.ListLogs() {
+		if id.Group == shardID {
+			deletedID = max(deletedID, id.Replica)
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if replicaID >= s.tombstones[shardID].GetReplicaId() {
-		s.tombstones[shardID] = &pb.Tombstone{ReplicaId: replicaID, Removal: removal}
+	if previous := s.tombstones[shardID]; replicaID < previous.GetReplicaId() {
+		replicaID, removal = previous.ReplicaId, previous.Removal
 	}
+	s.tombstones[shardID] = &pb.Tombstone{ReplicaId: replicaID, Removal: removal, DeletedReplicaId: deletedID}
 	return s.tombstones[shardID]
 }
 

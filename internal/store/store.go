@@ -137,6 +137,7 @@ func (s *store) run() (err error) {
 	}
 	defer s.router.Close()
 	s.AttachLinks(s.router.GetLinks())
+	hasRunInFirstGroup := s.HasRaftLog() && s.GetGeneration() == 0
 	// The first heartbeat checks the cluster's identity before any data is opened.
 	heartbeats := newHeartbeater(s)
 	if _, err := heartbeats.exchange(); err != nil {
@@ -149,6 +150,9 @@ func (s *store) run() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.closeEngine()) }()
+	if err := heartbeats.storeInitialLimit(hasRunInFirstGroup); err != nil {
+		return err
+	}
 	if err := s.readAcceptedLoss(); err != nil {
 		return err
 	}

@@ -1085,9 +1085,12 @@ type Tombstone struct {
 	// The greatest replica ID that was destroyed.
 	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// If known, a committed membership that has none of those replicas.
-	Removal       *Membership `protobuf:"bytes,2,opt,name=removal,proto3" json:"removal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removal *Membership `protobuf:"bytes,2,opt,name=removal,proto3" json:"removal,omitempty"`
+	// The greatest replica ID that was deleted, even if it may be rebuilt. Zero in a tombstone from
+	// format version 5 or earlier.
+	DeletedReplicaId uint64 `protobuf:"varint,3,opt,name=deleted_replica_id,json=deletedReplicaId,proto3" json:"deleted_replica_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Tombstone) Reset() {
@@ -1132,6 +1135,13 @@ func (x *Tombstone) GetRemoval() *Membership {
 		return x.Removal
 	}
 	return nil
+}
+
+func (x *Tombstone) GetDeletedReplicaId() uint64 {
+	if x != nil {
+		return x.DeletedReplicaId
+	}
+	return 0
 }
 
 // MergeIntent names both sides of a merge, as they were when it began.
@@ -2730,11 +2740,12 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"byte_count\x18\x05 \x01(\x03R\tbyteCount\x122\n" +
 	"\x15uncollected_key_count\x18\x06 \x01(\x03R\x13uncollectedKeyCount\x124\n" +
 	"\x16uncollected_byte_count\x18\a \x01(\x03R\x14uncollectedByteCount\x12'\n" +
-	"\x0fpartition_lower\x18\b \x01(\fR\x0epartitionLower\"Z\n" +
+	"\x0fpartition_lower\x18\b \x01(\fR\x0epartitionLower\"\x88\x01\n" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12.\n" +
-	"\aremoval\x18\x02 \x01(\v2\x14.cutwater.MembershipR\aremoval\"\x8c\x01\n" +
+	"\aremoval\x18\x02 \x01(\v2\x14.cutwater.MembershipR\aremoval\x12,\n" +
+	"\x12deleted_replica_id\x18\x03 \x01(\x04R\x10deletedReplicaId\"\x8c\x01\n" +
 	"\vMergeIntent\x12-\n" +
 	"\x04left\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x04left\x12/\n" +
 	"\x05right\x18\x02 \x01(\v2\x19.cutwater.ShardDescriptorR\x05right\x12\x1d\n" +

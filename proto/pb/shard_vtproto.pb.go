@@ -370,6 +370,7 @@ func (m *Tombstone) CloneVT() *Tombstone {
 	r := new(Tombstone)
 	r.ReplicaId = m.ReplicaId
 	r.Removal = m.Removal.CloneVT()
+	r.DeletedReplicaId = m.DeletedReplicaId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1481,6 +1482,9 @@ func (this *Tombstone) EqualVT(that *Tombstone) bool {
 		return false
 	}
 	if !this.Removal.EqualVT(that.Removal) {
+		return false
+	}
+	if this.DeletedReplicaId != that.DeletedReplicaId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3339,6 +3343,11 @@ func (m *Tombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletedReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedReplicaId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Removal != nil {
 		size, err := m.Removal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5156,6 +5165,9 @@ func (m *Tombstone) SizeVT() (n int) {
 	if m.Removal != nil {
 		l = m.Removal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeletedReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedReplicaId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8204,6 +8216,25 @@ func (m *Tombstone) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedReplicaId", wireType)
+			}
+			m.DeletedReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14034,6 +14065,25 @@ func (m *Tombstone) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedReplicaId", wireType)
+			}
+			m.DeletedReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

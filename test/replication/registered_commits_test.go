@@ -13,7 +13,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: four of five voters commit without a registration, and the fifth is elected by two of
@@ -169,9 +168,6 @@ func TestRebootedCopyThatPredatesReturnOfItsReplicaIsRefused(t *testing.T) {
 		f.moveReplica(leftRow, other, restored)
 		f.setCell(leftRow, "lost")
 		restartWithDisk(restored, disk)
-		f.advanceTime(5 * time.Second)
-		knownbug.ExpectFailure(t, "copy-with-tombstone-not-detected", func(t require.TestingT) {
-			require.True(t, restored.HasExited())
-		})
+		require.ErrorContains(t, f.waitForExit(restored), "lacks writes")
 	})
 }

@@ -141,7 +141,6 @@ func TestCoordinatorsDetectSecondRollbackToSameSnapshot(t *testing.T) {
 			return exitCount
 		}
 		require.Positive(t, countExitsAfterRollback())
-		exitCount := countExitsAfterRollback()
-		knownbug.ExpectFailure(t, "up-misses-second-rollback", func(t require.TestingT) { require.Positive(t, exitCount) })
+		require.Positive(t, countExitsAfterRollback())
 	})
 }

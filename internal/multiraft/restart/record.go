@@ -5,7 +5,7 @@
 // copy or snapshot of a disk includes. It holds:
 //
 //   - the tail of each log in the directory, written after each fsync and before anything
-//     that depends on the fsync is sent;
+//     that depends on the fsync is sent, and the last old copy of that log that was opened;
 //   - the recovery.Bounds of each replica that has recovered;
 //   - an incarnation, which a node replaces at every start without a proof, and a store at every start.
 //
@@ -75,9 +75,19 @@ type Record struct {
 	proofFailure error
 	// uncheckedTails has the recorded tails of the logs that have not been opened yet.
 	uncheckedTails [logKindCount]raftlog.Tail
+	oldCopies      [logKindCount]oldCopy
 	replicas       map[raftlog.ID]replica
 	// freeSlots and the slots of replicas are all those from firstReplicaSlot on.
 	freeSlots []int
+}
+
+// oldCopy describes logs that lack synced writes. It remains after the tail has been replaced,
+// because the evidence in the directory is gone if the copy is put back again.
+type oldCopy struct {
+	// A tail with salt is that of an old copy if it is shorter than length.
+	salt, length uint64
+	// incarnation is as in the result of DetectLostWrites.
+	incarnation uint64
 }
 
 type replica struct {
@@ -96,6 +106,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Record, error) {
 	copy(r.openedSlots[:], slots)
 	for kind, s := range slots[:logKindCount] {
 		r.uncheckedTails[kind] = raftlog.Tail{Salt: s[0], Length: s[1], NextSalt: s[2]}
+		r.oldCopies[kind] = oldCopy{salt: s[3], length: s[4], incarnation: s[5]}
 	}
 	r.incarnation, r.nextIncarnation = slots[incarnationSlot][0], slots[incarnationSlot][1]
 	r.isClaimPending = r.incarnation != 0
@@ -132,7 +143,8 @@ func (r *Record) TrackLog(kind LogKind) raftlog.TailRecorder {
 			}
 		}
 		isChecked, r.uncheckedTails[kind] = true, raftlog.Tail{}
-		return r.file.writeSlot(int(kind), slot{tail.Salt, tail.Length, tail.NextSalt})
+		old := r.oldCopies[kind]
+		return r.file.writeSlot(int(kind), slot{tail.Salt, tail.Length, tail.NextSalt, old.salt, old.length, old.incarnation})
 	}
 }
 
@@ -142,13 +154,19 @@ func (r *Record) TrackLog(kind LogKind) raftlog.TailRecorder {
 func (r *Record) DetectLostWrites(kind LogKind, tail raftlog.Tail) (isLost bool, incarnation uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch recorded := r.uncheckedTails[kind]; {
+	switch recorded, old := r.uncheckedTails[kind], &r.oldCopies[kind]; {
 	case recorded.Salt == 0 || tail.Continues(recorded):
 		return false, 0
 	case tail.Salt == recorded.Salt:
+		*old = oldCopy{salt: tail.Salt, length: recorded.Length}
 		return true, 0
+	case tail.Salt == old.salt && tail.Length < old.length:
+		return true, old.incarnation
+	case r.isClaimPending:
+		*old = oldCopy{salt: tail.Salt, length: math.MaxUint64, incarnation: r.incarnation}
+		return true, r.incarnation
 	default:
-		return r.isClaimPending, r.incarnation
+		return false, r.incarnation
 	}
 }
 
@@ -188,6 +206,14 @@ func (r *Record) ResolveClaim(witnessed ...uint64) error {
 	last := uint64(0)
 	for _, incarnation := range witnessed {
 		last = max(last, incarnation)
+	}
+	// The next tail of each log stores the result. Until then, the next start would ask again.
+	for kind, old := range r.oldCopies {
+		if old.incarnation == last {
+			r.oldCopies[kind].incarnation = 0
+		} else if old.incarnation != 0 {
+			r.oldCopies[kind] = oldCopy{}
+		}
 	}
 	switch {
 	case !r.isClaimPending:
