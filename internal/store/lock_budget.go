@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -37,11 +38,20 @@ type lockBudget struct {
 type lockHolder struct {
 	byteCount     int64
 	admissionTime time.Time
+	// countedRanges has the rows of the requests in byteCount.
+	countedRanges []rowRange
 	// drainedObservers is that of the holder's lockOwner.
 	drainedObservers string
 	// unavailableShardID is zero unless the holder is orphaned: that shard, of its primary row, did
 	// not answer the last check. Its locks can then last as long as that outage.
 	unavailableShardID uint64
+}
+
+// rowRange is the rows [start, end).
+type rowRange struct{ start, end string }
+
+func (r rowRange) containsRange(other rowRange) bool {
+	return r.start <= other.start && other.start < other.end && other.end <= r.end
 }
 
 // lockOwner describes a transaction that asks for admission.
@@ -50,6 +60,8 @@ type lockOwner struct {
 	drainedObservers string
 	// primaryShardID is zero if the shard of the primary row is unknown.
 	primaryShardID uint64
+	// requestedRows is the range of its prewrite.
+	requestedRows rowRange
 }
 
 // admit reports whether a transaction may lock byteCount more. listLocking returns the
@@ -58,6 +70,11 @@ func (b *lockBudget) admit(startTimestamp uint64, owner lockOwner, byteCount, li
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	holder, isHolder := b.holders[startTimestamp]
+	// The prewrites of a transaction have disjoint ranges. One is sent again, whole or in parts,
+	// after each wait, refusal or split.
+	if slices.ContainsFunc(holder.countedRanges, func(counted rowRange) bool { return counted.containsRange(owner.requestedRows) }) {
+		return true
+	}
 	if !isHolder {
 		if b.byteCount >= limitBytes {
 			b.forgetFinished(listLocking(), now)
@@ -70,7 +87,7 @@ func (b *lockBudget) admit(startTimestamp uint64, owner lockOwner, byteCount, li
 	if b.holders == nil {
 		b.holders = map[uint64]lockHolder{}
 	}
-	holder.byteCount += byteCount
+	holder.byteCount, holder.countedRanges = holder.byteCount+byteCount, append(holder.countedRanges, owner.requestedRows)
 	b.holders[startTimestamp], b.byteCount = holder, b.byteCount+byteCount
 	return true
 }
@@ -136,7 +153,7 @@ func (c call) deferLargePrewrite() bool {
 	if byteCount < minBudgetedLockBytes {
 		return false
 	}
-	owner := lockOwner{strings.Join(request.DrainedObservers, " "), s.router.FindCachedShardID(request.PrimaryRow)}
+	owner := lockOwner{strings.Join(request.DrainedObservers, " "), s.router.FindCachedShardID(request.PrimaryRow), rowRange{string(c.Start), string(c.End)}}
 	if s.lockBudget.admit(request.StartTimestamp, owner, byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
 		return false
 	}

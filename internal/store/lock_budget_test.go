@@ -29,3 +29,18 @@ func TestLockBudgetDelaysOnlyYoungerTransactionsWithoutLocks(t *testing.T) {
 		require.Equal(t, step.expected, isAdmitted, step.description)
 	}
 }
+
+// Failure: a prewrite that waits for a lock counts once more each time that it is sent again.
+func TestLockBudgetCountsResentPrewriteOnce(t *testing.T) {
+	const limitBytes, requestBytes = 100, 40
+	var budget lockBudget
+	admitPrewrite := func(startTimestamp uint64, start, end string) bool {
+		return budget.admit(startTimestamp, lockOwner{requestedRows: rowRange{start, end}}, requestBytes, limitBytes, time.Time{}, func() map[uint64]bool { return nil })
+	}
+	for _, rows := range []rowRange{{"a", "m"}, {"a", "m"}, {"a", "m"}, {"a", "c"}, {"d", "m"}} {
+		require.True(t, admitPrewrite(1, rows.start, rows.end))
+	}
+	require.True(t, admitPrewrite(2, "a", "m"), "the first transaction has requested %d bytes", requestBytes)
+	require.True(t, admitPrewrite(1, "m", "z"))
+	require.False(t, admitPrewrite(3, "a", "m"), "other rows and other transactions count")
+}
