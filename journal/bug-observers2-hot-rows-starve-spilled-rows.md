@@ -12,6 +12,4 @@
 
 **Cost.** A queue can hold up to its limit in addition to the redundant notifications of claimed rows. Each planning pass visits the claimed rows. Neither was measured.
 
-## What stays open
-
-`many-hot-rows-starve-spilled-rows`: distinct rows that are rewritten during each of their runs never leave the queue. If two notifications of each exceed a quarter of the limit, no reload starts (`TestManyClaimedRowsDoNotStopReloads`, expected to fail). A backfill has the same condition, and one of half its target row count. A fix needs a share of the queue that is reserved for such steps, and was not attempted.
+Many distinct rows [had the same effect](bug-many-hot-rows-starve-spilled-rows.md).

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
@@ -110,7 +111,7 @@ func (a *applier) applyBackfill(command *pb.BackfillCommand) {
 	columns, added := notification.ApplyBackfill(a.state.ObservedColumns, a.writer, command)
 	a.setObservedColumns(columns)
 	a.updateLeader(func(l *leader) {
-		l.addNotifications(added)
+		l.notifications.FollowBackfill(command.Column.Observer, added, time.Now())
 		l.store.events.recordForObserver(pb.EventNotifiedChanges, command.Column.Observer, len(added))
 	})
 }

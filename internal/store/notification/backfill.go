@@ -23,7 +23,7 @@ type BackfillStep struct {
 	MaxKeyBytes int
 }
 
-// PlanBackfills returns a step for each backfill whose queue is short.
+// PlanBackfills returns a step for each backfill whose queue is short, or has run its last step.
 func (s *Queues) PlanBackfills() (steps []BackfillStep) {
 	targetCount := max(min(maxBackfillRows, s.maxBacklog/backfillBacklogDivisor), 1)
 	for _, column := range s.Columns {
@@ -44,9 +44,21 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 	if q == nil {
 		return targetCount
 	}
+	weight := q.weight
+	if q.backfillStep.isComplete() {
+		weight = q.measureBlocked().weight
+	}
 	// Beyond this limit, further failures would make IsFull refuse writes.
-	if column.ThrottlesWrites && (len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit() || q.weight > s.maxWeight/2) {
+	if column.ThrottlesWrites && (len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit() || weight > s.maxWeight/2) {
 		return 0
+	}
+	// These rows are blocked by the cluster, and those of a further step would be too.
+	waitingCount := len(q.blocked)
+	for row := range q.blocked {
+		waitingCount -= min(row.blockage.failureCount, 1)
+	}
+	if q.backfillStep.isComplete() && waitingCount <= targetCount/2 {
+		return targetCount
 	}
 	if !s.hasWeightCapacity(q) {
 		return 0
@@ -55,10 +67,7 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 	if s.Spills.GetByObserver()[column.Observer] != nil && s.hasReloadCapacity(q) {
 		return targetCount
 	}
-	queuedCount := len(q.rows)
-	for row := range q.blocked {
-		queuedCount -= min(row.blockage.failureCount, 1)
-	}
+	queuedCount := len(q.rows) - len(q.blocked) + waitingCount
 	if queuedCount > targetCount/2 {
 		return 0
 	}

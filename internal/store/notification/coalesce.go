@@ -21,11 +21,18 @@ func (s *Queues) ListRedundant(observer string) (redundant []RowNotifications) {
 	for _, row := range q.rows {
 		// A claim that is granted later covers the newest, and so all that are deleted.
 		if row.claim == nil && len(row.timestamps) > 2 && !isFinishing[row.key] {
-			timestamps := slices.Sorted(slices.Values(row.timestamps))
-			redundant = append(redundant, RowNotifications{[]byte(row.key), timestamps[1 : len(timestamps)-1]})
+			redundant = append(redundant, RowNotifications{[]byte(row.key), row.listRedundant()})
 		}
 	}
 	return redundant
+}
+
+// listRedundant returns the timestamps of the row without the oldest and the newest.
+func (r *notifiedRow) listRedundant() []uint64 {
+	if len(r.timestamps) <= 2 {
+		return nil
+	}
+	return slices.Sorted(slices.Values(r.timestamps))[1 : len(r.timestamps)-1]
 }
 
 // needsCoalescing holds at the latest once redundant notifications take half of the weight that is left for them.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/test/knownbug"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // newSpilledShard returns a shard with spilled rows and an empty queue.
@@ -55,21 +55,80 @@ func TestWritesToClaimedLongRowDoNotStopBackfill(t *testing.T) {
 	require.Len(t, s.PlanBackfills(), 1)
 }
 
+func (s *testShard) notifyHotRows(rowCount int) {
+	for index := range rowCount {
+		s.notifyRow(fmt.Sprint("hot", index))
+	}
+}
+
+// runWithHotRows runs all ready rows once, and writes hotRowCount rows meanwhile. It calls
+// runMaintenance during the run and after it.
+func (s *testShard) runWithHotRows(hotRowCount int, runMaintenance func()) *Claim {
+	claim := s.claimRows(100 * testBacklog)
+	s.notifyHotRows(hotRowCount)
+	runMaintenance()
+	s.finishClaim(claim, "")
+	runMaintenance()
+	return claim
+}
+
 func TestManyClaimedRowsDoNotStopReloads(t *testing.T) {
 	t.Parallel()
-	s := newSpilledShard(t)
-	notifyHotRows := func() {
-		for index := range testBacklog/reloadDivisor + 1 {
-			s.notifyRow(fmt.Sprint("hot", index))
+	for _, hotRowCount := range []int{testBacklog/reloadDivisor + 1, testBacklog / 2, testBacklog, 3 * testBacklog} {
+		s := newSpilledShard(t)
+		for range 3 {
+			through := s.state.MaxTimestamp
+			for range 6 * testBacklog {
+				s.runWithHotRows(hotRowCount, s.runSpills)
+			}
+			require.GreaterOrEqual(t, s.getProgress().ProcessedTimestamp, through, "hotRowCount %d", hotRowCount)
+		}
+		// More hot rows may exceed the limit, and be spilled themselves.
+		if hotRowCount <= testBacklog/2 {
+			require.False(t, s.getProgress().IsSpilled, "hotRowCount %d", hotRowCount)
 		}
 	}
-	notifyHotRows()
-	for range 4 * testBacklog {
-		claim := s.claimRows(testBacklog)
-		notifyHotRows()
-		s.runSpills()
-		s.finishClaim(claim, "")
-		s.runSpills()
+}
+
+// The worker takes one row at a time, so the hot rows are mostly unclaimed.
+func TestManyReadyHotRowsDoNotStopReloads(t *testing.T) {
+	t.Parallel()
+	for _, hotRowCount := range []int{testBacklog / 2, testBacklog, 3 * testBacklog} {
+		s := newSpilledShard(t)
+		for range 3 {
+			through := s.state.MaxTimestamp
+			for range 40 * testBacklog {
+				s.notifyHotRows(hotRowCount)
+				s.runSpills()
+				require.LessOrEqual(t, len(s.writer.ListNotifications()), testBacklog)
+				s.finishClaim(s.claimRows(1), "")
+			}
+			require.GreaterOrEqual(t, s.getProgress().ProcessedTimestamp, through, "hotRowCount %d", hotRowCount)
+		}
 	}
-	knownbug.ExpectFailure(t, "many-hot-rows-starve-spilled-rows", func(t require.TestingT) { require.False(t, s.getProgress().IsSpilled) })
+}
+
+func TestManyClaimedRowsDoNotStopBackfill(t *testing.T) {
+	t.Parallel()
+	const hotRowCount, runCount = testBacklog - 1, 10
+	s, listedCount := newTestShard(t), 0
+	s.Columns[0].BackfillRow, s.Columns[0].BackfillTimestamp, s.Columns[0].ThrottlesWrites = []byte("cold"), s.allocateTimestamp(), true
+	runBackfill := func() {
+		for _, step := range s.PlanBackfills() {
+			command := &pb.BackfillCommand{Column: step.Column, NextRow: []byte("cold")}
+			for range step.MaxRowCount {
+				command.Rows, listedCount = append(command.Rows, fmt.Append(nil, "cold", listedCount)), listedCount+1
+			}
+			_, added := ApplyBackfill(s.Columns, s.writer, command)
+			s.FollowBackfill(testObserver, added, s.now)
+		}
+		require.False(t, s.IsFull(testObserver), "the backfill causes a refused write")
+	}
+	s.notifyHotRows(hotRowCount)
+	for range runCount {
+		s.runWithHotRows(hotRowCount, runBackfill)
+	}
+	const stepRowCount = testBacklog / backfillBacklogDivisor
+	require.Equal(t, runCount*stepRowCount, listedCount)
+	require.Empty(t, s.PlanBackfills(), "the last step has not been run")
 }

@@ -37,12 +37,26 @@ func (s *Queues) hasWeightCapacity(q *queue) bool {
 // queueSize measures some notifications of a queue.
 type queueSize struct{ count, weight int }
 
+func (s queueSize) getHalf() queueSize { return queueSize{s.count / 2, s.weight / 2} }
+
+func (s queueSize) exceedsLimit(limit queueSize) bool {
+	return s.count > limit.count || s.weight > limit.weight
+}
+
 func (r *notifiedRow) getWeight(notificationCount int) int {
 	return notificationCount * (len(r.key) + notificationOverhead)
 }
 
 func (q *queue) measureBlocked() (size queueSize) {
 	for row := range q.blocked {
+		size.count, size.weight = size.count+len(row.timestamps), size.weight+row.getWeight(len(row.timestamps))
+	}
+	return size
+}
+
+// measureUnclaimed returns the size of the rows that wait for a worker, and are not blocked.
+func (q *queue) measureUnclaimed() (size queueSize) {
+	for _, row := range q.ready {
 		size.count, size.weight = size.count+len(row.timestamps), size.weight+row.getWeight(len(row.timestamps))
 	}
 	return size

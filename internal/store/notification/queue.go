@@ -42,6 +42,8 @@ type queue struct {
 	wakeUp     func()
 	// waitingObservers has the names that RecordWaitingObservers got.
 	waitingObservers []string
+
+	reloadStep, backfillStep reservedStep
 }
 
 func newQueue(wakeUp func()) *queue {
@@ -118,6 +120,7 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 		}
 		delete(q.rows, row.key)
 		q.setBlocked(row, false)
+		row.leaveStep()
 		row.claim = nil
 	}
 }
@@ -158,6 +161,7 @@ func (q *queue) assign(row *notifiedRow, c *Claim) {
 
 // release takes back a claimed row that still has notifications.
 func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time) {
+	row.leaveStep()
 	row.claim = nil
 	if result.Cause == "" {
 		q.setBlocked(row, false)

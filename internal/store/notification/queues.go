@@ -68,7 +68,7 @@ func (s *Queues) RemoveObserver(observer string) { delete(s.byObserver, observer
 // IsFull reports whether the backlog of observer is at its limit.
 func (s *Queues) IsFull(observer string) bool {
 	q := s.byObserver[observer]
-	return q != nil && (s.hasFullBacklog(q) || q.weight >= s.maxWeight || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog || q.blockedKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
+	return q != nil && (s.hasFullBacklog(q) || q.getUnreservedWeight() >= s.maxWeight || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog || q.blockedKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
 }
 
 // HasFailedRow reports whether observer has failed on the latest version of row. A write of that
@@ -78,10 +78,11 @@ func (s *Queues) HasFailedRow(observer string, row []byte) bool {
 	return notified != nil && notified.blockage != nil && notified.blockage.failureCount > 0
 }
 
-// hasFullBacklog ignores blocked rows. The keys of one backfill step never fill a backlog.
+// hasFullBacklog ignores blocked rows and the latest backfill step. The keys of up to
+// maxBackfillRows rows never fill a backlog.
 func (s *Queues) hasFullBacklog(q *queue) bool {
-	rowCount := len(q.rows) - len(q.blocked)
-	return rowCount >= s.maxBacklog || (rowCount > maxBackfillRows && q.keyBytes-q.blockedKeyBytes >= s.getKeyBytesLimit())
+	rowCount := len(q.rows) - len(q.blocked) - len(q.backfillStep.pendingRows)
+	return rowCount >= s.maxBacklog || (rowCount > maxBackfillRows && q.keyBytes-q.blockedKeyBytes-q.backfillStep.keyBytes >= s.getKeyBytesLimit())
 }
 
 func (s *Queues) getKeyBytesLimit() int {
@@ -131,6 +132,7 @@ func (s *Queues) Finish(request *pb.FinishClaimRequest, processed [][]uint64, no
 	q := s.byObserver[request.Observer]
 	for index, result := range request.Rows {
 		if row := q.findRow(result.Row); row != nil {
+			q.reloadStep.hasFinishedRun, q.backfillStep.hasFinishedRun = true, true
 			q.remove(row, processed[index])
 			if row.isHeldBy(request.ClaimId) {
 				q.release(row, result, now)

@@ -29,6 +29,8 @@ type notifiedRow struct {
 	isClaimComplete bool
 	queuedAt        time.Time
 	blockage        *blockage
+	// step is nil unless the row is one of its pendingRows.
+	step *reservedStep
 }
 
 // blockage is why a row's last run failed.

@@ -14,7 +14,7 @@ import (
 
 // An observer that does not throttle writes can lag without limit. Beyond the backlog limit,
 // its notifications are spilled: they leave the memory of every replica, and become one
-// record in each row. Once the queue is short, a pass over the spilled rows reloads them.
+// record in each row. A pass over the spilled rows reloads them at the pace of the workers.
 //
 // Invariant: each record that is not discarded is in a span of its observer's pb.Spill whose
 // OldestTimestamp and FirstVersion are at most its own.
@@ -23,7 +23,8 @@ const (
 	// noTimestamp is the OldestTimestamp of a span that has only discarded records.
 	noTimestamp = math.MaxUint64
 	// A reload adds 1/reloadDivisor of the limit in rows, of two notifications each, to a queue
-	// that has at most as many notifications. So it causes no spill.
+	// that has at most as many notifications, and so causes no spill. A longer queue gets one only as
+	// a reservedStep.
 	reloadDivisor = 4
 )
 
@@ -38,7 +39,7 @@ type SpillStep struct {
 	ReloadBytes int
 }
 
-// PlanSpills returns a step for each queue that is too long, or short while it has spilled rows.
+// PlanSpills returns a step for each queue that is too long, or has spilled rows and capacity for a reload.
 func (s *Queues) PlanSpills() (steps []SpillStep) {
 	limit := max(s.maxBacklog, reloadDivisor)
 	for observer, q := range s.byObserver {
@@ -50,7 +51,7 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 		}
 	}
 	for observer := range s.Spills.GetByObserver() {
-		if q := s.byObserver[observer]; q == nil || s.hasReloadCapacity(q) {
+		if q := s.byObserver[observer]; q == nil || q.reloadStep.isComplete() || s.hasReloadCapacity(q) {
 			stepBytes := s.getStepKeyBytes()
 			steps = append(steps, SpillStep{Observer: observer, ReloadRowCount: min(limit/reloadDivisor, stepBytes/notificationOverhead), ReloadBytes: stepBytes})
 		}
@@ -68,16 +69,29 @@ func (s *Queues) selectExcess(observer string, q *queue, readyLimit, blockedLimi
 	selectRows := func(rows []*notifiedRow, size, limit queueSize) {
 		isFinishing := s.listFinishingRows(observer)
 		for _, row := range slices.Backward(rows) {
-			if (size.count > limit.count/2 || size.weight > limit.weight/2) && row.claim == nil && len(row.timestamps) > 0 && !isFinishing[row.key] {
-				selected = append(selected, &pb.SpilledRow{Row: []byte(row.key), Timestamps: slices.Clone(row.timestamps)})
-				size.count, size.weight = size.count-len(row.timestamps), size.weight-row.getWeight(len(row.timestamps))
+			if !size.exceedsLimit(limit.getHalf()) || row.claim != nil || isFinishing[row.key] {
+				continue
+			}
+			timestamps := slices.Clone(row.timestamps)
+			if row.step != nil {
+				// The row keeps its position and its oldest notification, which holds the watermark back.
+				timestamps = row.listRedundant()
+			}
+			if len(timestamps) > 0 {
+				selected = append(selected, &pb.SpilledRow{Row: []byte(row.key), Timestamps: timestamps})
+				size.count, size.weight = size.count-len(timestamps), size.weight-row.getWeight(len(timestamps))
 			}
 		}
 	}
-	if ready := q.measureRunnable(); ready.count > readyLimit.count || ready.weight > readyLimit.weight {
-		selectRows(q.ready, ready, readyLimit)
+	unclaimedLimit := readyLimit
+	if s.Spills.GetByObserver()[observer] != nil && q.reloadStep.isComplete() {
+		// A reload follows this spill, and needs the other half.
+		unclaimedLimit = readyLimit.getHalf()
 	}
-	if blocked := q.measureBlocked(); blocked.count > blockedLimit.count || blocked.weight > blockedLimit.weight {
+	if q.measureUnreserved().exceedsLimit(readyLimit) || q.measureUnclaimed().exceedsLimit(unclaimedLimit) {
+		selectRows(q.ready, q.measureRunnable(), readyLimit)
+	}
+	if blocked := q.measureBlocked(); blocked.exceedsLimit(blockedLimit) {
 		selectRows(slices.Collect(maps.Keys(q.blocked)), blocked, blockedLimit)
 	}
 	slices.SortFunc(selected, func(first, second *pb.SpilledRow) int { return bytes.Compare(first.Row, second.Row) })
@@ -191,6 +205,9 @@ func (s *Queues) FollowSpill(result SpillResult, now time.Time) {
 	q := s.byObserver[result.observer]
 	for _, notification := range result.reloaded {
 		q.findRow(notification.Row).isClaimComplete = false
+	}
+	if len(result.reloaded) > 0 {
+		q.reloadStep.replaceRows(q, result.reloaded)
 	}
 	if q == nil || len(result.spilled) == 0 {
 		return
