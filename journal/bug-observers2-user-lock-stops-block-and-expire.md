@@ -1,11 +1,13 @@
-# A lock in a program's own table stops `block` and `expire`
+# A lock in a program's own table stopped `block` and `expire`
 
-**Open**, as `user-lock-stops-block-and-expire`. **Found by** a model testing observers.
+**Found by** a model testing observers.
 
 **Symptom.** A program died with a lock in its table `z`, whose primary was in an unavailable shard. Neither `block` nor `expire` returned in 40 s, and the blocked page kept its links. Without the lock, both returned during the same outage.
 
-**Cause.** A table that sorts after `pg` shares the last page shard until that splits. `Queues.GetProgress` starts from the stable timestamp of the whole shard, which any lock holds back, and `waitUntilAttempted` and `waitUntilDeleted` wait for that watermark.
+**Cause.** A table that sorts after `pg` shares the last page shard until that splits. An observer's progress started from the stable timestamp of the whole shard, which any lock holds back, and both commands wait for that progress.
 
-**Fix to try.** Bound an observer's progress only by the locks in the requested rows. It was not attempted: the watermark's safety rests on that bound, and no time was left to test a change under faults.
+**Fix.** A commit notifies only its own rows, so progress is now bounded only by the locks whose span meets the requested rows (`GetRangeStableTimestamp`). This is the rule by which a read above the stable timestamp picks the locks to wait for. A new lock's bound is now at least the confirmed timestamp, so that the progress does not decrease. The stable timestamp that `wait` and default queries use still covers the whole shard.
 
-**Test.** `TestBlockWaitsForNoLockInAnotherTable`, expected to fail.
+**Tests.** `TestBlockWaitsForNoLockInAnotherTable`, `TestProgressWaitsForLockInPageTable`, `TestRangeStableTimestampIgnoresOtherRowsAndNeverDecreases`. The script passes.
+
+**Cost.** A progress request compares the span of each lock of the shard; it already visited them.

@@ -62,14 +62,18 @@ func (x *Index) fenceSupersededLists(ctx context.Context) error {
 	rows := client.NewPrefixRange(blockTable, listVersionRowPrefix)
 	rows.Column = supersededColumn
 	// The fence notifies no observer, and counts as freeing space only if it drains none.
-	_, err := x.cluster.Update(client.WithDrainedObservers(ctx), func(transaction client.ReadWriter) error {
+	ctx = client.WithDrainedObservers(ctx)
+	_, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		cells, err := collectRows(transaction.Scan(ctx, rows))
+		if err != nil || len(cells) == 0 {
+			return err
+		}
 		for _, cell := range cells {
 			transaction.Delete(cell.Key)
 			transaction.Delete(client.Key{Table: blockTable, Row: cell.Row, Column: fenceColumn})
-			writeFenceReplicas(transaction, cell.Row)
 		}
-		return err
+		// The replicas commit first, so a version without supersededColumn is fenced in all of them.
+		return x.fenceReplicas(ctx, cells)
 	})
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cutwater/cutwater/client"
 )
 
@@ -11,15 +13,40 @@ import (
 // shards and are no page's. Such a row has a cell to lock for each version of the list, whose
 // column is the version's row of blockTable, and the cell fenceColumn, which every fence sets.
 //
-// A list that was read after the last write of that cell has not been fenced, since a fence
-// covers only versions that were already superseded. A later fence conflicts with the read lock.
+// The value of that cell is the fence bound: a timestamp at or below which every version that is
+// fenced in the row was superseded. So a list that was read at or above it has not been fenced
+// there, and a later fence conflicts with the read lock.
 
-// writeFenceReplicas is part of the transaction that fences the version with versionRow.
-func writeFenceReplicas(transaction client.ReadWriter, versionRow string) {
+// fenceReplicas fences the versions of supersededCells, which are cells of supersededColumn.
+// Each replica has a transaction of one row, whose lock no outage of another shard can prolong.
+func (x *Index) fenceReplicas(ctx context.Context, supersededCells []client.Cell) error {
+	var group errgroup.Group
 	for _, row := range urlKeyBoundaries {
-		transaction.Delete(client.Key{Table: pageTable, Row: row, Column: versionRow})
-		transaction.Set(client.Key{Table: pageTable, Row: row, Column: fenceColumn}, nil)
+		group.Go(func() error {
+			_, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+				bound, err := readFenceBound(ctx, transaction, row)
+				for _, cell := range supersededCells {
+					transaction.Delete(client.Key{Table: pageTable, Row: row, Column: cell.Row})
+					bound = max(bound, cell.Timestamp)
+				}
+				transaction.Set(client.Key{Table: pageTable, Row: row, Column: fenceColumn}, []byte(bound.String()))
+				return err
+			})
+			return err
+		})
 	}
+	return group.Wait()
+}
+
+// readFenceBound returns the fence bound of the replica in row, or zero if that has had no fence.
+func readFenceBound(ctx context.Context, reader client.Reader, row string) (client.Timestamp, error) {
+	cell, err := reader.Get(ctx, client.Key{Table: pageTable, Row: row, Column: fenceColumn})
+	// The cell's own timestamp is a bound too. It replaces the empty value of an earlier release,
+	// and a greater value that was restored from another cluster.
+	if bound, parseError := client.ParseTimestamp(string(cell.Value)); parseError == nil {
+		return min(bound, cell.Timestamp), err
+	}
+	return cell.Timestamp, err
 }
 
 // lockCachedBlockList is lockBlockList without a request to the shard of the list. It returns
@@ -32,12 +59,12 @@ func (x *Index) lockCachedBlockList(ctx context.Context, transaction client.Read
 	// The replica at the start of the page's range is the likeliest to share its shard.
 	nextIndex, _ := slices.BinarySearch(urlKeyBoundaries, pageRow+"\x00")
 	for _, row := range slices.Concat(urlKeyBoundaries[nextIndex-1:], urlKeyBoundaries[:nextIndex-1]) {
-		lastFence, err := transaction.Get(ctx, client.Key{Table: pageTable, Row: row, Column: fenceColumn})
+		bound, err := readFenceBound(ctx, transaction, row)
 		if err != nil {
 			continue
 		}
 		// A new history may have another list, and may have lost a fence.
-		if list.snapshot <= lastFence.Timestamp || list.historyStart != x.cluster.GetHistoryStart() {
+		if list.snapshot < bound || list.historyStart != x.cluster.GetHistoryStart() {
 			return nil
 		}
 		transaction.LockForRead(client.Key{Table: pageTable, Row: row, Column: buildListVersionKey(list.version, fenceColumn).Row})

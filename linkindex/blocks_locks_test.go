@@ -2,10 +2,13 @@ package linkindex
 
 import (
 	"context"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
@@ -14,18 +17,14 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // undecidedWriter locks each key that it sets until the test ends. Keep-alives leave the locks
 // undecided, as an outage of their primary's shard does.
 type undecidedWriter struct {
-	client.ReadWriter
 	t      *testing.T
 	router *routing.Router
 }
-
-func (w undecidedWriter) Delete(client.Key) {}
 
 func (w undecidedWriter) Set(key client.Key, value []byte) {
 	ctx, row := w.t.Context(), []byte(key.Table+":"+key.Row)
@@ -58,24 +57,134 @@ func TestBlockWaitsForNoLockInAnotherTable(t *testing.T) {
 		require.NoError(t, f.index.AddBlock(ctx, Block{BlockDomain, "other.com"}))
 		// This table shares the last shard of pageTable.
 		writer.Set(client.Key{Table: "z", Row: "a", Column: "c"}, nil)
-		err := f.index.AddBlock(ctx, spamBlock)
-		knownbug.ExpectFailure(t, "user-lock-stops-block-and-expire", func(t require.TestingT) { require.NoError(t, err) })
+		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		require.NoError(t, f.index.AddBlock(ctx, spamBlock))
+		require.Len(t, f.readViews(f.takeSnapshot()).inlinks, 2)
+		result, err := f.index.ExpirePages(ctx, Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10})
+		require.NoError(t, err)
+		require.Equal(t, []string{referrerURL}, result.ExpiredURLs)
+		require.Empty(t, f.readViews(f.takeSnapshot()).inlinks)
+	})
+}
+
+// The lock may be that of a committed change, which has yet to notify the observer.
+func TestProgressWaitsForLockInPageTable(t *testing.T) {
+	runUndecidedLockTest(t, func(ctx context.Context, t *testing.T, f *fixture, writer undecidedWriter) {
+		writer.Set(client.Key{Table: pageTable, Row: encodeURLKey("http://a.org/"), Column: sourceColumn}, nil)
+		commitTimestamp, err := f.cluster.AllocateTimestamp(ctx)
+		require.NoError(t, err)
+		_, err = f.index.waitUntilAttempted(ctx, commitTimestamp)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+// messageHookStream passes each message between a client and a store to hook, which may modify it.
+type messageHookStream struct {
+	grpc.ClientStream
+	hook func(message any)
+}
+
+func (s messageHookStream) SendMsg(message any) error {
+	s.hook(message)
+	return s.ClientStream.SendMsg(message)
+}
+
+func (s messageHookStream) RecvMsg(message any) (err error) {
+	if err = s.ClientStream.RecvMsg(message); err == nil {
+		s.hook(message)
+	}
+	return err
+}
+
+func openHookedIndex(t *testing.T, nodes *clustertest.Cluster, hook func(message any)) *Index {
+	index, err := Open(t.Context(), nodes.NewClient(grpc.WithChainStreamInterceptor(
+		func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, description, connection, method, options...)
+			return messageHookStream{stream, hook}, err
+		})))
+	require.NoError(t, err)
+	return index
+}
+
+// runInterruptedFenceTest leaves a fence undecided: its prewrites in rows with lostPrefix get no
+// answer. f.index has read the latest list before that fence, and outdatedIndex the one before.
+func runInterruptedFenceTest(t *testing.T, lostPrefix string, test func(t *testing.T, f *fixture, outdatedIndex *Index)) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		nodes := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		f, outdatedIndex := openFixture(t, nodes), openFixture(t, nodes).index
+		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
+		require.NoError(t, outdatedIndex.refreshBlockList(t.Context()))
+		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.refreshBlockList(t.Context()))
+
+		lostContext, reportLoss := context.WithCancel(t.Context())
+		defer reportLoss()
+		fencingIndex := openHookedIndex(t, nodes, func(message any) {
+			if batch, isBatch := message.(*pb.RequestBatch); isBatch {
+				for index, request := range batch.Requests {
+					if request.GetPrewrite() != nil && strings.HasPrefix(string(request.Start), lostPrefix) {
+						// The client ignores the response to an unknown ID.
+						batch.Requests[index] = &pb.Request{Id: math.MaxUint64}
+						reportLoss()
+					}
+				}
+			}
+		})
+		go func() { _ = fencingIndex.fenceSupersededLists(t.Context()) }()
+		<-lostContext.Done()
+		// The other requests of the fence arrive in this virtual time.
+		time.Sleep(time.Second)
+		test(t, f, outdatedIndex)
 	})
 }
 
 func TestUndecidedFenceOfOlderListDoesNotStopIndexing(t *testing.T) {
-	runUndecidedLockTest(t, func(ctx context.Context, t *testing.T, f *fixture, writer undecidedWriter) {
-		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
-		require.NoError(t, f.index.beginBlockChange(ctx, spamBlock, BlockApplying))
-		require.NoError(t, f.index.refreshBlockList(ctx))
-		indexPage := func() error {
-			transaction, err := f.cluster.Begin(ctx)
-			require.NoError(t, err)
-			return f.index.indexPages(ctx, blockTableOutage{ReadWriter: transaction, t: t}, []string{encodeURLKey(referrerURL)})
+	runInterruptedFenceTest(t, blockTable, func(t *testing.T, f *fixture, outdatedIndex *Index) {
+		startTime := time.Now()
+		f.commitRunDuringOutage(f.index, "d")
+		require.Less(t, time.Since(startTime), time.Second)
+		require.Len(t, f.readViews(f.takeSnapshot()).inlinks, 2)
+		_, err := f.beginRunDuringOutage(outdatedIndex, "d")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
+}
+
+func TestInterruptedFenceIsRepeatedInTheReplicaThatMissedIt(t *testing.T) {
+	runInterruptedFenceTest(t, pageTable+":com.m", func(t *testing.T, f *fixture, outdatedIndex *Index) {
+		pausedRun, err := f.beginRunDuringOutage(outdatedIndex, "")
+		require.NoError(t, err)
+		require.NoError(t, f.index.fenceSupersededLists(t.Context()))
+		requireConflict(t, pausedRun)
+	})
+}
+
+func TestFenceBoundRefusesOutdatedList(t *testing.T) {
+	for name, writeLastFence := range map[string]func(*fixture){
+		"late fence of an older version": func(f *fixture) {
+			require.NoError(f.t, f.index.fenceReplicas(f.t.Context(), []client.Cell{{Key: buildListVersionKey(0, supersededColumn), Timestamp: 1}}))
+		},
+		"fence of an earlier release": func(f *fixture) { f.setFenceValues("") },
+		"fence of another cluster":    func(f *fixture) { f.setFenceValues(client.Timestamp(math.MaxUint64).String()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBlockTest(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.index.refreshBlockList(t.Context()))
+				require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+				require.NoError(t, f.index.fenceSupersededLists(t.Context()))
+				writeLastFence(f)
+				_, err := f.beginRunDuringOutage(f.index, "d")
+				require.ErrorIs(t, err, client.ErrUnavailable)
+				require.NoError(t, f.index.refreshBlockList(t.Context()))
+				f.commitRunDuringOutage(f.index, "d")
+			})
+		})
+	}
+}
+
+func (f *fixture) setFenceValues(value string) {
+	f.writeCells(func(transaction client.ReadWriter) {
+		for _, row := range urlKeyBoundaries {
+			transaction.Set(client.Key{Table: pageTable, Row: row, Column: fenceColumn}, []byte(value))
 		}
-		require.NoError(t, indexPage())
-		writeFenceReplicas(writer, buildListVersionKey(0, fenceColumn).Row)
-		err := indexPage()
-		knownbug.ExpectFailure(t, "interrupted-fence-stops-indexing", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

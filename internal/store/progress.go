@@ -24,7 +24,12 @@ func (l *leader) getProgress(c call, request *pb.ProgressRequest) (*pb.ProgressR
 // computeProgress covers the notifications of column, which may be nil, in the rows
 // [start, end). The caller holds the mutex.
 func (l *leader) computeProgress(column *pb.ObservedColumn, start, end []byte) *pb.ProgressResponse {
-	response := l.notifications.GetProgress(column, start, end, l.stableTimestamp)
+	stableTimestamp := l.stableTimestamp
+	if column != nil {
+		// A commit notifies only its own rows, so the locks of other rows do not delay an observer.
+		stableTimestamp = l.concurrency.GetRangeStableTimestamp(start, end)
+	}
+	response := l.notifications.GetProgress(column, start, end, stableTimestamp)
 	response.LockedRowCount = uint64(l.concurrency.CountLockedRows())
 	return response
 }

@@ -113,7 +113,7 @@ func (w *ConditionalWrite) admit(m *Manager, inputs Inputs) Step {
 	if w.admitted = selectRows(w.requested, w.admittedIndexes); w.admitted == nil {
 		return newWaitStep(awaited.released)
 	}
-	w.admitted.Bound = max(m.timestamps.Stable, inputs.LastTimestamp)
+	w.admitted.Bound = max(m.timestamps.Confirmed, inputs.LastTimestamp)
 	m.locks.add(w.admitted)
 	return Step{
 		Action: ActionReadAndAllocate, Start: w.admitted.FirstRow, End: mvcc.GetSuccessor(w.admitted.LastRow),

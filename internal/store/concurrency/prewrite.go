@@ -119,7 +119,7 @@ func (p *prewrite) admit(m *Manager, inputs Inputs) Step {
 	// The commit timestamp is allocated after this lock is applied, and so after
 	// every timestamp so far. The stable timestamp alone would pass the lag of older
 	// locks on to this one.
-	lock.Bound = max(p.startTimestamp, m.timestamps.Stable, inputs.LastTimestamp)
+	lock.Bound = max(p.startTimestamp, m.timestamps.Confirmed, inputs.LastTimestamp)
 	m.locks.add(lock)
 	if p.admitted = lock; !m.history.isComplete(p.startTimestamp) {
 		return p.newConflictRead(mayMeetReadLocks)

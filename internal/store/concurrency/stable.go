@@ -36,6 +36,21 @@ func (m *Manager) AdvanceStableTimestamp(timestamp uint64) uint64 {
 	return m.timestamps.Stable
 }
 
+// GetRangeStableTimestamp returns a timestamp at or below which nothing more can commit in the
+// rows [start, end). It is at least the stable timestamp, is zero while that is, and never decreases.
+func (m *Manager) GetRangeStableTimestamp(start, end []byte) uint64 {
+	if m.timestamps.Stable == 0 {
+		return 0
+	}
+	stable := m.timestamps.Confirmed
+	for lock := range m.locks.listAll() {
+		if lock.Bound < stable && lock.Overlaps(start, end) {
+			stable = lock.Bound
+		}
+	}
+	return max(stable, m.timestamps.Stable)
+}
+
 // RefreshStableTimestamp lets the stable timestamp follow the releases that have been
 // applied, so that a commit is visible without a further round of messages.
 func (m *Manager) RefreshStableTimestamp() {

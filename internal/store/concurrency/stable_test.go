@@ -23,3 +23,19 @@ func TestStableTimestampFollowsAppliedCommitsUpToOtherLocks(t *testing.T) {
 	f.RefreshStableTimestamp()
 	require.Equal(t, Timestamps{Confirmed: 21, Stable: 21}, f.GetTimestamps())
 }
+
+func TestRangeStableTimestampIgnoresOtherRowsAndNeverDecreases(t *testing.T) {
+	f := newFixture(t)
+	getStable := func(start, end string) uint64 { return f.GetRangeStableTimestamp([]byte(start), []byte(end)) }
+	require.Zero(t, getStable("a", "b"))
+	f.AdvanceStableTimestamp(5)
+	f.prewrite(10, "z", "+a").expectSteps("lock a-a").applyChange()
+	require.EqualValues(t, 10, f.AdvanceStableTimestamp(30))
+	require.EqualValues(t, 10, getStable("a", "b"))
+	require.EqualValues(t, 30, getStable("b", "c"))
+
+	f.prewrite(11, "z", "+b").expectSteps("lock b-b").applyChange()
+	f.AdvanceStableTimestamp(40)
+	require.EqualValues(t, 30, getStable("b", "c"))
+	require.EqualValues(t, 40, getStable("c", "d"))
+}
