@@ -6,7 +6,7 @@
 
 **Cause:** [a dead source is removed first](bug-replica-failed-replacement-loses-quorum.md), and the move kept the state that the source had at its start. The source committed its own removal, and the promotion then needed the failed voter.
 
-**Fix:** a source that answers the leader is removed last, as in a drain. The first version required it to have caught up, which a source that has just returned has not. One that is still silent leaves [that window open](bug-voter-lost-between-removal-and-promotion.md).
+**Fix:** a source that answers the leader is removed last, as in a drain. The first version required it to have caught up, which a source that has just returned has not. One that is still silent left that window open. [Joint consensus](bug-voter-lost-between-removal-and-promotion.md) has since replaced this fix.
 
 **Test:** `TestMovePromotesFirstIfItsDeadSourceHasReturned` and `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`.
 

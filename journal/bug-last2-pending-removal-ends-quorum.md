@@ -6,8 +6,8 @@
 
 **Cause:** the failed voter still counted as live, so the leader appended the removal. The source acknowledged it on its return.
 
-**Fix:** the leader first confirms its leadership, which needs a new answer from that voter. [The interval from then to the promotion](bug-voter-lost-between-removal-and-promotion.md) remains.
+**Fix:** the leader first confirms its leadership, which needs a new answer from that voter. That left the interval from then to the promotion. [Joint consensus](bug-voter-lost-between-removal-and-promotion.md) has since replaced this fix.
 
 **Test:** `TestMoveAppendsNoRemovalAfterAnotherVoterHasFailed`.
 
-**Cost:** one more round trip in each move.
+**Cost:** one more round trip in each move, until then.

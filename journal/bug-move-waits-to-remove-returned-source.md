@@ -6,7 +6,7 @@
 
 **Cause:** the move's source was dead when the move began, so [it was to be removed before the promotion](bug-replica-failed-replacement-loses-quorum.md). It then returned, and another voter was lost. Its removal would have left no live quorum, so the move waited, and kept the coordinator from planning another.
 
-**Fix:** a source that keeps up with the leader does not count as dead if the quorum needs it. A lost voter is then removed first, or else the learner is promoted.
+**Fix:** a source that keeps up with the leader does not count as dead if the quorum needs it. A lost voter is then removed first, or else the learner is promoted. [Joint consensus](bug-voter-lost-between-removal-and-promotion.md) has since replaced this fix.
 
 **Test:** `TestMoveEndsIfItsDeadSourceReturnsAndAnotherVoterIsGone`.
 

@@ -8,6 +8,8 @@
 
 The first attempt removed a lost voter first only if Raft no longer counted it as active. That takes a second, and the namesake's small shards were rebuilt sooner, so the reproduction still failed. The test had passed because its balancer started late; it now waits for the balancer.
 
+[Joint consensus](bug-voter-lost-between-removal-and-promotion.md) has since replaced both orders.
+
 **Test.** `TestShardSurvivesLossOfReplacementAtItsPromotion`, and `TestCoordinatorCanBeWipedOnceLastReplacementIsReady` for the coordinators.
 
 **Cost.** A dead store that returns between the two entries has lost its vote. A shard that grows from one voter to two still needs both.

@@ -1,15 +1,25 @@
 # A voter that is lost between a removal and a promotion ends the quorum
 
-**Who found it:** simulation seed 246.
+**Who found it:** simulation seed 246. A model testing moves reached the same state on real processes in 1 of 6 runs.
 
 **How it showed:** a move removed a source that was just returning, and another voter's disk was wiped 95 ms later, before the promotion had committed. The shard stayed without a leader, although the source had returned. The remaining voter had every commit.
 
-**Cause:** between the two entries the shard has two voters, and needs both.
+**Cause:** a replacement was two changes of one voter each. With the removal first, the shard had two voters and needed both. With the promotion first, it had [four and needed the newest disk](bug-replica-failed-replacement-loses-quorum.md).
 
-**Fix:** none if the source is silent at its removal; the bug is **open**. Promoting first has [the opposite window](bug-replica-failed-replacement-loses-quorum.md). Raft's joint consensus would close both, and was not built: the recovery of replicas, the registries of memberships and commits, and `recover-shards` all assume one set of voters.
+**Failed attempts:** three fixes chose the order by the state of the source: [whether the quorum needs it](bug-move-waits-to-remove-returned-source.md), [whether it answers](bug-history2-returned-store-removed-before-promotion.md), and [a confirmation before its removal](bug-last2-pending-removal-ends-quorum.md). Each narrowed the window, since a source can return at any time. All three are deleted, with the request's `is_from_dead`.
 
-**Test:** `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`, whose case with a silent source is expected to fail. So is a simulation seed that ends in exactly this state, for at most one seed plus one in 200. Such a seed gets no check of its history, and the mark cannot tell this cause from another with the same result.
+**Fix:** joint consensus, for shards and coordinators. One entry makes the learner an incoming voter and the source an outgoing one, and a quorum is then a majority of each set. A second entry drops the source.
 
-**Cost:** none.
+- `proto/pb/quorum.go` has every rule for quorums. A check of whether some voters may have committed alone takes a majority of either set.
+- Any leader proposes the second entry, also after the move was abandoned. An outgoing leader first transfers its leadership. Raft's automatic exit was rejected: its entry has no membership, and does not wait for the registration of the joint one.
+- A joint shard neither splits nor merges, and one whose split is pending does not become joint. So nothing refuses the exit.
 
-A model testing moves reached the same state on real processes in 1 of 6 runs after [the confirmation was added](bug-last2-pending-removal-ends-quorum.md), with a source that had returned on a slow link, and in none of 21 before. That run was not traced. The source itself may have answered the confirmation.
+**Tests:** `TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns`, whose case with a silent source failed before, and `test/replication/joint_test.go`. `TestQuorumsAgreeWithRaft` compares the rules with those of the library. The simulation no longer excuses any seed.
+
+**Cost:** a member has two more fields, and the log a new type of entry. A replacement has as many entries as before, and one round trip less. An outgoing leader whose successor refuses the offer transfers to it anyway after 2 s.
+
+## A removed voter with a forgotten vote
+
+With the joint sequence, the Spin model found two leaders in one term. The removed voter had the last entry, did not know it to be committed, and held the vote of a replica that was then rolled back. That replica recovered under the final membership, and so did not ask it. The former promotion before the removal gives the same result, and had not been modelled.
+
+Shards are safe because the coordinators give each term to one candidate, which the model now includes. The coordinators' group has no such registry. Its model holds because it asks every node, whereas the code waits only for the voters. So this is a **lead that is not reproduced**: a removed coordinator stays a candidate, as when it is paused, throughout a peer's rollback and recovery, and a third member has no entry past the removal. Waiting for the removed member would block each recovery after a replacement. Refusing its vote requests does not help at a member that has not applied the removal.

@@ -125,17 +125,15 @@ func (r *replica) listStoresOfSilentShard(hasReported map[uint64]bool) []string 
 	stores := r.getDirectory().GetStores()
 	for _, shard := range r.listShards(nil, math.MaxInt) {
 		var silentNames []string
-		unreportedCount := 0
 		for _, member := range shard.Membership.Members {
 			if member.IsLearner || hasReported[member.NodeId] {
 				continue
 			}
-			unreportedCount++
 			if store := findStore(stores, member.NodeId); store != nil && !store.IsLost {
 				silentNames = append(silentNames, store.Name)
 			}
 		}
-		if len(silentNames) > 0 && unreportedCount > shard.Membership.CountVoters()/2 {
+		if len(silentNames) > 0 && shard.Membership.HasMajorityOfAnySet(func(member *pb.Member) bool { return !hasReported[member.NodeId] }) {
 			return silentNames
 		}
 	}

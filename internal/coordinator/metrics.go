@@ -67,20 +67,16 @@ func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underRep
 		isUp[store.Store.NodeId] = store.State == "live" || store.State == "draining"
 	}
 	for _, shard := range cluster.Shards {
-		voterCount, upVoterCount := 0, 0
-		for _, member := range shard.Report.Shard.Membership.Members {
-			if member.IsLearner {
-				continue
-			}
-			voterCount++
-			if isUp[member.NodeId] {
+		membership, upVoterCount := shard.Report.Shard.Membership, 0
+		for _, member := range membership.Members {
+			if !member.IsLearner && isUp[member.NodeId] {
 				upVoterCount++
 			}
 		}
 		if upVoterCount < replicaCount {
 			underReplicatedCount++
 		}
-		if !isUp[shard.LeaderNodeId] || upVoterCount <= voterCount/2 {
+		if !isUp[shard.LeaderNodeId] || !membership.HasQuorum(func(nodeID uint64) bool { return isUp[nodeID] }) {
 			leaderlessCount++
 		}
 	}

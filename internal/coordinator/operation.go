@@ -72,7 +72,7 @@ func (b *balancer) executeOperation(operation *runningOperation) error {
 	case placement.Relocate:
 	}
 	for _, move := range moves {
-		request := &pb.MoveRequest{ShardId: operation.Shard, FromNodeId: move.From, ToNodeId: move.To, MinVoterCount: uint32(b.config.ReplicaCount), IsFromDead: b.isStoreDead(move.From)}
+		request := &pb.MoveRequest{ShardId: operation.Shard, FromNodeId: move.From, ToNodeId: move.To, MinVoterCount: uint32(b.config.ReplicaCount)}
 		if err := b.callShard(ctx, start, operation.moveTimeout, &pb.Request{Body: &pb.Request_Move{Move: request}}); err != nil {
 			return err
 		}

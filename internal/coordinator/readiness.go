@@ -14,7 +14,7 @@ func (c *coordinator) checkCaughtUp() error {
 		return errors.New("the coordinator is waiting to be made a voter")
 	case !r.group.HasKeptUp():
 		return errors.New("the coordinator is catching up or has no leader")
-	case r.getMembership().CountVoters() > c.getMaxPeerCount():
+	case r.getMembership().IsJoint() || r.getMembership().CountVoters() > c.getMaxPeerCount():
 		return errors.New("a replaced coordinator is still a voter")
 	default:
 		return nil

@@ -213,13 +213,10 @@ func (l *leader) findUnreportedRow() (row []byte, exists bool) {
 
 // hasReportedQuorum reports whether a majority of the voters have heartbeats, and are not lost.
 func hasReportedQuorum(membership *pb.Membership, stores []*pb.StoreRecord, heartbeats map[uint64]heartbeat) bool {
-	reportedVoterCount := 0
-	for _, member := range membership.Members {
-		if _, hasReported := heartbeats[member.NodeId]; hasReported && !member.IsLearner && !findStore(stores, member.NodeId).GetIsLost() {
-			reportedVoterCount++
-		}
-	}
-	return reportedVoterCount > membership.CountVoters()/2
+	return membership.HasQuorum(func(nodeID uint64) bool {
+		_, hasReported := heartbeats[nodeID]
+		return hasReported && !findStore(stores, nodeID).GetIsLost()
+	})
 }
 
 // finishRebuild returns once the shard map is complete and the oracle is above the stores.

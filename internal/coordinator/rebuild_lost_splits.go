@@ -44,10 +44,12 @@ func listStoresThatLostSplits(descriptions map[uint64]*pb.StoreDescription) []ui
 			replicas := replicasByNodeID[nodeID]
 			return replicas != nil && !containsLaterEpoch(replicas.ListOverlapping(shard), shard)
 		}
-		if !shard.Membership.HasQuorum(isUnsplit) {
+		// A joint membership was left before the split.
+		membership := shard.Membership.WithoutOutgoingVoter()
+		if !membership.HasQuorum(isUnsplit) {
 			continue
 		}
-		for _, member := range shard.Membership.Members {
+		for _, member := range membership.Members {
 			if !member.IsLearner && isUnsplit(member.NodeId) && !descriptions[member.NodeId].IsAcceptingLoss {
 				hasLostSplit[member.NodeId] = true
 			}

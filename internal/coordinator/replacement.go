@@ -24,7 +24,7 @@ func (l *leader) replaceLostPeers() {
 // members than addresses, one belongs nowhere, and would raise the quorum. So one that was
 // not last seen at any address is removed. If it returns after all, it is added again.
 func planPeerMove(membership *pb.Membership, peers []peer, clusterID uint64, isLost func(nodeID uint64) bool) multiraft.Move {
-	move := multiraft.Move{MinVoterCount: len(peers), IsFromDead: true}
+	move := multiraft.Move{MinVoterCount: len(peers)}
 	memberCount := len(membership.Members)
 	for _, p := range peers {
 		if member := membership.FindNode(p.identity.GetNodeId()); p.isUp && p.identity.ClusterId == clusterID && (member == nil || member.IsLearner) {

@@ -169,12 +169,6 @@ func (l *leader) getStoreState(store *pb.StoreRecord) placement.StoreState {
 	}
 }
 
-// isStoreDead is also true for a store that has not reported since a rebuild.
-func (l *leader) isStoreDead(nodeID uint64) bool {
-	store := findStore(l.replica.getDirectory().GetStores(), nodeID)
-	return store == nil || l.getStoreState(store) == placement.StoreDead
-}
-
 func (l *leader) listPlacementStores() []placement.Store {
 	var stores []placement.Store
 	for _, store := range l.replica.getDirectory().GetStores() {

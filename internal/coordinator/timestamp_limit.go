@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -64,8 +63,8 @@ func (l *leader) followStoredLimits() {
 	}
 }
 
-// computeStoredLimit returns the greatest limit that a majority of some shard's voters has
-// reported. If no majority is left, all survivors do, so that the shard can be recovered.
+// computeStoredLimit returns the greatest limit that a quorum of some shard has
+// reported. If no quorum is left, all survivors do, so that the shard can be recovered.
 func (l *leader) computeStoredLimit() (limit uint64) {
 	isLost := map[uint64]bool{}
 	for _, store := range l.replica.getDirectory().GetStores() {
@@ -74,16 +73,21 @@ func (l *leader) computeStoredLimit() (limit uint64) {
 	shards := l.replica.listShards(nil, math.MaxInt)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var limits []uint64
+	isSurvivor := func(member *pb.Member) bool { return !isLost[member.NodeId] }
 	for _, shard := range shards {
-		limits = limits[:0]
-		for _, member := range shard.Membership.Members {
-			if !member.IsLearner && !isLost[member.NodeId] {
-				limits = append(limits, l.heartbeats[member.NodeId].timestampLimit)
-			}
+		getValue, lostLimit := shard.Membership.GetQuorumValue, uint64(0)
+		if !shard.Membership.HasMemberQuorum(isSurvivor) {
+			getValue, lostLimit = shard.Membership.GetUnanimousValue, math.MaxUint64
 		}
-		if slices.Sort(limits); len(limits) > 0 {
-			limit = max(limit, limits[max(len(limits)-(shard.Membership.CountVoters()/2+1), 0)])
+		shardLimit := getValue(func(member *pb.Member) uint64 {
+			if isSurvivor(member) {
+				return l.heartbeats[member.NodeId].timestampLimit
+			}
+			return lostLimit
+		})
+		// Otherwise no voter survives.
+		if shardLimit != math.MaxUint64 {
+			limit = max(limit, shardLimit)
 		}
 	}
 	return limit

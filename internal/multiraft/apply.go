@@ -142,7 +142,7 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 			}
 			continue
 		}
-		change, next, err := decodeMembershipChange(source.Data)
+		change, next, err := decodeMembershipChange(source)
 		if err != nil {
 			return nil, err
 		}
@@ -190,9 +190,17 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 	return membership, nil
 }
 
-func decodeMembershipChange(data []byte) (*raftpb.ConfChange, *pb.Membership, error) {
-	change, membership := &raftpb.ConfChange{}, &pb.Membership{}
-	if err := errors.Join(proto.Unmarshal(data, change), membership.UnmarshalVT(change.Context)); err != nil {
+func decodeMembershipChange(entry *raftpb.Entry) (raftpb.ConfChangeI, *pb.Membership, error) {
+	var change interface {
+		raftpb.ConfChangeI
+		proto.Message
+		GetContext() []byte
+	} = &raftpb.ConfChange{}
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change = &raftpb.ConfChangeV2{}
+	}
+	membership := &pb.Membership{}
+	if err := errors.Join(proto.Unmarshal(entry.Data, change), membership.UnmarshalVT(change.GetContext())); err != nil {
 		return nil, nil, fmt.Errorf("decode membership change: %w", err)
 	}
 	return change, membership, nil

@@ -106,16 +106,12 @@ func (g *Group) advanceCommitGate() {
 	if l == nil || g.host.config.CommitRegistry == nil {
 		return
 	}
-	// The zero stands for the additional voter that a group of one or two lacks.
-	gate, indexes := &l.gate, make([]uint64, 1, 8)
-	for _, member := range g.membership.Members {
-		if !member.IsLearner {
-			indexes = append(indexes, gate.acknowledged[member.ReplicaId])
-		}
+	gate := &l.gate
+	getAcknowledgedIndex := func(member *pb.Member) uint64 { return gate.acknowledged[member.ReplicaId] }
+	quorumIndex, redundantIndex := g.membership.GetQuorumValue(getAcknowledgedIndex), uint64(0)
+	if g.membership.GetVoterSetSize() >= 3 {
+		redundantIndex = g.membership.GetUnanimousValue(getAcknowledgedIndex)
 	}
-	slices.Sort(indexes)
-	quorumRank := len(indexes) / 2
-	quorumIndex, redundantIndex := indexes[quorumRank], indexes[min(1, quorumRank-1)]
 	g.releaseAcknowledgements(redundantIndex)
 	switch {
 	case quorumIndex <= gate.releasedIndex || gate.isRegistering:

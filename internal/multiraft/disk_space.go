@@ -105,16 +105,15 @@ func (h *Host) receiveSpaceRefusal(message *pb.RaftMessage) {
 		return
 	}
 	var successorID, successorIndex uint64
-	refusingCount := 0
+	isRefusing := func(member *pb.Member) bool {
+		return isVoter(member) && time.Since(refusal.followerTimes[member.ReplicaId]) <= withdrawalTimeout
+	}
 	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.IsLearner || time.Since(refusal.followerTimes[replicaID]) > withdrawalTimeout {
-			return
-		}
-		if refusingCount++; successorID == 0 || progress.Match > successorIndex {
+		if isRefusing(g.membership.FindReplica(replicaID)) && (successorID == 0 || progress.Match > successorIndex) {
 			successorID, successorIndex = replicaID, progress.Match
 		}
 	})
-	if refusingCount > g.membership.CountVoters()/2 {
+	if g.membership.HasMemberQuorum(isRefusing) {
 		g.logger.Warn("a majority has no disk space for the uncommitted entries; a follower is asked to replace them", "commit_index", commitIndex, "to_replica", successorID)
 		delete(h.refusals, g.id.Group)
 		g.send(&pb.RaftMessage{To: successorID, Term: message.Term, Type: int32(raftpb.MsgTimeoutNow)})

@@ -262,6 +262,7 @@ func (g *Group) tick() {
 		g.node.TickQuiesced()
 		return
 	}
+	g.tickOutgoingLeader()
 	g.tickElection()
 }
 
@@ -316,10 +317,7 @@ func (g *Group) process() {
 	g.updateLeadership()
 	for g.node.HasReady() {
 		ready := g.node.Ready()
-		// A replica destroys itself once it learns that its removal is committed. If
-		// that leaves one voter, which then forgets it too, no quorum can commit it
-		// again. So with two voters, the commit index is synced before it is sent.
-		isCommitSynced := g.leadership != nil && g.membership.CountVoters() == 2
+		isCommitSynced := g.leadership != nil && probe.IsCommitSynced(g.membership)
 		// Raft announces each new commit index with an empty append, which is answered.
 		// Unless a proposal is urgent, the next append or probe carries it instead.
 		omitsEmptyAppends := ready.HardState != nil && g.leadership != nil && !g.leadership.hasUrgentEntry()

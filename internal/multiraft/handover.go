@@ -48,7 +48,7 @@ func (g *Group) chooseSuccessor(isExcluded map[uint64]bool) (nodeID uint64, hasN
 	caughtUp, candidateCount := g.listCaughtUpReplicas(), 0
 	var nodeIDs []uint64
 	for _, member := range g.membership.Members {
-		if member.IsLearner || isExcluded[member.NodeId] || !g.probe.IsActive(member.ReplicaId) {
+		if member.IsLearner || member.IsOutgoing || isExcluded[member.NodeId] || !g.probe.IsActive(member.ReplicaId) {
 			continue
 		}
 		candidateCount++

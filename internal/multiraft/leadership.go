@@ -20,6 +20,10 @@ type leadership struct {
 	// hasPendingChange is set from the append of a membership change until its result.
 	hasPendingChange bool
 	gate             commitGate
+	// hasQueuedJointExit is set until the entry that leaves a joint membership has a result.
+	hasQueuedJointExit bool
+	// outgoingTicks is how long the replica has led as an outgoing voter since its last transfer.
+	outgoingTicks int
 
 	// Confirmations wait for a round, then for its quorum, then for an apply.
 	queuedReads, confirmingReads []func(error)
@@ -146,6 +150,7 @@ func (g *Group) updateLeadership() {
 		g.probe.BecomeLeader(g.wonTerm)
 	}
 	l := g.leadership
+	g.queueJointExit()
 	// Raft would drop proposals during a transfer, which may yet fail.
 	if proposals := g.listAppendableProposals(); len(proposals) > 0 && status.LeadTransferee == raft.None {
 		g.appendProposals(proposals)

@@ -26,26 +26,24 @@ type Move struct {
 	FromNodeID, ToNodeID uint64
 	// MinVoterCount is the least number of voters that the move may leave.
 	MinVoterCount int
-	// IsFromDead reports that FromNodeID is not expected to return.
-	IsFromDead bool
 	// OfferLeadership, if set, reports whether a leaving leader may transfer the leadership to nodeID.
 	OfferLeadership func(nodeID uint64) bool
 }
 
-// AdvanceMove takes the next step of a move, if it can: add a learner, promote it
+// AdvanceMove takes the next step of a move, if it can: add a learner, make it a voter
 // once it has caught up, hand over leadership if the leader is leaving, remove.
-// A voter that is lost or dead is removed just before the promotion instead.
+// A learner that replaces a voter does so through a joint membership.
 // The step follows from the membership alone, so any leader can continue a move.
 // Call it until it reports that the move is complete.
 func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error) {
-	var change *raftpb.ConfChange
+	var change *raftpb.Entry
 	var successorNodeID uint64
 	g.host.call(func() {
 		if g.leadership == nil || g.leadership.term != term {
 			err = ErrNotLeader
 			return
 		}
-		isComplete = g.membership.FindNode(move.FromNodeID) == nil &&
+		isComplete = !g.membership.IsJoint() && g.membership.FindNode(move.FromNodeID) == nil &&
 			(move.ToNodeID == 0 || isVoter(g.membership.FindNode(move.ToNodeID)))
 		if !isComplete {
 			change, successorNodeID, err = g.planMoveStep(move)
@@ -57,59 +55,41 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 	if change == nil {
 		return isComplete, err
 	}
-	isReplacement := change.GetType() == raftpb.ConfChangeRemoveNode && move.ToNodeID != 0
-	if isReplacement {
-		// A voter counts as live for a second after it has failed. A removal appended then
-		// could be committed by its own source, and leave no quorum for the promotion.
-		if err := g.ConfirmLeadership(term); err != nil {
-			return false, err
-		}
-	}
-	data, err := proto.Marshal(change)
-	if err != nil {
-		return false, err
-	}
-	err = g.submitProposal(term, &proposal{entry: &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}})
-	if errors.Is(err, ErrRejected) {
+	if err = g.submitProposal(term, &proposal{entry: change}); errors.Is(err, ErrRejected) {
 		return false, nil
-	}
-	if err == nil && isReplacement {
-		// The group may lack a voter until the promotion, which therefore waits for no poll.
-		return g.AdvanceMove(term, move)
 	}
 	return false, err
 }
 
-// findDeadVoter returns the voter to remove before the promotion of a move's learner, or nil.
-// As a surplus voter it would raise the quorum, and so make the newest disk indispensable.
-func (g *Group) findDeadVoter(move Move) *pb.Member {
-	if g.membership.CountVoters() < move.MinVoterCount {
-		return nil
-	}
-	var deadVoter *pb.Member
-	for _, member := range g.membership.Members {
-		isFrom := member.NodeId == move.FromNodeID
-		// A source that has returned is removed last, or one more failure would end the quorum.
-		isDead := (isFrom && move.IsFromDead && !g.probe.IsActive(member.ReplicaId)) || g.host.config.Owner.IsLost(member.NodeId)
-		if isDead && !member.IsLearner && member.ReplicaId != g.id.Replica && (deadVoter == nil || isFrom) {
-			deadVoter = member
+// findReplacedVoter returns the voter of membership that the learner of move replaces, or nil.
+// A lost voter goes before a source that is not lost, since it raises the quorum and never votes.
+func (g *Group) findReplacedVoter(membership *pb.Membership, move Move) (replaced *pb.Member) {
+	source := membership.FindNode(move.FromNodeID)
+	for _, member := range membership.Members {
+		if isVoter(member) && member.ReplicaId != g.id.Replica && g.host.config.Owner.IsLost(member.NodeId) && (replaced == nil || member == source) {
+			replaced = member
 		}
 	}
-	return deadVoter
+	if replaced == nil && isVoter(source) && membership.CountVoters() >= move.MinVoterCount {
+		return source
+	}
+	return replaced
 }
 
 func isVoter(member *pb.Member) bool { return member != nil && !member.IsLearner }
 
 // planMoveStep returns no change if the move has to wait, or if the leadership must
 // first go to successorNodeID.
-func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNodeID uint64, err error) {
-	next := g.membership.CloneVT()
-	next.Version, next.Term = next.Version+1, g.leadership.term
-	newChange := func(changeType raftpb.ConfChangeType, member *pb.Member) (*raftpb.ConfChange, uint64, error) {
-		return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: &member.ReplicaId, Context: pb.MustMarshal(next)}, 0, nil
+func (g *Group) planMoveStep(move Move) (change *raftpb.Entry, successorNodeID uint64, err error) {
+	next := g.membership.WithoutOutgoingVoter()
+	if g.membership.IsJoint() {
+		successorNodeID, _ = g.planRemoval(next)
+		return nil, successorNodeID, nil
 	}
-	caughtUp := g.listCaughtUpReplicas()
-	removedNodeID, minVoterCount := move.FromNodeID, move.MinVoterCount
+	next.Version, next.Term = next.Version+1, g.leadership.term
+	newChange := func(changeType raftpb.ConfChangeType, member *pb.Member) (*raftpb.Entry, uint64, error) {
+		return newChangeEntry(raftpb.EntryConfChange, &raftpb.ConfChange{Type: changeType.Enum(), NodeId: &member.ReplicaId, Context: pb.MustMarshal(next)}), 0, nil
+	}
 	switch added := next.FindNode(move.ToNodeID); {
 	case move.ToNodeID == 0 || isVoter(added):
 	case added == nil:
@@ -117,31 +97,53 @@ func (g *Group) planMoveStep(move Move) (change *raftpb.ConfChange, successorNod
 		next.Members = append(next.Members, added)
 		next.NextReplicaId++
 		return newChange(raftpb.ConfChangeAddLearnerNode, added)
-	case slices.Contains(caughtUp, added.ReplicaId):
-		if deadVoter := g.findDeadVoter(move); deadVoter != nil {
-			removedNodeID, minVoterCount = deadVoter.NodeId, minVoterCount-1
-			break
+	case slices.Contains(g.listCaughtUpReplicas(), added.ReplicaId):
+		replaced := g.findReplacedVoter(next, move)
+		if replaced == nil {
+			added.IsLearner = false
+			return newChange(raftpb.ConfChangeAddNode, added)
 		}
-		added.IsLearner = false
-		return newChange(raftpb.ConfChangeAddNode, added)
+		change = newJointEntry(next, replaced, added)
+		if _, hasQuorum := g.planRemoval(next.WithoutOutgoingVoter()); !hasQuorum {
+			return nil, 0, nil
+		}
+		return change, 0, nil
 	default:
 		return nil, 0, nil
 	}
 
-	removed := next.FindNode(removedNodeID)
+	removed := next.FindNode(move.FromNodeID)
 	next.Members = slices.DeleteFunc(next.Members, func(member *pb.Member) bool { return member == removed })
-	if !removed.IsLearner && next.CountVoters() < max(minVoterCount, 1) {
-		return nil, 0, fmt.Errorf("%w: %d remain of the required %d", ErrTooFewVoters, next.CountVoters(), minVoterCount)
+	if !removed.IsLearner && next.CountVoters() < max(move.MinVoterCount, 1) {
+		return nil, 0, fmt.Errorf("%w: %d remain of the required %d", ErrTooFewVoters, next.CountVoters(), move.MinVoterCount)
 	}
-	liveVoters := slices.DeleteFunc(caughtUp, func(replicaID uint64) bool { return !isVoter(next.FindReplica(replicaID)) })
-	if len(liveVoters) <= next.CountVoters()/2 {
-		return nil, 0, nil
-	}
-	if removed.ReplicaId == g.id.Replica {
-		return nil, next.FindReplica(liveVoters[len(liveVoters)-1]).NodeId, nil
+	if successorNodeID, hasQuorum := g.planRemoval(next); !hasQuorum || successorNodeID != 0 {
+		return nil, successorNodeID, nil
 	}
 	return newChange(raftpb.ConfChangeRemoveNode, removed)
 }
+
+// planRemoval reports whether a quorum of next, the membership after a removal, has caught up.
+// If so, and next lacks the leader, it also returns the node of the newest such voter.
+func (g *Group) planRemoval(next *pb.Membership) (successorNodeID uint64, hasQuorum bool) {
+	liveVoters := slices.DeleteFunc(g.listCaughtUpReplicas(), func(replicaID uint64) bool { return !isVoter(next.FindReplica(replicaID)) })
+	hasQuorum = next.HasMemberQuorum(func(member *pb.Member) bool { return slices.Contains(liveVoters, member.ReplicaId) })
+	if hasQuorum && next.FindReplica(g.id.Replica) == nil {
+		successorNodeID = next.FindReplica(slices.Max(liveVoters)).NodeId
+	}
+	return successorNodeID, hasQuorum
+}
+
+// newChangeEntry panics if change lacks a required field, of which Raft's changes have none.
+func newChangeEntry(entryType raftpb.EntryType, change proto.Message) *raftpb.Entry {
+	data, err := proto.Marshal(change)
+	if err != nil {
+		panic(err)
+	}
+	return &raftpb.Entry{Type: entryType.Enum(), Data: data}
+}
+
+func isChangeEntry(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
 
 // commitRemoval lets a replica learn from a removed one, which has destroyed itself and no
 // longer votes, that the removal is committed. If the leader is lost too, the old membership
@@ -155,10 +157,10 @@ func (g *Group) commitRemoval(removedReplicaID uint64, committed *pb.Membership)
 	}
 	for index, last := g.appliedIndex+1, g.getLogState().Last.Index; index <= last; index++ {
 		entries, err := g.host.config.Log.GetEntries(g.id, index, index+1, math.MaxUint64)
-		if err != nil || entries[0].GetType() != raftpb.EntryConfChange || entries[0].GetTerm() != committed.Term {
+		if err != nil || !isChangeEntry(entries[0]) || entries[0].GetTerm() != committed.Term {
 			continue
 		}
-		if _, next, err := decodeMembershipChange(entries[0].Data); err == nil && next.EqualVT(committed) {
+		if _, next, err := decodeMembershipChange(entries[0]); err == nil && next.EqualVT(committed) {
 			if index > g.node.BasicStatus().GetCommit() {
 				g.commitThrough(index, removedReplicaID)
 			}
@@ -202,8 +204,13 @@ func newConfState(membership *pb.Membership) *raftpb.ConfState {
 	for _, member := range membership.Members {
 		if member.IsLearner {
 			state.Learners = append(state.Learners, member.ReplicaId)
-		} else {
+			continue
+		}
+		if !member.IsOutgoing {
 			state.Voters = append(state.Voters, member.ReplicaId)
+		}
+		if !member.IsIncoming && membership.IsJoint() {
+			state.VotersOutgoing = append(state.VotersOutgoing, member.ReplicaId)
 		}
 	}
 	return state

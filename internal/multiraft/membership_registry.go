@@ -80,7 +80,7 @@ func (g *Group) registerMembership() (isRegistered bool) {
 	return false
 }
 
-func (p *proposal) isMembershipChange() bool { return p.entry.GetType() == raftpb.EntryConfChange }
+func (p *proposal) isMembershipChange() bool { return isChangeEntry(p.entry) }
 
 // listAppendableProposals returns the prefix of the leader's queue that it may append now.
 func (g *Group) listAppendableProposals() []*proposal {
@@ -130,10 +130,10 @@ func (g *Group) ReadCommittedMembership() (membership *pb.Membership, err error)
 	}
 	entries, err := g.host.config.Log.GetEntries(g.id, appliedIndex+1, commitIndex+1, math.MaxUint64)
 	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryConfChange {
+		if !isChangeEntry(entry) {
 			continue
 		}
-		_, next, err := decodeMembershipChange(entry.Data)
+		_, next, err := decodeMembershipChange(entry)
 		if err != nil {
 			return nil, err
 		}

@@ -102,7 +102,7 @@ func (g probedGroup) ReadProgress(term uint64, progress *probe.Progress) bool {
 		return false
 	}
 	requestCount := len(l.queued) + len(l.appended) + len(l.queuedReads) + len(l.confirmingReads)
-	progress.IsBusy = requestCount > 0 || !l.hasCommittedInTerm || status.LeadTransferee != raft.None
+	progress.IsBusy = requestCount > 0 || g.membership.IsJoint() || !l.hasCommittedInTerm || status.LeadTransferee != raft.None
 	progress.CommitIndex, progress.Members = status.GetCommit(), progress.Members[:0]
 	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, member tracker.Progress) {
 		progress.Members = append(progress.Members, probe.MemberProgress{

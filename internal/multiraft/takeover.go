@@ -27,16 +27,11 @@ func (h *Host) TakeOverGroups(slowNodeID uint64, isAvailable func(nodeID uint64)
 			return
 		}
 		for _, g := range h.groups {
-			status, availableCount := g.node.BasicStatus(), 0
+			status := g.node.BasicStatus()
 			if status.RaftState != raft.StateFollower || status.Lead == raft.None || g.GetLeaderNodeID() != slowNodeID {
 				continue
 			}
-			for _, member := range g.membership.Members {
-				if !member.IsLearner && member.NodeId != slowNodeID && isAvailable(member.NodeId) {
-					availableCount++
-				}
-			}
-			if availableCount > g.membership.CountVoters()/2 {
+			if g.membership.HasQuorum(func(nodeID uint64) bool { return nodeID != slowNodeID && isAvailable(nodeID) }) {
 				h.transport.takeoverTimes[slowNodeID] = time.Now()
 				g.forgetLeader(status.Lead)
 				g.markChanged()

@@ -110,7 +110,8 @@ func (a *applier) isMerging() bool { return a.state.Merge != nil || a.state.Free
 
 func (a *applier) applyMembership(entry *multiraft.Entry) error {
 	isRemoval := len(entry.Membership.Members) < len(a.state.Shard.Membership.Members)
-	if a.isMerging() || a.isSalvageSource.Load() || (isRemoval && a.state.PendingSplit != nil) {
+	// A shard does not split or merge while it is joint, so neither delays the exit from that state.
+	if a.isMerging() || a.isSalvageSource.Load() || ((isRemoval || entry.Membership.IsJoint()) && a.state.PendingSplit != nil) {
 		entry.Result = multiraft.ErrRejected
 		return nil
 	}

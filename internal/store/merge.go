@@ -126,11 +126,11 @@ func (l *leader) abortMerge(intent *pb.MergeIntent) {
 	}
 }
 
-// canMerge reports whether the shards are neighbors with voters on the same stores.
+// canMerge reports whether the shards are neighbors with voters on the same stores, and neither is joint.
 func canMerge(left, right *pb.ShardDescriptor) bool {
 	members := slices.Concat(left.Membership.Members, right.Membership.Members)
 	return bytes.Equal(left.End, right.Start) && !right.IsStartPinned && !slices.ContainsFunc(members, func(member *pb.Member) bool {
-		return member.IsLearner || left.Membership.FindNode(member.NodeId) == nil || right.Membership.FindNode(member.NodeId) == nil
+		return member.IsLearner || member.IsOutgoing || left.Membership.FindNode(member.NodeId) == nil || right.Membership.FindNode(member.NodeId) == nil
 	})
 }
 

@@ -30,7 +30,7 @@ func (l *leader) move(c call, request *pb.MoveRequest) error {
 	}
 	isComplete, err := l.replica.group.AdvanceMove(l.term, multiraft.Move{
 		FromNodeID: request.FromNodeId, ToNodeID: request.ToNodeId, MinVoterCount: int(request.MinVoterCount),
-		IsFromDead: request.IsFromDead, OfferLeadership: l.offerLeadership,
+		OfferLeadership: l.offerLeadership,
 	})
 	switch {
 	case errors.Is(err, multiraft.ErrTooFewVoters):

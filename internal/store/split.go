@@ -57,7 +57,7 @@ func (l *leader) split(row []byte, isPinned bool) error {
 // applySplit creates the right shard on the same stores. No row moves: both
 // shards refer to the same files, until compactions replace them.
 func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) error {
-	if a.isMerging() || (a.state.PendingSplit != nil && command.RightShardId != 0) {
+	if a.isMerging() || ((a.state.PendingSplit != nil || a.state.Shard.Membership.IsJoint()) && command.RightShardId != 0) {
 		entry.Result = errPending
 		return nil
 	}

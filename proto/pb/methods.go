@@ -66,28 +66,6 @@ func (m *Membership) FindReplica(replicaID uint64) *Member {
 	return nil
 }
 
-// CountVoters returns the number of members that are not learners.
-func (m *Membership) CountVoters() int {
-	voterCount := 0
-	for _, member := range m.GetMembers() {
-		if !member.IsLearner {
-			voterCount++
-		}
-	}
-	return voterCount
-}
-
-// HasQuorum reports whether isAvailable holds for the nodes of a majority of the voters.
-func (m *Membership) HasQuorum(isAvailable func(nodeID uint64) bool) bool {
-	availableCount := 0
-	for _, member := range m.GetMembers() {
-		if !member.IsLearner && isAvailable(member.NodeId) {
-			availableCount++
-		}
-	}
-	return availableCount > m.CountVoters()/2
-}
-
 // MustMarshal encodes a message. Generated code fails only for missing
 // required fields, which proto3 does not have.
 func MustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {

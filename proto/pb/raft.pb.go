@@ -25,9 +25,12 @@ const (
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique within the group and never reused.
-	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	NodeId        uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	IsLearner     bool   `protobuf:"varint,3,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	NodeId    uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	IsLearner bool   `protobuf:"varint,3,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	// A joint membership has one voter with each of these. The incoming one replaces the outgoing one.
+	IsIncoming    bool `protobuf:"varint,4,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
+	IsOutgoing    bool `protobuf:"varint,5,opt,name=is_outgoing,json=isOutgoing,proto3" json:"is_outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +82,20 @@ func (x *Member) GetNodeId() uint64 {
 func (x *Member) GetIsLearner() bool {
 	if x != nil {
 		return x.IsLearner
+	}
+	return false
+}
+
+func (x *Member) GetIsIncoming() bool {
+	if x != nil {
+		return x.IsIncoming
+	}
+	return false
+}
+
+func (x *Member) GetIsOutgoing() bool {
+	if x != nil {
+		return x.IsOutgoing
 	}
 	return false
 }
@@ -1181,13 +1198,17 @@ var File_cutwater_raft_proto protoreflect.FileDescriptor
 
 const file_cutwater_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x13cutwater/raft.proto\x12\bcutwater\"_\n" +
+	"\x13cutwater/raft.proto\x12\bcutwater\"\xa1\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"\x8e\x01\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
+	"\vis_incoming\x18\x04 \x01(\bR\n" +
+	"isIncoming\x12\x1f\n" +
+	"\vis_outgoing\x18\x05 \x01(\bR\n" +
+	"isOutgoing\"\x8e\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +

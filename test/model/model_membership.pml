@@ -12,20 +12,28 @@
 #define MAX_TERM 2
 #define MAX_LENGTH 3
 
-/* VOTERS has a bit for each voter of the membership after some entries. */
+/* These have a bit for each voter of the membership after some entries. They differ while it is joint. */
 #ifdef WITH_REPLACEMENT
 #define REPLICA_COUNT 4
-#define VOTERS(length) ((length) == 0 -> 7 : ((length) == 1 -> 5 : 13))
+#define NEW_VOTERS(length) ((length) == 0 -> 7 : 13)
+#ifdef WITHOUT_JOINT_MEMBERSHIP
+#define OLD_VOTERS(length) NEW_VOTERS(length)
+#else
+#define OLD_VOTERS(length) ((length) <= 1 -> 7 : 13)
+#endif
 /* The first leader is fixed and the added replica never leads, which keeps the search small. */
 #define MAY_CAMPAIGN(r) (term[r] == 0 -> (r) == 2 : (r) != 3)
 #else
 #define REPLICA_COUNT 3
-#define VOTERS(length) ((length) == 0 -> 1 : ((length) == 1 -> 3 : 7))
+#define NEW_VOTERS(length) ((length) == 0 -> 1 : ((length) == 1 -> 3 : 7))
+#define OLD_VOTERS(length) NEW_VOTERS(length)
 #define MAY_CAMPAIGN(r) true
 #endif
 
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
-#define HAS_QUORUM(r) (2 * COUNT(supporters[r] & VOTERS(applied[r])) > COUNT(VOTERS(applied[r])))
+#define VOTERS(length) (OLD_VOTERS(length) | NEW_VOTERS(length))
+#define HAS_MAJORITY(r, voters) (2 * COUNT(supporters[r] & voters) > COUNT(voters))
+#define HAS_QUORUM(r) (HAS_MAJORITY(r, OLD_VOTERS(applied[r])) && HAS_MAJORITY(r, NEW_VOTERS(applied[r])))
 #define POSITION(r) (last_term[r] * (MAX_LENGTH + 1) + length[r])
 
 /* A term has one leader, which has every entry that an earlier term commits. */
@@ -37,7 +45,7 @@ bool has_voted[REPLICA_COUNT], is_candidate[REPLICA_COUNT], is_leader[REPLICA_CO
 byte supporters[REPLICA_COUNT];
 /* By term: the length that it has committed, and that of its winner's log plus one. */
 byte committed[MAX_TERM + 1], won_length[MAX_TERM + 1];
-byte registered, index;
+byte registered, granted_term, index;
 
 mtype = { RUNNING, RECOVERING, RECOVERED };
 mtype phase = RUNNING;
@@ -54,6 +62,16 @@ byte replies, learned_term, learned_position, learned_applied;
 #else
 #define IS_REGISTERED(r) (registered >= applied[r])
 #endif
+/*
+ * A removed voter is not asked, and may hold a forgotten vote. The registry of commit_registry.go
+ * gives each term to one candidate, and then lets an earlier term commit only what all voters have.
+ */
+#if defined(WITH_REPLACEMENT) && !defined(WITHOUT_REGISTRY) && !defined(WITHOUT_GRANTED_TERM)
+#define GRANT(new_term) granted_term = new_term
+#else
+#define GRANT(new_term) skip
+#endif
+#define MAY_COMMIT(r) (granted_term <= term[r] || (supporters[r] & VOTERS(applied[r])) == VOTERS(applied[r]))
 /* Coordinators have no registry, and ask every node. */
 #if defined(WITHOUT_REGISTRY) && !defined(TRUST_OWN_MEMBERSHIP)
 #define REQUIRED_REPLIES ((1 << REPLICA_COUNT) - 1)
@@ -96,8 +114,9 @@ inline check_agreement() {
 
 active [REPLICA_COUNT] proctype replica() {
 	do
-	:: d_step { IS_ACTIVE(_pid) && IS_CAUGHT_UP(_pid) && (VOTERS(applied[_pid]) >> _pid & 1) && MAY_CAMPAIGN(_pid) && term[_pid] < MAX_TERM ->
-		follow_term(_pid, term[_pid] + 1); has_voted[_pid] = true; is_candidate[_pid] = true; supporters[_pid] = 1 << _pid }
+	:: d_step { IS_ACTIVE(_pid) && IS_CAUGHT_UP(_pid) && (VOTERS(applied[_pid]) >> _pid & 1) && MAY_CAMPAIGN(_pid) && term[_pid] < MAX_TERM &&
+			term[_pid] >= granted_term ->
+		follow_term(_pid, term[_pid] + 1); GRANT(term[_pid]); has_voted[_pid] = true; is_candidate[_pid] = true; supporters[_pid] = 1 << _pid }
 #ifndef WITHOUT_REGISTRY
 	:: d_step { is_candidate[_pid] || is_leader[_pid] -> raise(registered, applied[_pid]) }
 #endif
@@ -107,7 +126,7 @@ active [REPLICA_COUNT] proctype replica() {
 		is_candidate[_pid] = false; is_leader[_pid] = true; last_term[_pid] = term[_pid]; supporters[_pid] = 1 << _pid }
 	:: d_step { has_committed_in_term[_pid] && applied[_pid] == length[_pid] && IS_REGISTERED(_pid) && length[_pid] < MAX_LENGTH ->
 		length[_pid]++; supporters[_pid] = 1 << _pid }
-	:: d_step { is_leader[_pid] && HAS_QUORUM(_pid) ->
+	:: d_step { is_leader[_pid] && HAS_QUORUM(_pid) && MAY_COMMIT(_pid) ->
 		committed[term[_pid]] = length[_pid]; check_agreement();
 		applied[_pid] = length[_pid]; has_committed_in_term[_pid] = true;
 		if

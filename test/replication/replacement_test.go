@@ -17,14 +17,26 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
+
+// listMembershipChanges returns the changes that a Raft message carries. One without Changes
+// leaves a joint membership.
+func (m message) listMembershipChanges() (changes []*raftpb.ConfChangeV2) {
+	for _, entry := range m.raft.GetEntries() {
+		single, joint := &raftpb.ConfChange{}, &raftpb.ConfChangeV2{}
+		if entry.Type == int32(raftpb.EntryConfChange) && proto.Unmarshal(entry.Data, single) == nil {
+			changes = append(changes, single.AsV2())
+		} else if entry.Type == int32(raftpb.EntryConfChangeV2) && proto.Unmarshal(entry.Data, joint) == nil {
+			changes = append(changes, joint)
+		}
+	}
+	return changes
+}
 
 // hasMembershipChange reports whether a Raft message carries a change of changeType.
 func (m message) hasMembershipChange(changeType raftpb.ConfChangeType) bool {
-	return slices.ContainsFunc(m.raft.GetEntries(), func(entry *pb.RaftEntry) bool {
-		change := &raftpb.ConfChange{}
-		return entry.Type == int32(raftpb.EntryConfChange) && proto.Unmarshal(entry.Data, change) == nil && change.GetType() == changeType
+	return slices.ContainsFunc(m.listMembershipChanges(), func(change *raftpb.ConfChangeV2) bool {
+		return slices.ContainsFunc(change.Changes, func(single *raftpb.ConfChangeSingle) bool { return single.GetType() == changeType })
 	})
 }
 
@@ -288,7 +300,7 @@ func TestMoveEndsIfItsDeadSourceReturnsAndAnotherVoterIsGone(t *testing.T) {
 		f.StoreNodes[2].Stop()
 		f.advanceTime(3 * time.Second)
 		move := newMove(firstShardID, sourceID, targetID)
-		move.GetMove().IsFromDead, move.GetMove().MinVoterCount = true, 3
+		move.GetMove().MinVoterCount = 3
 		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
 		defer cancel()
 		_, err := f.router.CallRow(ctx, encodeRow(leftRow), move)
@@ -299,7 +311,7 @@ func TestMoveEndsIfItsDeadSourceReturnsAndAnotherVoterIsGone(t *testing.T) {
 	})
 }
 
-// Failure: the source was dead when the move began, and is removed first although it has returned.
+// Failure: the source is removed before the promotion although it answers.
 // The promotion then needs both other voters.
 func TestMovePromotesFirstIfItsDeadSourceHasReturned(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -316,7 +328,7 @@ func TestMovePromotesFirstIfItsDeadSourceHasReturned(t *testing.T) {
 			return hasFailed.Load() && m.involvesNode(f.StoreNodes[2].Name)
 		})
 		move := newMove(firstShardID, sourceID, targetID)
-		move.GetMove().IsFromDead, move.GetMove().MinVoterCount = true, 3
+		move.GetMove().MinVoterCount = 3
 		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
 		defer cancel()
 		_, err := f.router.CallRow(ctx, encodeRow(leftRow), move)
@@ -336,7 +348,7 @@ func TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns(t *testing.T) {
 				f.transferLeader(leftRow, f.StoreNodes[0])
 				source, lost := f.StoreNodes[1], f.StoreNodes[2]
 				move := newMove(firstShardID, f.getStoreID(source), f.getStoreID(f.AddStore()))
-				move.GetMove().IsFromDead, move.GetMove().MinVoterCount = true, 3
+				move.GetMove().MinVoterCount = 3
 				var hasPromotion atomic.Bool
 				f.addFilter(func(m message) bool {
 					if m.isInGroup(firstShardID) && m.hasMembershipChange(raftpb.ConfChangeAddNode) {
@@ -355,11 +367,7 @@ func TestShardSurvivesLossOfVoterAtPromotionIfSourceReturns(t *testing.T) {
 				defer cancel()
 				_, err := f.router.CallRow(ctx, encodeRow(leftRow), move)
 				require.True(t, hasPromotion.Load())
-				if isSourceSilent {
-					knownbug.ExpectFailure(t, "voter-lost-between-removal-and-promotion", func(t require.TestingT) { require.NoError(t, err) })
-				} else {
-					require.NoError(t, err)
-				}
+				require.NoError(t, err)
 			})
 		})
 	}
@@ -372,7 +380,7 @@ func TestMoveAppendsNoRemovalAfterAnotherVoterHasFailed(t *testing.T) {
 		f.transferLeader(leftRow, f.StoreNodes[0])
 		source, failed, target := f.StoreNodes[1], f.StoreNodes[2], f.AddStore()
 		move := newMove(firstShardID, f.getStoreID(source), f.getStoreID(target))
-		move.GetMove().IsFromDead, move.GetMove().MinVoterCount = true, 3
+		move.GetMove().MinVoterCount = 3
 		reconnectSource := f.isolateReplica(firstShardID, source.Name)
 		f.advanceTime(3 * time.Second)
 		var hasFailed atomic.Bool

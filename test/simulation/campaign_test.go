@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -22,8 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/test/faults/operator"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/simulation/simruntime"
 )
 
@@ -69,7 +66,6 @@ func TestSimulation(t *testing.T) {
 	group.SetLimit(*parallelism)
 	var mutex sync.Mutex
 	var failedSeeds []uint64
-	var knownFailures []error
 	var firstResult result
 	totals := map[string]int{}
 	for seed, canContinue := *firstSeed, true; seed-*firstSeed < *seedCount && canContinue; seed++ {
@@ -77,9 +73,7 @@ func TestSimulation(t *testing.T) {
 			actual, err := runSeedProcess(t.Context(), binaryPath, seed, *keepsFiles)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil && strings.Contains(err.Error(), operator.ErrVoterLostBeforePromotion.Error()) {
-				knownFailures = append(knownFailures, fmt.Errorf("seed %d: %w", seed, err))
-			} else if err != nil {
+			if err != nil {
 				failedSeeds = append(failedSeeds, seed)
 				t.Errorf("seed %d: %v", seed, err)
 			}
@@ -98,13 +92,6 @@ func TestSimulation(t *testing.T) {
 	_ = group.Wait()
 	slices.Sort(failedSeeds)
 	require.Empty(t, failedSeeds, "seeds that failed, beside %d that passed", totals[passedSeedCountName])
-	if len(knownFailures) > 0 {
-		// The window of that bug is about 100 ms in each repair, so more failures have another cause.
-		require.LessOrEqual(t, uint64(len(knownFailures)), 1+*seedCount/200, "%v", knownFailures)
-		t.Run("known bug", func(t *testing.T) {
-			knownbug.ExpectFailure(t, "voter-lost-between-removal-and-promotion", func(t require.TestingT) { require.NoError(t, errors.Join(knownFailures...)) })
-		})
-	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Fprintf(t.Output(), "%-44s %d\n", name, totals[name])
 	}

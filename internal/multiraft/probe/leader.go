@@ -113,9 +113,15 @@ func (r *Replica) skipLeaderTick() bool {
 	return l.isQuiescent && r.hasQuorum(func(replicaID uint64) bool { return r.hasContactWithin(replicaID, maxSilenceTicks) })
 }
 
-// announcesCommit reports whether probes carry the commit index. With two voters, a
-// commit index is synced before it is sent, which a probe is not.
-func (r *Replica) announcesCommit() bool { return r.group.GetMembership().CountVoters() != 2 }
+// IsCommitSynced reports whether a leader must sync a commit index before it sends it. A replica
+// destroys itself once it learns that its removal is committed. If every quorum of membership needs
+// that replica, and the others forget the commit, no quorum can commit the removal again.
+func IsCommitSynced(membership *pb.Membership) bool {
+	return membership.CountVoters() > 1 && membership.GetVoterSetSize() <= 2
+}
+
+// announcesCommit reports whether probes, which wait for no sync, carry the commit index.
+func (r *Replica) announcesCommit() bool { return !IsCommitSynced(r.group.GetMembership()) }
 
 // isReplicated reports whether Raft has no more to send to any member that is active.
 func (r *Replica) isReplicated() bool {
@@ -146,19 +152,11 @@ func (r *Replica) refreshFollowers() bool {
 	return true
 }
 
-// hasQuorum reports whether this replica and those that match are a majority of the voters.
+// hasQuorum reports whether this replica and those that match are a quorum.
 func (r *Replica) hasQuorum(matches func(replicaID uint64) bool) bool {
-	surplus := 0
-	for _, member := range r.group.GetMembership().Members {
-		switch {
-		case member.IsLearner:
-		case member.ReplicaId == r.replicaID || matches(member.ReplicaId):
-			surplus++
-		default:
-			surplus--
-		}
-	}
-	return surplus > 0
+	return r.group.GetMembership().HasMemberQuorum(func(member *pb.Member) bool {
+		return member.ReplicaId == r.replicaID || matches(member.ReplicaId)
+	})
 }
 
 // chooseQuorum returns the fewest followers that form a quorum with the leader. It prefers,
@@ -177,5 +175,12 @@ func (r *Replica) chooseQuorum() []follower {
 	}
 	followers := r.leader.followers
 	slices.SortFunc(followers, func(first, second follower) int { return getRank(second) - getRank(first) })
-	return followers[:min(r.group.GetMembership().CountVoters()/2, len(followers))]
+	count := 0
+	isChosen := func(replicaID uint64) bool {
+		return slices.ContainsFunc(followers[:count], func(f follower) bool { return f.replicaID == replicaID })
+	}
+	for count < len(followers) && !r.hasQuorum(isChosen) {
+		count++
+	}
+	return followers[:count]
 }

@@ -70,9 +70,10 @@ func (r *round) hasNewLoss(isLost func(nodeID uint64) bool) bool {
 
 // hasQuorumOfLostVoters reports whether self and the lost voters may alone have committed an entry.
 func (r *round) hasQuorumOfLostVoters(self uint64, isLost func(nodeID uint64) bool) bool {
-	own := r.membership.FindReplica(self)
-	lostNodeIDs := slices.DeleteFunc(r.listLostVoters(isLost), func(nodeID uint64) bool { return nodeID == own.NodeId })
-	return !own.IsLearner && !r.hasLastWinner() && len(lostNodeIDs)+1 > r.membership.CountVoters()/2
+	lostNodeIDs := r.listLostVoters(isLost)
+	return !r.membership.FindReplica(self).IsLearner && !r.hasLastWinner() && r.membership.HasMajorityOfAnySet(func(member *pb.Member) bool {
+		return member.ReplicaId == self || slices.Contains(lostNodeIDs, member.NodeId)
+	})
 }
 
 // hasIntactPeer reports whether another voter has replied, and knows of no lost writes of its own.
@@ -92,25 +93,17 @@ func (r *round) hasLastWinner() bool { return r.registeredTerm != 0 && r.wonTerm
 //
 // A majority of recovered peers does not: a silent leader or candidate may hold an
 // acknowledgement or a vote of self, and complete its quorum later. It is enough for a
-// learner whose promotion makes the voters even, since any two quorums then share a peer.
+// learner whose promotion makes the voters even, or the membership joint, since any two
+// quorums then share a peer.
 func (r *round) isComplete(self uint64, isLost func(nodeID uint64) bool) bool {
-	recoveredCount, presentCount := 0, 0
-	for _, member := range r.membership.Members {
-		switch reply := r.replies[member.ReplicaId]; {
-		case member.IsLearner:
-		case member.ReplicaId == self:
-			presentCount++
-		case reply != nil && !reply.IsAbsent:
-			presentCount++
-			if reply.IsRecovered {
-				recoveredCount++
-			}
-		}
+	isPresent := func(member *pb.Member) bool {
+		reply := r.replies[member.ReplicaId]
+		return member.ReplicaId == self || (reply != nil && !reply.IsAbsent)
 	}
-	own, voterCount := r.membership.FindReplica(self), r.membership.CountVoters()
-	majority := voterCount/2 + 1
-	hasAllVoters := presentCount >= majority && len(r.listSilentNodes(self, isLost)) == 0
-	isCoveredLearner := own.GetIsLearner() && voterCount%2 == 1 && recoveredCount >= majority
+	isRecovered := func(member *pb.Member) bool { return isPresent(member) && r.replies[member.ReplicaId].GetIsRecovered() }
+	own := r.membership.FindReplica(self)
+	hasAllVoters := r.membership.HasMemberQuorum(isPresent) && len(r.listSilentNodes(self, isLost)) == 0
+	isCoveredLearner := own.GetIsLearner() && r.membership.GetVoterSetSize()%2 == 1 && r.membership.HasMemberQuorum(isRecovered)
 	return own != nil && (hasAllVoters || r.hasLastWinner() || isCoveredLearner)
 }
 

@@ -98,9 +98,6 @@ func (o *Operator) CheckStoresRepaired(ctx context.Context) error {
 	return nil
 }
 
-// ErrVoterLostBeforePromotion reports a shard that has lost its quorum in the middle of a move.
-var ErrVoterLostBeforePromotion = errors.New("one of two voters is lost, and the learner has not been promoted")
-
 func (o *Operator) checkMemberships(ctx context.Context) error {
 	status, err := o.GetStatus(ctx)
 	if err != nil {
@@ -120,12 +117,8 @@ func (o *Operator) checkMemberships(ctx context.Context) error {
 	for _, shardStatus := range status.Shards {
 		shard := shardStatus.Report.Shard
 		isLost := func(member *pb.Member) bool { return !isPresent[member.NodeId] }
-		isLostVoter := func(member *pb.Member) bool { return !member.IsLearner && isLost(member) }
-		if members := shard.Membership.Members; len(members) == 3 && shard.Membership.CountVoters() == 2 && slices.ContainsFunc(members, isLostVoter) {
-			return fmt.Errorf("shard %d: %w: %v", shard.Id, ErrVoterLostBeforePromotion, shard.Membership)
-		}
-		if shard.Membership.CountVoters() < o.ReplicaCount || slices.ContainsFunc(shard.Membership.Members, isLost) {
-			return fmt.Errorf("shard %d lacks voters or has a lost member: %v", shard.Id, shard.Membership)
+		if shard.Membership.IsJoint() || shard.Membership.CountVoters() < o.ReplicaCount || slices.ContainsFunc(shard.Membership.Members, isLost) {
+			return fmt.Errorf("shard %d is joint, lacks voters or has a lost member: %v", shard.Id, shard.Membership)
 		}
 	}
 	return nil
