@@ -72,13 +72,23 @@ func (c *Client) listBoundaries(ctx context.Context, start, end []byte) (boundar
 // still give it one, which the leader of every shard must confirm. The store
 // takes no replica again; start it with an empty directory to reuse the machine.
 func (c *Client) Drain(ctx context.Context, storeName string) error {
-	if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: storeName}); err != nil {
-		return err
-	}
-	for {
+	var requestedHistoryStart Timestamp
+	for isRequested := false; ; isRequested = true {
 		cluster, err := c.getClusterStatus(ctx)
 		if err != nil {
 			return err
+		}
+		// Coordinators that are being rebuilt list only some stores, and can lose the request.
+		// They allocate no timestamp until they have started a new history.
+		if _, err := c.AllocateTimestamp(ctx); err != nil {
+			return fmt.Errorf("drain store %q: %w", storeName, err)
+		}
+		if historyStart := c.GetHistoryStart(); !isRequested || historyStart != requestedHistoryStart {
+			requestedHistoryStart = historyStart
+			if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: storeName}); err != nil {
+				return err
+			}
+			continue
 		}
 		if !slices.ContainsFunc(cluster.Stores, func(store StoreStatus) bool {
 			return (store.Name == storeName || store.ID == storeName) && store.State != "drained"

@@ -50,3 +50,27 @@ func TestDrainWaitsForMoveThatHasNotBeenReported(t *testing.T) {
 		require.Nil(t, f.getShard(leftRow).Membership.FindNode(drainedID))
 	})
 }
+
+// Failure: the rebuilt group lists no store yet, which counts as drained; or it has lost the drain mark.
+func TestDrainContinuesAfterRebuild(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		drained := f.StoreNodes[0]
+		drainedID := f.getStoreID(drained)
+		f.getStoreID(f.AddStore())
+		f.advanceTime(3 * time.Second)
+		// No store learns of the drain mark, and none reports to the rebuilt group.
+		reconnect := f.addFilter(func(m message) bool { return m.from == drained.Name || m.from == f.StoreNodes[1].Name })
+		drain := startCall(func() error { return f.client.Drain(f.ctx, drained.Name) })
+		f.waitUntil("the store is draining", func() bool { return f.getStoreState(drainedID) == "draining" })
+		f.RebuildCoordinators()
+		f.advanceTime(10 * time.Second)
+		require.Empty(t, drain)
+
+		reconnect()
+		f.enableBalancer()
+		f.waitUntil("the drain ends", func() bool { return len(drain) > 0 })
+		require.NoError(t, <-drain)
+		require.Nil(t, f.getShard(leftRow).Membership.FindNode(drainedID))
+	})
+}
