@@ -8,7 +8,7 @@
 
 **Fix.** A recovered shard ends its restore: it takes the restore's safe point, and its observers get a backfill. If the history shows that the restore had not imported everything, the command refuses before it changes anything, since such a cluster has only part of a backup.
 
-After a rebuild of the coordinators or an earlier recovery, the history no longer shows that. The ranges are then opened, like those that have no copy left.
+After a rebuild of the coordinators or an earlier recovery, the history no longer shows that. The ranges were then opened, which was [a bug](bug-operator3-recovery-opens-half-restore-after-rebuild.md).
 
 **Test.** `TestSalvageOpensSurvivorThatMissedTheEndOfARestore`, `TestSalvageOpensSurvivorThatMissedTheAbortOfARestore`, `TestSalvageRefusesAnIncompleteRestore`.
 

@@ -6,29 +6,37 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // checkNoRestoreIsIncomplete refuses a cluster that would serve part of a backup. A restore
 // starts a history at its timestamp once it has imported every chunk, and then opens the shards.
 func (s *survey) checkNoRestoreIsIncomplete(ctx context.Context) error {
+	// Unlike a timestamp, the status is available while the coordinators are being rebuilt.
+	cluster, err := routing.CallCoordinator(ctx, s.router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
+	if err != nil {
+		return fmt.Errorf("read the cluster's history: %w", err)
+	}
 	for _, r := range s.replicas {
 		restore := r.State.Restore
 		if restore.GetPhase() != pb.RestoreState_IMPORTING {
 			continue
 		}
-		if restore.Timestamp > s.router.GetHistoryStart() {
-			// The response carries the start of the current history.
-			if _, err := s.router.AllocateTimestamp(ctx); err != nil {
-				return err
-			}
-		}
-		if restore.Timestamp > s.router.GetHistoryStart() || s.staysImporting(r.State.Shard.Start) {
+		if s.staysImporting(r.State.Shard.Start) || !s.hasImportedAllChunks(restore, cluster.History.GetStartTimestamp()) {
 			return fmt.Errorf("the cluster lost a quorum during the restore of backup %q, and has no other data; "+
 				"restore it again into empty data directories; nothing was changed", restore.BackupId)
 		}
 	}
 	return nil
+}
+
+// hasImportedAllChunks needs the restore's own history, or a replica that has finished it.
+// A rebuild of the coordinators also starts a later history.
+func (s *survey) hasImportedAllChunks(restore *pb.RestoreState, historyStart uint64) bool {
+	return historyStart == restore.Timestamp || slices.ContainsFunc(s.replicas, func(r *replica) bool {
+		return r.State.Restore.GetPhase() == pb.RestoreState_FINISHED && r.State.Restore.BackupId == restore.BackupId
+	})
 }
 
 // staysImporting reports whether no replica of row has ended the restore, and the recovery

@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,21 +60,31 @@ func TestSalvageOpensSurvivorThatMissedTheAbortOfARestore(t *testing.T) {
 	})
 }
 
+// A rebuild starts a later history, although the restore has not imported everything.
 func TestSalvageRefusesAnIncompleteRestore(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
-		f.isolateSurvivor()
-		for _, store := range f.StoreNodes[:2] {
-			f.markCrashed(store.Name)
-			restartWithDisk(store, vfs.NewCrashableMem())
-		}
-		f.waitUntil("the salvage is refused", func() bool {
-			_, err := salvage.Run(f.ctx, f.router)
-			require.Error(t, err)
-			return strings.Contains(err.Error(), "lost a quorum during the restore")
+	t.Parallel()
+	for _, isRebuilt := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRebuilt=%t", isRebuilt), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+				f.isolateSurvivor()
+				if isRebuilt {
+					f.RebuildCoordinators()
+					f.allocateTimestamp()
+				}
+				for _, store := range f.StoreNodes[:2] {
+					f.markCrashed(store.Name)
+					restartWithDisk(store, vfs.NewCrashableMem())
+				}
+				f.waitUntil("the salvage is refused", func() bool {
+					_, err := salvage.Run(f.ctx, f.router)
+					require.Error(t, err)
+					return strings.Contains(err.Error(), "lost a quorum during the restore")
+				})
+			})
 		})
-	})
+	}
 }
 
 // Failure: the salvage succeeds, and a shard that kept its quorum stays closed for good.
@@ -81,9 +93,17 @@ func TestSalvageRefusesARestoreThatHasOpenedNoIntactShard(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		f.splitShard(boundaryRow)
 		f.moveReplica(rightRow, f.StoreNodes[0], f.AddStore())
+		var importTimestamp atomic.Uint64
+		f.addFilter(func(m message) bool {
+			if step := m.request.GetRestore(); step.GetPhase() == pb.RestoreState_IMPORTING {
+				importTimestamp.Store(step.Timestamp)
+			}
+			return false
+		})
 		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		require.NotZero(t, importTimestamp.Load())
 		// FinishRestore does this before it opens the shards.
-		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: f.allocateTimestamp()})
+		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: importTimestamp.Load()})
 		require.NoError(t, err)
 		_, err = f.client.CompareReplicas(f.ctx)
 		require.NoError(t, err)

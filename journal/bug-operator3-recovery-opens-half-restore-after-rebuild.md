@@ -1,0 +1,13 @@
+# After a rebuild, `recover-shards` opened an incomplete restore
+
+**Who found it:** a model testing the operator's tools.
+
+**How it showed:** after one of two partitions was restored, the coordinators were rebuilt and two of three stores were lost. `recover-shards` exited with 0, and the cluster served half a backup.
+
+**Cause:** any history that started at or after the restore's timestamp counted as evidence that all chunks were imported. A rebuild also starts one.
+
+**Fix:** the history must start exactly at that timestamp, or some replica must have finished that restore. The history is read from the status, so the refusal also comes during a rebuild, where a request for a timestamp waited.
+
+**Test:** `TestSalvageRefusesAnIncompleteRestore`. `TestSalvageRefusesARestoreThatHasOpenedNoIntactShard` now starts the history at the restore's real timestamp, so that it still reaches its own check.
+
+**Cost:** if every surviving replica missed the end of a complete restore and a later history has started, the backup must be restored again. Those replicas hold nothing else.
