@@ -196,3 +196,18 @@ func TestCheckpointRetriesResponseWhoseRequestArrivesInLaterFile(t *testing.T) {
 	require.EqualValues(t, 1, load.runLoad(t, nil).Committed)
 	require.Zero(t, load.runLoad(t, nil).Committed)
 }
+
+func TestCheckpointRetriesRevisitWhoseRequestArrivesInLaterFile(t *testing.T) {
+	const request, header = "GET / HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n"
+	directory := t.TempDir()
+	writeFile(t, filepath.Join(directory, "0.warc"), formatWARCRecord("WARC-Type: response\r\nWARC-Record-ID: <urn:original>\r\n", header+"<html>"))
+	writeFile(t, filepath.Join(directory, "2.warc"),
+		formatWARCRecord("WARC-Type: revisit\r\nWARC-Refers-To: <urn:original>\r\nWARC-Concurrent-To: <urn:a>\r\n", header)+
+			strings.Replace(formatWARCRecord("WARC-Type: request\r\n", request), "example.com", "example.org", 1))
+	load := newTestLoad(directory)
+	load.CheckpointPath = filepath.Join(t.TempDir(), "checkpoint")
+	require.EqualValues(t, 1, load.runLoad(t, nil).SkippedByReason[warc.SkipMissingRequest])
+	writeFile(t, filepath.Join(directory, "1.warc"), formatWARCRecord("WARC-Type: request\r\nWARC-Record-ID: <urn:a>\r\n", request))
+	require.EqualValues(t, 1, load.runLoad(t, nil).Committed)
+	require.Zero(t, load.runLoad(t, nil).Committed)
+}
