@@ -7,16 +7,19 @@ the environment has a write token in CUTWATER_TOKEN, and a path in CUTWATER_CA_F
 """
 
 import asyncio
+import functools
 import hashlib
 import ipaddress
 import os
 import time
 import uuid
 from collections.abc import Mapping
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, Self
+from urllib.parse import urlsplit
 from weakref import WeakKeyDictionary, WeakSet
 
 import urllib3
@@ -26,6 +29,11 @@ from scrapy.downloadermiddlewares.httpcache import HttpCacheMiddleware
 from scrapy.exceptions import DropItem
 from scrapy.extensions.httpcache import FilesystemCacheStorage
 from scrapy.http import Response
+from scrapy.utils.request import fingerprint
+from twisted.internet.error import ConnectionDone
+from twisted.protocols.tls import TLSMemoryBIOProtocol
+from twisted.python.failure import Failure
+from twisted.web._newclient import HTTPClientParser
 
 DEFAULT_ENDPOINT = "http://127.0.0.1:7400"
 # A replay has no effect, so POST is safe to retry. A proxy answers 408 and 502.
@@ -53,6 +61,40 @@ encoded_body_by_request: WeakKeyDictionary[Request, tuple[list[bytes], bytes]] =
 cached_body_by_request: WeakKeyDictionary[Request, tuple[list[bytes], bytes]] = WeakKeyDictionary()
 # The requests that a 304 has answered, which shows that a cached response is still current.
 revalidated_requests: WeakSet[Request] = WeakSet()
+# Set while Twisted reports a TLS connection that ended with a TCP FIN and no close_notify, as those of many servers do.
+is_tls_end_of_file: ContextVar[bool] = ContextVar("is_tls_end_of_file", default=False)
+
+
+class ExactURLFingerprinter:
+    """Distinguishes URLs as the index does. Scrapy's default merges those that differ in the order or spelling of their query."""
+
+    def fingerprint(self, request: Request) -> bytes:
+        parts = urlsplit(request.url)
+        url = parts._replace(netloc=parts.netloc.lower(), path=parts.path or "/", fragment="").geturl()
+        return fingerprint(request.replace(url=url, meta=request.meta | {"verbatim_url": True}))
+
+
+@functools.cache
+def report_resets_as_data_loss() -> None:
+    """Patch Twisted once. It discards the reason why a body without a length or chunks has ended, and no signal has it."""
+    close_parser, close_tls = HTTPClientParser.connectionLost, TLSMemoryBIOProtocol.connectionLost
+
+    def close_parser_with_reason(parser: Any, reason: Any = None) -> None:
+        # After a complete response on a connection that stays open, reason is no Failure.
+        is_orderly = not isinstance(reason, Failure) or reason.check(ConnectionDone) or is_tls_end_of_file.get()
+        if not is_orderly and getattr(parser.bodyDecoder, "contentLength", 0) is None:
+            parser.bodyDecoder.contentLength = 1  # The number of missing bytes, which makes it a short body.
+        close_parser(parser, reason)
+
+    def close_tls_with_reason(protocol: Any, reason: Failure) -> None:
+        token = is_tls_end_of_file.set(bool(reason.check(ConnectionDone)) and not protocol._lostTLSConnection)
+        try:
+            close_tls(protocol, reason)
+        finally:
+            is_tls_end_of_file.reset(token)
+
+    HTTPClientParser.connectionLost = close_parser_with_reason  # type: ignore[method-assign, assignment]
+    TLSMemoryBIOProtocol.connectionLost = close_tls_with_reason  # type: ignore[method-assign, assignment]
 
 
 def retain_encoded_body(response: Response, request: Request) -> None:
@@ -252,6 +294,7 @@ class CutwaterPipeline:
             retries=False,
             timeout=REQUEST_TIMEOUT_SECONDS,
         )
+        report_resets_as_data_loss()
         crawler.signals.connect(retain_encoded_body, signals.response_downloaded)
         crawler.signals.connect(record_revalidation, signals.response_downloaded)
         crawler.signals.connect(check_cache_reads, signals.spider_opened)

@@ -9,7 +9,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import scrapy
-from cutwater_pipeline import CutwaterPipeline, FetchedPage
+from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage
 from scrapy.http import HtmlResponse, Response
 from scrapy.linkextractors import LinkExtractor
 
@@ -18,6 +18,7 @@ class SiteSpider(scrapy.Spider):
     name = "site"
     custom_settings = {
         "ITEM_PIPELINES": {CutwaterPipeline: 900},
+        "REQUEST_FINGERPRINTER_CLASS": ExactURLFingerprinter,
         # Redirects and 404s are page changes, so they must reach parse.
         "HTTPERROR_ALLOW_ALL": True,
         "REDIRECT_ENABLED": False,

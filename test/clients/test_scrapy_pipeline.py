@@ -1,21 +1,29 @@
 """Check what the Scrapy pipeline sends, and how it fails, against a site and a gateway on loopback."""
 
 import ast
+import contextlib
 import gzip
 import hashlib
 import json
 import os
 import runpy
+import socket
+import ssl
+import struct
 import sys
 import tempfile
 import threading
 import unittest
 from collections import Counter
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from unittest import mock
 
 import urllib3
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from local_cluster import REPOSITORY_ROOT, run_cluster
 from scrapy.settings import Settings
 from test_crawlers import run_crawler
@@ -72,6 +80,9 @@ class RacingStorage(FilesystemCacheStorage):
 class Handler(BaseHTTPRequestHandler):
     """Serves DOCUMENT at the first fetch of a path, and /v1/ingest with the statuses of server.ingest_statuses."""
 
+    # A reset would discard a body that waits for an acknowledgement.
+    disable_nagle_algorithm = True
+
     def send_body(self, body, headers, status=200):
         self.send_response(status)
         for name, value in ({"Content-Type": "text/html"} | headers).items():
@@ -84,6 +95,9 @@ class Handler(BaseHTTPRequestHandler):
         if self.path == "/short":
             body = gzip.compress(b'<a href="/a"></a>', compresslevel=0)
             self.send_body(body, {"Content-Encoding": "gzip", "Content-Length": len(body)})
+        elif self.path.startswith("/end-"):
+            self.send_body(DOCUMENT[:1000] if self.path == "/end-reset" else DOCUMENT, {})
+            self.end_connection()
         elif self.path.startswith("/cache-"):
             headers = {"Content-Length": len(DOCUMENT)} if self.path == "/cache-length" else {}
             is_compressed = self.path == "/cache-gzip"
@@ -98,6 +112,17 @@ class Handler(BaseHTTPRequestHandler):
             self.send_body(gzip.compress(DOCUMENT)[:1000], {"Content-Encoding": "gzip"})
         else:
             self.send_body(DOCUMENT[:1000], {"Content-Length": len(DOCUMENT)} if self.path == "/cut-length" else {})
+
+    def end_connection(self):
+        """A TLS connection gets a close_notify only for /end-alert."""
+        if self.path == "/end-reset":
+            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            os.close(self.connection.detach())
+        elif self.path == "/end-alert" and isinstance(self.connection, ssl.SSLSocket):
+            # Close without a wait for the client's alert.
+            self.connection.setblocking(False)
+            with contextlib.suppress(OSError):
+                self.connection.unwrap()
 
     def do_HEAD(self):
         self.send_body(b"", {})
@@ -231,6 +256,41 @@ class PipelineTest(unittest.TestCase):
         self.fill_cache_entry("/cache-whole", has_digest=False)
         self.crawl_with_cache("/cache-whole", self.site_url, "DummyPolicy")
         self.assertEqual(self.server.request_counts["/cache-whole"], 1)
+
+    def start_tls_site(self) -> str:
+        certificate_path = self.work_directory / "site.pem"
+        key, name, now = Ed25519PrivateKey.generate(), x509.Name.from_rfc4514_string("CN=localhost"), datetime.now(UTC)
+        builder = x509.CertificateBuilder().subject_name(name).issuer_name(name).public_key(key.public_key()).serial_number(1)
+        certificate = builder.not_valid_before(now).not_valid_after(now).sign(key, None)
+        certificate_path.write_bytes(certificate.public_bytes(Encoding.PEM) + key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(certificate_path)
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        server.socket, server.request_counts = context.wrap_socket(server.socket, server_side=True), Counter()
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        return f"https://127.0.0.1:{server.server_port}"
+
+    def crawl_link_counts(self, urls: list[str], *extra_arguments: str) -> list[int | None]:
+        """Return None for a URL that is no live page."""
+        cluster = self.enterContext(run_cluster())
+        (self.work_directory / "urls.txt").write_text("\n".join(urls))
+        arguments = ["-a", "url_file=urls.txt", "-s", "ROBOTSTXT_OBEY=False", "-s", "DEPTH_LIMIT=-1", *extra_arguments]
+        self.run_spider(EXAMPLE_DIRECTORY / "site_spider.py", cluster.endpoint, arguments, 0)
+        cluster.run_command("wait")
+        pages = [cluster.run_command("page", url) for url in urls]
+        return [page["link_count"] if page["state"] == "live" else None for page in pages]
+
+    def test_body_without_length_needs_orderly_close(self) -> None:
+        urls = [site_url + path for site_url in (self.site_url, self.start_tls_site()) for path in ("/end-reset", "/end-fin", "/end-alert")]
+        link_counts = self.crawl_link_counts(urls, "-s", "DOWNLOAD_VERIFY_CERTIFICATES=False")
+        self.assertEqual(link_counts, [None, LINK_COUNT, LINK_COUNT] * 2)
+
+    def test_spider_fetches_each_url_that_index_distinguishes(self) -> None:
+        paths = ["/p?a=1&b=2", "/p?b=2&a=1", "/p?a", "/p?a=", "/p?a=x+y", "/p?a=x%20y"]
+        urls = [self.site_url + path for path in [*paths, paths[0] + "#fragment"]]
+        self.assertEqual(self.crawl_link_counts(urls), [LINK_COUNT] * len(urls))
+        self.assertEqual(self.server.request_counts, Counter(paths))
 
     def test_json_of_another_service_fails_spider(self) -> None:
         self.server.ingest_result = {"status": "ok"}
