@@ -24,6 +24,12 @@ import (
 // launchTLSGateway returns a gateway whose client has the write token, and the tokens by scope.
 func launchTLSGateway(t *testing.T, coordinators []string) (*testGateway, map[security.Scope]string) {
 	t.Helper()
+	return launchTLSGatewayWithConfig(t, Config{Listener: listenOnLoopback(t), Coordinators: coordinators})
+}
+
+// launchTLSGatewayWithConfig adds the logger and the credentials to config.
+func launchTLSGatewayWithConfig(t *testing.T, config Config) (*testGateway, map[security.Scope]string) {
+	t.Helper()
 	directory := t.TempDir()
 	_, err := security.CreateFiles(directory, nil)
 	require.NoError(t, err)
@@ -32,7 +38,7 @@ func launchTLSGateway(t *testing.T, coordinators []string) (*testGateway, map[se
 		tokens[scope], err = security.ReadTokenFile(security.GetTokenPath(directory, scope))
 		require.NoError(t, err)
 	}
-	config := Config{Listener: listenOnLoopback(t), Coordinators: coordinators, Logger: slog.New(slog.DiscardHandler)}
+	config.Logger = slog.New(slog.DiscardHandler)
 	config.Credentials, err = security.LoadGatewayCredentials(filepath.Join(directory, security.GatewayDirectoryName))
 	require.NoError(t, err)
 	caFile := filepath.Join(directory, security.ClientDirectoryName, security.CAFileName)

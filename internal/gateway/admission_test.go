@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -68,11 +67,6 @@ func newRawConnection(t *testing.T, connection net.Conn, err error) rawConnectio
 }
 
 func (g *testGateway) dialRaw() rawConnection {
-	address, isTLS := strings.CutPrefix(g.endpoint, "https://")
-	if isTLS {
-		connection, err := tls.Dial("tcp", address, g.httpClient.Transport.(*http.Transport).TLSClientConfig)
-		return newRawConnection(g.t, connection, err)
-	}
 	connection, err := net.Dial("tcp", strings.TrimPrefix(g.endpoint, "http://"))
 	return newRawConnection(g.t, connection, err)
 }
@@ -119,33 +113,38 @@ func TestRefusalReachesClientThatSendsItsWholeBodyFirst(t *testing.T) {
 
 // Failure: idle connections without a token occupy the whole limit.
 func TestConnectionsWithoutTokenYieldToNewOnes(t *testing.T) {
-	var fileLimit syscall.Rlimit
-	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit))
-	if fileLimit.Cur < 2*maxConnections+maxConnections/4 {
-		t.Skipf("both ends of %d connections exceed the limit of %d open files", maxConnections, fileLimit.Cur)
-	}
-	gateway, tokens := launchTLSGateway(t, []string{listenOnLoopback(t).Addr().String()})
-	authorized, anonymous := gateway.dialRaw(), gateway.dialRaw()
-	sendQuery := func(connection rawConnection, token string) int {
-		connection.sendRequest("GET /v1/count?url=https://a.example/", token, nil)
-		return connection.readStatusCode()
-	}
-	require.Equal(t, http.StatusServiceUnavailable, sendQuery(authorized, tokens[security.ScopeRead]))
-	require.Equal(t, http.StatusUnauthorized, sendQuery(anonymous, ""))
-	require.NoError(t, anonymous.SetDeadline(time.Now().Add(idleTimeout/2)))
-	closed := make(chan error, 1)
-	go func() {
-		_, err := anonymous.reader.ReadByte()
-		closed <- err
-	}()
-	// On a slow machine the first of these time out before the limit is reached.
-	for count := 0; len(closed) == 0 && count < maxConnections+maxConnections/8; count++ {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(gateway.endpoint, "https://"))
-		newRawConnection(t, connection, err)
-	}
-	require.ErrorIs(t, <-closed, io.EOF)
-	require.Equal(t, http.StatusServiceUnavailable, sendQuery(gateway.dialRaw(), tokens[security.ScopeRead]))
-	require.Equal(t, http.StatusServiceUnavailable, sendQuery(authorized, tokens[security.ScopeRead]))
+	// In real time, the first connections can time out before the limit is reached.
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const address = "localhost:7400"
+		network := new(memnet.Network)
+		host, clientHost := network.NewHost("gateway"), network.NewHost("client")
+		listener, err := host.Listen(address)
+		require.NoError(t, err)
+		// No coordinator runs, so a request that is admitted gets 503.
+		gateway, tokens := launchTLSGatewayWithConfig(t, Config{Listener: listener, Coordinators: []string{"localhost:7401"}, DialOptions: []grpc.DialOption{grpc.WithContextDialer(host.Dial)}})
+		tlsConfig := gateway.httpClient.Transport.(*http.Transport).TLSClientConfig.Clone()
+		tlsConfig.ServerName = "localhost"
+		dialTLS := func() rawConnection {
+			connection, err := clientHost.Dial(t.Context(), address)
+			return newRawConnection(t, tls.Client(connection, tlsConfig), err)
+		}
+		sendQuery := func(connection rawConnection, token string) int {
+			connection.sendRequest("GET /v1/count?url=https://a.example/", token, nil)
+			return connection.readStatusCode()
+		}
+		authorized, anonymous := dialTLS(), dialTLS()
+		require.Equal(t, http.StatusServiceUnavailable, sendQuery(authorized, tokens[security.ScopeRead]))
+		require.Equal(t, http.StatusUnauthorized, sendQuery(anonymous, ""))
+		require.NoError(t, anonymous.SetDeadline(time.Now().Add(idleTimeout/2)))
+		for range maxConnections + maxConnections/8 {
+			connection, err := clientHost.Dial(t.Context(), address)
+			newRawConnection(t, connection, err)
+		}
+		_, err = anonymous.reader.ReadByte()
+		require.ErrorIs(t, err, io.EOF)
+		require.Equal(t, http.StatusServiceUnavailable, sendQuery(dialTLS(), tokens[security.ScopeRead]))
+		require.Equal(t, http.StatusServiceUnavailable, sendQuery(authorized, tokens[security.ScopeRead]))
+	})
 }
 
 // Failure: the server closes a connection that it accepted just before its port, without a response.
