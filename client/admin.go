@@ -119,7 +119,7 @@ func (c *Client) retireStore(ctx context.Context, request *pb.RetireStoreRequest
 // ReplicaMismatch is a shard whose replicas differ at the same log index.
 type ReplicaMismatch struct {
 	ShardID uint64 `json:"shard_id"`
-	// Checksums has the checksum of each replica, by store name.
+	// Checksums has the checksum of each replica, by store name, or by ID where two share a name.
 	Checksums map[string]string `json:"checksums"`
 }
 
@@ -201,13 +201,17 @@ func (c *Client) collectChecksums(ctx context.Context, row []byte) (*pb.ShardDes
 	checksums, indexes := map[string]string{}, map[uint64]bool{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	for _, member := range started.Shard.Membership.Members {
+	stores, members := c.router.GetDirectory().Stores, started.Shard.Membership.Members
+	for _, member := range members {
 		if member.IsLearner {
 			continue
 		}
 		group.Go(func() {
 			response, callError := c.awaitChecksum(ctx, member.NodeId, command)
-			name := c.router.GetDirectory().Stores[member.NodeId].GetName()
+			name := stores[member.NodeId].GetName()
+			if slices.ContainsFunc(members, func(other *pb.Member) bool { return other != member && stores[other.NodeId].GetName() == name }) {
+				name = formatNodeID(member.NodeId)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			indexes[response.GetChecksumIndex()] = true

@@ -1508,7 +1508,7 @@ components:
                 required: [shard_id, checksums]
                 properties:
                   shard_id: {$ref: "#/components/schemas/Count"}
-                  checksums: {type: object, additionalProperties: {type: string}, description: By store name.}
+                  checksums: {type: object, additionalProperties: {type: string}, description: "By store name, or by ID where two share a name."}
         - $ref: "#/components/schemas/Snapshot"
     CoordinatorStatus:
       type: object

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -107,4 +108,48 @@ func TestComparisonSurvivesBrokenConnections(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, mismatches)
 	})
+}
+
+// Failure: the checksums are keyed by name, so that of one store replaces that of its namesake.
+func TestComparisonReportsEachOfTwoStoresWithOneName(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.workload.verifyReplicas()
+		renamed := f.StoreNodes[2]
+		renamed.Stop()
+		renamed.Name = f.StoreNodes[1].Name
+		renamed.Start()
+		f.waitUntil("the store has its new name", func() bool {
+			return !slices.ContainsFunc(f.getStatus().Stores, func(store *pb.StoreStatus) bool { return store.Store.Name == "store-3" })
+		})
+		var responseCount atomic.Int64
+		c := f.NewClient(grpc.WithStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+			method string, open grpc.Streamer, options ...grpc.CallOption,
+		) (grpc.ClientStream, error) {
+			stream, err := open(ctx, description, connection, method, options...)
+			return checksumAlteringStream{stream, &responseCount}, err
+		}))
+		mismatches, err := c.CompareReplicas(f.ctx)
+		require.NoError(t, err)
+		require.Len(t, mismatches, 1)
+		require.Len(t, mismatches[0].Checksums, 3)
+	})
+}
+
+// checksumAlteringStream changes the first checksum that any stream with its counter receives.
+type checksumAlteringStream struct {
+	grpc.ClientStream
+	responseCount *atomic.Int64
+}
+
+func (s checksumAlteringStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if batch, isBatch := message.(*pb.ResponseBatch); isBatch && err == nil {
+		for _, response := range batch.Responses {
+			if checksum := response.GetChecksum(); len(checksum) > 0 && s.responseCount.Add(1) == 1 {
+				checksum[0]++
+			}
+		}
+	}
+	return err
 }
