@@ -119,7 +119,16 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 			return callGateway(ctx, connection, connection.gateway.GetIndexID)
 		},
 		Send: func(ctx context.Context, body []byte) (*api.IngestResponse, int, error) {
+			if options.checkpointPath != "" {
+				ctx = api.WithCheckpointCreation(ctx)
+			}
 			return sendIngestRequest(ctx, connection, body, options.priority)
+		},
+		CheckCommits: func(ctx context.Context, checkpoint client.Timestamp) error {
+			_, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestResponse, error) {
+				return connection.gateway.CheckIngestCheckpoint(ctx, checkpoint)
+			})
+			return err
 		},
 		Report: func(message string) { connection.stderr.printLine("%s", escapeText(message)) },
 	})

@@ -11,6 +11,10 @@ func (l *leader) getHistory() *pb.History {
 	l.replica.mutex.RLock()
 	defer l.replica.mutex.RUnlock()
 	history := &pb.History{ClusterId: l.GetClusterID(), StartTimestamp: l.replica.state.HistoryStartTimestamp}
+	if epochs := l.replica.state.OracleEpochs; len(epochs) > 0 {
+		history.Epoch = epochs[len(epochs)-1].CloneVT()
+		history.Epoch.LastCheckpoint = 0
+	}
 	if rebuild := l.replica.state.Rebuild; rebuild != nil {
 		history.ClusterId = rebuild.ClusterId
 	}

@@ -33,6 +33,9 @@ type oracle struct {
 	// isCommitSlow is set if the last raise took slowCommitDuration. The timestamps then fall
 	// behind the clock, which would pass each ceiling before it is committed.
 	isCommitSlow bool
+	epochs       epochPlanner
+	// committedEpoch is the last one of epochs that is known to be committed.
+	committedEpoch *pb.OracleEpoch
 }
 
 func newOracle(l *leader, committedCeiling uint64) *oracle {
@@ -57,18 +60,21 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		if o.isCommitSlow {
 			target = min(now, max(o.ceiling, ceilingWindow/2)-ceilingWindow/2)
 		}
-		first := pb.SkipTaggedTimestamps(max(o.last+1, target), count)
-		last, ceiling := first+count-1, o.ceiling
-		if last <= min(ceiling, limit) {
+		epoch := o.epochs.selectEpoch(max(o.last+1, target), count, limit)
+		o.last = max(o.last, epoch.StartTimestamp-1)
+		first := epoch.FindRange(max(o.last+1, target), count)
+		last, ceiling, isEpochCommitted := first+count-1, o.ceiling, epoch == o.committedEpoch
+		if isEpochCommitted && last <= min(ceiling, limit) {
 			o.last = last
+			o.epochs.recordAllocation(count)
 		}
 		o.mutex.Unlock()
 		if last > limit {
 			return 0, errTimestampLimit
 		}
 		nextCeiling := max(now+ceilingWindow, last+ceilingMargin)
-		if last > ceiling {
-			if err := o.raiseCeiling(nextCeiling); err != nil {
+		if last > ceiling || !isEpochCommitted {
+			if err := o.raiseCeiling(nextCeiling, epoch); err != nil {
 				return 0, err
 			}
 			continue
@@ -76,21 +82,24 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		if now+ceilingWindow/2 > ceiling && o.isRaising.CompareAndSwap(false, true) {
 			go func() {
 				defer o.isRaising.Store(false)
-				_ = o.raiseCeiling(nextCeiling)
+				_ = o.raiseCeiling(nextCeiling, epoch)
 			}()
 		}
 		return first, nil
 	}
 }
 
-func (o *oracle) raiseCeiling(ceiling uint64) error {
+func (o *oracle) raiseCeiling(ceiling uint64, epoch *pb.OracleEpoch) error {
 	startTime := time.Now()
-	if err := o.leader.propose(&pb.CoordinatorCommand{TimestampCeiling: ceiling}, nil); err != nil {
+	if err := o.leader.propose(&pb.CoordinatorCommand{TimestampCeiling: ceiling, OracleEpoch: epoch}, nil); err != nil {
 		return err
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.ceiling, o.isCommitSlow = max(o.ceiling, ceiling), time.Since(startTime) >= slowCommitDuration
+	if epoch == o.epochs.current {
+		o.committedEpoch = epoch
+	}
 	return nil
 }
 
@@ -114,10 +123,14 @@ func (c *coordinator) AdvanceOracle(_ context.Context, request *pb.AdvanceOracle
 	if err != nil {
 		return nil, err
 	}
-	l.oracle.advance(request.Timestamp)
-	// An allocation commits a ceiling above the timestamp, for later terms.
-	_, err = l.oracle.allocate(1)
-	return &pb.Empty{}, err
+	return &pb.Empty{}, l.oracle.allocateAbove(request.Timestamp)
+}
+
+// allocateAbove is advance for later terms too, since an allocation commits a ceiling.
+func (o *oracle) allocateAbove(timestamp uint64) error {
+	o.advance(timestamp)
+	_, err := o.allocate(1)
+	return err
 }
 
 // AllocateTimestamps implements pb.CoordinatorServer.

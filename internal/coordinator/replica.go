@@ -95,6 +95,8 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 
 func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state := r.state
+	r.applyOracleEpoch(command.OracleEpoch)
+	r.applyCheckpoint(command.Checkpoint)
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)

@@ -43,6 +43,14 @@ paths:
             A `bulk` request is admitted only as fast as earlier ones are indexed, so that `live`
             ones stay fresh. It needs a Content-Length of at most 60 MiB.
           schema: {type: string, enum: [live, bulk], default: live}
+        - name: create_checkpoint
+          in: query
+          description: Adds `checkpoint` to the response, at the cost of a commit by the coordinators.
+          schema: {type: boolean, default: false}
+        - name: checkpoint
+          in: query
+          description: The `checkpoint` of an earlier response. The request gets 410 if the index may lack that one's records. The body may be empty.
+          schema: {$ref: "#/components/schemas/Timestamp"}
         - $ref: "#/components/parameters/timeout"
       requestBody:
         content:
@@ -1101,6 +1109,7 @@ components:
       required: [commit_timestamp, committed, unchanged, skipped, rejected, dropped_links, skipped_by_reason, rejected_by_reason, rejections]
       properties:
         index_id: {$ref: "#/components/schemas/Timestamp", description: "The index that has the valid records, as in `/v1/ready`. Absent if there is none."}
+        checkpoint: {$ref: "#/components/schemas/Timestamp", description: "For `create_checkpoint`, if a record was valid: the value of parameter `checkpoint` that checks for these records."}
         commit_timestamp: {$ref: "#/components/schemas/Timestamp", description: "At this timestamp each valid record, or a version that wins over it, is committed. 0 if no record was valid."}
         committed: {$ref: "#/components/schemas/Count", description: Valid page changes.}
         unchanged: {$ref: "#/components/schemas/Count", description: "Those of `committed` that needed no write: replays and losing versions."}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,16 +13,18 @@ import (
 
 // Two clusters that run at the same time allocate timestamps from the same range, so their
 // order does not tell which index a snapshot is of. Cursors and parameter index_id name the
-// index. The snapshots of feeds, exports and backups also have a 16-bit hash of its ID as
-// their tag, for the clients that store only a timestamp.
+// index. That leaves the clients that store only a timestamp, and a cluster whose directories
+// have all been rolled back, which keeps its ID. For those the coordinators check the timestamp
+// itself. The snapshots of feeds, exports and backups are checkpoints of package client, whose
+// tag is a 16-bit hash of the ID.
 
 func computeIndexTag(indexID client.Timestamp) uint16 {
 	return uint16(xxh3.HashString(indexID.String()))
 }
 
-// openTaggedSnapshot returns a fresh snapshot with the tag of this index.
+// openTaggedSnapshot returns a fresh snapshot whose timestamp is a checkpoint of this index.
 func (s *service) openTaggedSnapshot(ctx context.Context) (*client.Snapshot, error) {
-	return s.cluster.NewTaggedSnapshot(ctx, computeIndexTag(s.index.GetCreationTimestamp()))
+	return s.cluster.NewCheckpoint(ctx, computeIndexTag(s.index.GetCreationTimestamp()))
 }
 
 // checkIndexID refuses an expectedID other than zero and the ID of this index.
@@ -42,21 +45,25 @@ func (s *service) checkIndexID(ctx context.Context, expectedID client.Timestamp)
 // checkSnapshotOrigin refuses the timestamp of parameter name if it is evidently not of this
 // index. A new cluster has no garbage collection that would refuse it.
 func (s *service) checkSnapshotOrigin(ctx context.Context, name string, timestamp client.Timestamp, advice string) error {
-	tag, isTagged := timestamp.GetTag()
-	if isTagged && tag != computeIndexTag(s.index.GetCreationTimestamp()) {
-		// It may be of a history that only a new timestamp reveals.
-		if _, err := s.cluster.AllocateTimestamp(ctx); err != nil {
-			return err
-		}
+	if timestamp == 0 {
+		return nil
+	}
+	initialID := s.index.GetCreationTimestamp()
+	var err error
+	if timestamp > initialID {
+		err = s.cluster.CheckTimestamp(ctx, timestamp, computeIndexTag(initialID))
 	}
 	switch indexID := s.index.GetCreationTimestamp(); {
-	case timestamp == 0:
+	case indexID != initialID:
+		// The check has revealed a new history.
+		return s.checkSnapshotOrigin(ctx, name, timestamp, advice)
 	case timestamp < indexID:
 		return newError(api.CodeSnapshotTooOld, "%s is %s, which precedes the creation of this index at %s; %s", name, timestamp, indexID, advice)
-	case isTagged && tag != computeIndexTag(indexID):
-		return newError(api.CodeSnapshotTooOld, "%s is %s, which is a snapshot of another index than %s; %s", name, timestamp, indexID, advice)
+	case errors.Is(err, client.ErrSnapshotTooOld):
+		return newError(api.CodeSnapshotTooOld, "%s is %s, which is a snapshot of another index than %s, or of commits that a rollback of the data directories has lost; %s",
+			name, timestamp, indexID, advice)
 	}
-	return nil
+	return err
 }
 
 // callHandler runs the handler of the route on the index that parameter index_id names, if any.

@@ -2,6 +2,7 @@ package loader
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,6 +61,8 @@ type checkpointEntry struct {
 	fileVersion
 	fileProgress
 	ReaderVersion int `json:"reader_version"`
+	// ClusterCheckpoint covers the records of this entry and of all earlier ones.
+	ClusterCheckpoint client.Timestamp `json:"cluster_checkpoint,omitzero"`
 }
 
 // checkpoint is an append-only log of the progress of ingests into one index. Every
@@ -70,6 +73,9 @@ type checkpoint struct {
 	// unsaved holds the files that have advanced since saveTime.
 	unsaved  map[*inputFile]struct{}
 	saveTime time.Time
+	// clusterCheckpoint is the greatest api.IngestResponse.Checkpoint. An index that accepts it
+	// has all recorded progress. The index ID cannot show that, since a rollback may keep it.
+	clusterCheckpoint client.Timestamp
 }
 
 // openCheckpoint creates or loads the checkpoint file at path, and locks it.
@@ -110,6 +116,7 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 		// A crash can leave an incomplete line.
 		if entry := (checkpointEntry{}); json.Unmarshal(line, &entry) == nil && entry.ReaderVersion == readerVersion {
 			c.progress[entry.fileVersion] = entry.fileProgress
+			c.clusterCheckpoint = max(c.clusterCheckpoint, entry.ClusterCheckpoint)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -170,6 +177,21 @@ func (c *checkpoint) restoreProgress(files []*inputFile) ([]*inputFile, error) {
 	return files, nil
 }
 
+// addClusterCheckpoint makes clusterCheckpoint cover next, which may be zero. A change of the
+// tag shows a new leader of the coordinators, and so possibly a rollback during this run.
+func (c *checkpoint) addClusterCheckpoint(ctx context.Context, next client.Timestamp, checkCommits func(context.Context, client.Timestamp) error) error {
+	knownTag, isKnown := c.clusterCheckpoint.GetTag()
+	if nextTag, isTagged := next.GetTag(); isKnown && isTagged && nextTag != knownTag {
+		for _, timestamp := range []client.Timestamp{c.clusterCheckpoint, next} {
+			if err := checkCommits(ctx, timestamp); err != nil {
+				return err
+			}
+		}
+	}
+	c.clusterCheckpoint = max(c.clusterCheckpoint, next)
+	return nil
+}
+
 // recordProgress notes that file has advanced, and saves if it is complete or a save is due.
 func (c *checkpoint) recordProgress(file *inputFile) error {
 	c.unsaved[file] = struct{}{}
@@ -183,7 +205,7 @@ func (c *checkpoint) saveProgress() error {
 	c.saveTime = time.Now()
 	maps.DeleteFunc(c.unsaved, func(file *inputFile, _ struct{}) bool { return file.isModified.Load() || file.hasMissingRequest.Load() })
 	for file := range c.unsaved {
-		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress, readerVersion}); err != nil {
+		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress, readerVersion, c.clusterCheckpoint}); err != nil {
 			return fmt.Errorf("save checkpoint: %w", err)
 		}
 		delete(c.unsaved, file)

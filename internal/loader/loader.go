@@ -28,6 +28,9 @@ type Config struct {
 	CheckpointPath string
 	// GetIndexID identifies the index that Send writes to. Only a checkpoint needs it.
 	GetIndexID func(context.Context) (client.Timestamp, error)
+	// CheckCommits fails unless the index has the records of the response whose
+	// api.IngestResponse.Checkpoint is the argument. Only a checkpoint needs it.
+	CheckCommits func(context.Context, client.Timestamp) error
 	// Send commits one request body, with retries. Calls are concurrent. If attemptCount
 	// is 1, body is reused after the call.
 	Send func(ctx context.Context, body []byte) (response *api.IngestResponse, attemptCount int, err error)
@@ -121,6 +124,9 @@ func (l *Loader) resumeFromCheckpoint(ctx context.Context) (err error) {
 	}
 	if l.checkpoint, err = openCheckpoint(l.config.CheckpointPath, l.indexID); err == nil {
 		l.files, err = l.checkpoint.restoreProgress(l.files)
+	}
+	if err == nil && l.checkpoint.clusterCheckpoint != 0 {
+		err = l.config.CheckCommits(ctx, l.checkpoint.clusterCheckpoint)
 	}
 	if err != nil {
 		return fmt.Errorf("checkpoint %s: %w", l.config.CheckpointPath, err)

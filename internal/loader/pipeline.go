@@ -155,7 +155,7 @@ func (p *pipeline) run(ctx context.Context, produce func(context.Context) error)
 				return summary, context.Cause(ctx)
 			}
 			p.settleBatch(batch, summary)
-			if err := p.advanceFiles(batch); err != nil {
+			if err := p.advanceFiles(ctx, batch); err != nil {
 				return summary, err
 			}
 		}
@@ -384,9 +384,12 @@ func (p *pipeline) reportMessage(message string) {
 
 // advanceFiles adds a settled batch to the progress of its files and to the checkpoint.
 // All files advance first, because saving one saves the others too.
-func (p *pipeline) advanceFiles(batch *ingestBatch) error {
+func (p *pipeline) advanceFiles(ctx context.Context, batch *ingestBatch) error {
 	if p.checkpoint == nil {
 		return nil
+	}
+	if err := p.checkpoint.addClusterCheckpoint(ctx, batch.response.Checkpoint, p.config.CheckCommits); err != nil {
+		return err
 	}
 	for file, progress := range batch.progressByFile {
 		file.progress.addProgress(progress)

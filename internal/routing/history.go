@@ -21,6 +21,7 @@ type knownHistory struct {
 	// clusterID is zero until the first response, and never changes after that.
 	clusterID      atomic.Uint64
 	startTimestamp atomic.Uint64
+	epoch          atomic.Pointer[pb.OracleEpoch]
 }
 
 // learnHistory must be called before anything else of a coordinator's response is used.
@@ -43,8 +44,14 @@ func (r *Router) learnHistory(history *pb.History) error {
 		return context.Cause(r.ctx)
 	}
 	raiseTimestamp(&r.history.startTimestamp, history.StartTimestamp)
+	for known := r.history.epoch.Load(); known.GetStartTimestamp() < history.Epoch.GetStartTimestamp(); known = r.history.epoch.Load() {
+		r.history.epoch.CompareAndSwap(known, history.Epoch)
+	}
 	return nil
 }
+
+// GetOracleEpoch returns the latest epoch in any response so far, or nil. It must not be modified.
+func (r *Router) GetOracleEpoch() *pb.OracleEpoch { return r.history.epoch.Load() }
 
 // BindCluster makes a new router belong to clusterID, unless that is zero.
 func (r *Router) BindCluster(clusterID uint64) { r.history.clusterID.CompareAndSwap(0, clusterID) }

@@ -2802,6 +2802,8 @@ type CoordinatorState struct {
 	StoreIncarnations map[uint64]uint64 `protobuf:"bytes,90,rep,name=store_incarnations,json=storeIncarnations,proto3" json:"store_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in History.
 	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	// The latest, oldest first. Unlike the other messages here, they are modified.
+	OracleEpochs []*OracleEpoch `protobuf:"bytes,240,rep,name=oracle_epochs,json=oracleEpochs,proto3" json:"oracle_epochs,omitempty"`
 	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
 	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	// For each row, the newest descriptor that was reported or registered. One that later
@@ -2938,6 +2940,13 @@ func (x *CoordinatorState) GetHistoryStartTimestamp() uint64 {
 		return x.HistoryStartTimestamp
 	}
 	return 0
+}
+
+func (x *CoordinatorState) GetOracleEpochs() []*OracleEpoch {
+	if x != nil {
+		return x.OracleEpochs
+	}
+	return nil
 }
 
 func (x *CoordinatorState) GetTimestampLimit() uint64 {
@@ -3130,10 +3139,13 @@ type CoordinatorCommand struct {
 	StoreIncarnation      *IncarnationRequest     `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
 	TimestampLimit        uint64                  `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	HistoryStartTimestamp uint64                  `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	RegisteredShards      []*ShardDescriptor      `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
-	Collector             *CollectorState         `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	OracleEpoch           *OracleEpoch            `protobuf:"bytes,240,opt,name=oracle_epoch,json=oracleEpoch,proto3" json:"oracle_epoch,omitempty"`
+	// Raises OracleEpoch.last_checkpoint.
+	Checkpoint       uint64             `protobuf:"varint,241,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
+	Collector        *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CoordinatorCommand) Reset() {
@@ -3239,6 +3251,20 @@ func (x *CoordinatorCommand) GetTimestampLimit() uint64 {
 func (x *CoordinatorCommand) GetHistoryStartTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryStartTimestamp
+	}
+	return 0
+}
+
+func (x *CoordinatorCommand) GetOracleEpoch() *OracleEpoch {
+	if x != nil {
+		return x.OracleEpoch
+	}
+	return nil
+}
+
+func (x *CoordinatorCommand) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return 0
 }
@@ -3574,7 +3600,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x9d\t\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xda\t\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -3593,7 +3619,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rshard_commits\x18\xd2\x01 \x03(\v2,.cutwater.CoordinatorState.ShardCommitsEntryR\fshardCommits\x12+\n" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12`\n" +
 	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
-	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12'\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12;\n" +
+	"\roracle_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.OracleEpochR\foracleEpochs\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
@@ -3626,7 +3653,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xb3\x06\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\x8f\a\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3640,13 +3667,16 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12I\n" +
 	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
-	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12G\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x129\n" +
+	"\foracle_epoch\x18\xf0\x01 \x01(\v2\x15.cutwater.OracleEpochR\voracleEpoch\x12\x1f\n" +
+	"\n" +
+	"checkpoint\x18\xf1\x01 \x01(\x04R\n" +
+	"checkpoint\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf9\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa9\f\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -3655,7 +3685,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tHeartbeat\x12\x1a.cutwater.HeartbeatRequest\x1a\x1b.cutwater.HeartbeatResponse\x12I\n" +
 	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
 	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12@\n" +
-	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12>\n" +
+	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12Y\n" +
+	"\x10CreateCheckpoint\x12!.cutwater.CreateCheckpointRequest\x1a\".cutwater.CreateCheckpointResponse\x12S\n" +
+	"\x0eCheckTimestamp\x12\x1f.cutwater.CheckTimestampRequest\x1a .cutwater.CheckTimestampResponse\x12>\n" +
 	"\fStartHistory\x12\x1d.cutwater.StartHistoryRequest\x1a\x0f.cutwater.Empty\x12<\n" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
 	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x128\n" +
@@ -3684,70 +3716,75 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_cutwater_coordinator_proto_goTypes = []any{
-	(DiskStatus_Level)(0),           // 0: cutwater.DiskStatus.Level
-	(*Empty)(nil),                   // 1: cutwater.Empty
-	(*IdentifyResponse)(nil),        // 2: cutwater.IdentifyResponse
-	(*ProcessUsage)(nil),            // 3: cutwater.ProcessUsage
-	(*StoreRecord)(nil),             // 4: cutwater.StoreRecord
-	(*Barriers)(nil),                // 5: cutwater.Barriers
-	(*RebuildAttempts)(nil),         // 6: cutwater.RebuildAttempts
-	(*Directory)(nil),               // 7: cutwater.Directory
-	(*LocateShardsRequest)(nil),     // 8: cutwater.LocateShardsRequest
-	(*LocateShardsResponse)(nil),    // 9: cutwater.LocateShardsResponse
-	(*AllocateShardIDResponse)(nil), // 10: cutwater.AllocateShardIDResponse
-	(*ShardReport)(nil),             // 11: cutwater.ShardReport
-	(*DiskStatus)(nil),              // 12: cutwater.DiskStatus
-	(*HeartbeatRequest)(nil),        // 13: cutwater.HeartbeatRequest
-	(*HeartbeatResponse)(nil),       // 14: cutwater.HeartbeatResponse
-	(*AssignmentRequest)(nil),       // 15: cutwater.AssignmentRequest
-	(*StoreLoad)(nil),               // 16: cutwater.StoreLoad
-	(*AssignmentResponse)(nil),      // 17: cutwater.AssignmentResponse
-	(*PinRequest)(nil),              // 18: cutwater.PinRequest
-	(*AdvanceOracleRequest)(nil),    // 19: cutwater.AdvanceOracleRequest
-	(*StartHistoryRequest)(nil),     // 20: cutwater.StartHistoryRequest
-	(*RetireStoreRequest)(nil),      // 21: cutwater.RetireStoreRequest
-	(*AdmitMoveRequest)(nil),        // 22: cutwater.AdmitMoveRequest
-	(*FenceStoresRequest)(nil),      // 23: cutwater.FenceStoresRequest
-	(*FenceStoresResponse)(nil),     // 24: cutwater.FenceStoresResponse
-	(*ShardTerms)(nil),              // 25: cutwater.ShardTerms
-	(*RegisteredShards)(nil),        // 26: cutwater.RegisteredShards
-	(*PeerMembership)(nil),          // 27: cutwater.PeerMembership
-	(*IncarnationRequest)(nil),      // 28: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),     // 29: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),        // 30: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),            // 31: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),           // 32: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),            // 33: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),       // 34: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),             // 35: cutwater.StoreStatus
-	(*ShardStatus)(nil),             // 36: cutwater.ShardStatus
-	(*CoordinatorState)(nil),        // 37: cutwater.CoordinatorState
-	(*CollectorState)(nil),          // 38: cutwater.CollectorState
-	(*Rebuild)(nil),                 // 39: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),      // 40: cutwater.CoordinatorCommand
-	nil,                             // 41: cutwater.HeartbeatRequest.EventsEntry
-	nil,                             // 42: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                             // 43: cutwater.ShardTerms.TermsEntry
-	nil,                             // 44: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                             // 45: cutwater.StoreStatus.EventsEntry
-	nil,                             // 46: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                             // 47: cutwater.CoordinatorState.ShardCommitsEntry
-	nil,                             // 48: cutwater.CoordinatorState.StoreIncarnationsEntry
-	(*CollectorState_Sample)(nil),   // 49: cutwater.CollectorState.Sample
-	nil,                             // 50: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*CoordinatorGroup)(nil),        // 51: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),     // 52: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),           // 53: cutwater.ShardLocation
-	(*History)(nil),                 // 54: cutwater.History
-	(*ShardDescriptor)(nil),         // 55: cutwater.ShardDescriptor
-	(*Membership)(nil),              // 56: cutwater.Membership
-	(*LinkFault)(nil),               // 57: cutwater.LinkFault
-	(*RegisterCommitsRequest)(nil),  // 58: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),             // 59: cutwater.ShardCommit
-	(*TimestampRequest)(nil),        // 60: cutwater.TimestampRequest
-	(*LinkReport)(nil),              // 61: cutwater.LinkReport
-	(*TimestampResponse)(nil),       // 62: cutwater.TimestampResponse
-	(*RegisterCommitsResponse)(nil), // 63: cutwater.RegisterCommitsResponse
+	(DiskStatus_Level)(0),            // 0: cutwater.DiskStatus.Level
+	(*Empty)(nil),                    // 1: cutwater.Empty
+	(*IdentifyResponse)(nil),         // 2: cutwater.IdentifyResponse
+	(*ProcessUsage)(nil),             // 3: cutwater.ProcessUsage
+	(*StoreRecord)(nil),              // 4: cutwater.StoreRecord
+	(*Barriers)(nil),                 // 5: cutwater.Barriers
+	(*RebuildAttempts)(nil),          // 6: cutwater.RebuildAttempts
+	(*Directory)(nil),                // 7: cutwater.Directory
+	(*LocateShardsRequest)(nil),      // 8: cutwater.LocateShardsRequest
+	(*LocateShardsResponse)(nil),     // 9: cutwater.LocateShardsResponse
+	(*AllocateShardIDResponse)(nil),  // 10: cutwater.AllocateShardIDResponse
+	(*ShardReport)(nil),              // 11: cutwater.ShardReport
+	(*DiskStatus)(nil),               // 12: cutwater.DiskStatus
+	(*HeartbeatRequest)(nil),         // 13: cutwater.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 14: cutwater.HeartbeatResponse
+	(*AssignmentRequest)(nil),        // 15: cutwater.AssignmentRequest
+	(*StoreLoad)(nil),                // 16: cutwater.StoreLoad
+	(*AssignmentResponse)(nil),       // 17: cutwater.AssignmentResponse
+	(*PinRequest)(nil),               // 18: cutwater.PinRequest
+	(*AdvanceOracleRequest)(nil),     // 19: cutwater.AdvanceOracleRequest
+	(*StartHistoryRequest)(nil),      // 20: cutwater.StartHistoryRequest
+	(*RetireStoreRequest)(nil),       // 21: cutwater.RetireStoreRequest
+	(*AdmitMoveRequest)(nil),         // 22: cutwater.AdmitMoveRequest
+	(*FenceStoresRequest)(nil),       // 23: cutwater.FenceStoresRequest
+	(*FenceStoresResponse)(nil),      // 24: cutwater.FenceStoresResponse
+	(*ShardTerms)(nil),               // 25: cutwater.ShardTerms
+	(*RegisteredShards)(nil),         // 26: cutwater.RegisteredShards
+	(*PeerMembership)(nil),           // 27: cutwater.PeerMembership
+	(*IncarnationRequest)(nil),       // 28: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),      // 29: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),         // 30: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),             // 31: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),            // 32: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),             // 33: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),        // 34: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),              // 35: cutwater.StoreStatus
+	(*ShardStatus)(nil),              // 36: cutwater.ShardStatus
+	(*CoordinatorState)(nil),         // 37: cutwater.CoordinatorState
+	(*CollectorState)(nil),           // 38: cutwater.CollectorState
+	(*Rebuild)(nil),                  // 39: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),       // 40: cutwater.CoordinatorCommand
+	nil,                              // 41: cutwater.HeartbeatRequest.EventsEntry
+	nil,                              // 42: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                              // 43: cutwater.ShardTerms.TermsEntry
+	nil,                              // 44: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                              // 45: cutwater.StoreStatus.EventsEntry
+	nil,                              // 46: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                              // 47: cutwater.CoordinatorState.ShardCommitsEntry
+	nil,                              // 48: cutwater.CoordinatorState.StoreIncarnationsEntry
+	(*CollectorState_Sample)(nil),    // 49: cutwater.CollectorState.Sample
+	nil,                              // 50: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*CoordinatorGroup)(nil),         // 51: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),      // 52: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),            // 53: cutwater.ShardLocation
+	(*History)(nil),                  // 54: cutwater.History
+	(*ShardDescriptor)(nil),          // 55: cutwater.ShardDescriptor
+	(*Membership)(nil),               // 56: cutwater.Membership
+	(*LinkFault)(nil),                // 57: cutwater.LinkFault
+	(*OracleEpoch)(nil),              // 58: cutwater.OracleEpoch
+	(*RegisterCommitsRequest)(nil),   // 59: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),              // 60: cutwater.ShardCommit
+	(*TimestampRequest)(nil),         // 61: cutwater.TimestampRequest
+	(*CreateCheckpointRequest)(nil),  // 62: cutwater.CreateCheckpointRequest
+	(*CheckTimestampRequest)(nil),    // 63: cutwater.CheckTimestampRequest
+	(*LinkReport)(nil),               // 64: cutwater.LinkReport
+	(*TimestampResponse)(nil),        // 65: cutwater.TimestampResponse
+	(*CreateCheckpointResponse)(nil), // 66: cutwater.CreateCheckpointResponse
+	(*CheckTimestampResponse)(nil),   // 67: cutwater.CheckTimestampResponse
+	(*RegisterCommitsResponse)(nil),  // 68: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
@@ -3809,64 +3846,70 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	47, // 56: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
 	39, // 57: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
 	48, // 58: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	55, // 59: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 60: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	49, // 61: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,  // 62: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	55, // 63: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	55, // 64: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	50, // 65: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	58, // 66: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39, // 67: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	28, // 68: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	55, // 69: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 70: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	59, // 71: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	1,  // 72: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	60, // 73: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,  // 74: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 75: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	13, // 76: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	15, // 77: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	18, // 78: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	19, // 79: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	20, // 80: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	21, // 81: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	23, // 82: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	22, // 83: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	25, // 84: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	58, // 85: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26, // 86: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 87: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	61, // 88: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28, // 89: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	28, // 90: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 91: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 92: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	62, // 93: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,  // 94: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10, // 95: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	14, // 96: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	17, // 97: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 98: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 99: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 100: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 101: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	24, // 102: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 103: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	25, // 104: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	63, // 105: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26, // 106: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27, // 107: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 108: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29, // 109: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	29, // 110: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32, // 111: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	92, // [92:112] is the sub-list for method output_type
-	72, // [72:92] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	58, // 59: cutwater.CoordinatorState.oracle_epochs:type_name -> cutwater.OracleEpoch
+	55, // 60: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 61: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	49, // 62: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,  // 63: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	55, // 64: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	55, // 65: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	50, // 66: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	59, // 67: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39, // 68: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	28, // 69: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	58, // 70: cutwater.CoordinatorCommand.oracle_epoch:type_name -> cutwater.OracleEpoch
+	55, // 71: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 72: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	60, // 73: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	1,  // 74: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	61, // 75: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,  // 76: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 77: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	13, // 78: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	15, // 79: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	18, // 80: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	19, // 81: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	62, // 82: cutwater.Coordinator.CreateCheckpoint:input_type -> cutwater.CreateCheckpointRequest
+	63, // 83: cutwater.Coordinator.CheckTimestamp:input_type -> cutwater.CheckTimestampRequest
+	20, // 84: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	21, // 85: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	23, // 86: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	22, // 87: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	25, // 88: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	59, // 89: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26, // 90: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 91: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	64, // 92: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28, // 93: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	28, // 94: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 95: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 96: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	65, // 97: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,  // 98: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10, // 99: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	14, // 100: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	17, // 101: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 102: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 103: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	66, // 104: cutwater.Coordinator.CreateCheckpoint:output_type -> cutwater.CreateCheckpointResponse
+	67, // 105: cutwater.Coordinator.CheckTimestamp:output_type -> cutwater.CheckTimestampResponse
+	1,  // 106: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 107: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	24, // 108: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 109: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	25, // 110: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	68, // 111: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26, // 112: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27, // 113: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 114: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29, // 115: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	29, // 116: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32, // 117: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	96, // [96:118] is the sub-list for method output_type
+	74, // [74:96] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

@@ -27,6 +27,8 @@ const (
 	Coordinator_AssignStores_FullMethodName             = "/cutwater.Coordinator/AssignStores"
 	Coordinator_PinSnapshot_FullMethodName              = "/cutwater.Coordinator/PinSnapshot"
 	Coordinator_AdvanceOracle_FullMethodName            = "/cutwater.Coordinator/AdvanceOracle"
+	Coordinator_CreateCheckpoint_FullMethodName         = "/cutwater.Coordinator/CreateCheckpoint"
+	Coordinator_CheckTimestamp_FullMethodName           = "/cutwater.Coordinator/CheckTimestamp"
 	Coordinator_StartHistory_FullMethodName             = "/cutwater.Coordinator/StartHistory"
 	Coordinator_RetireStore_FullMethodName              = "/cutwater.Coordinator/RetireStore"
 	Coordinator_FenceStores_FullMethodName              = "/cutwater.Coordinator/FenceStores"
@@ -58,6 +60,10 @@ type CoordinatorClient interface {
 	PinSnapshot(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(ctx context.Context, in *AdvanceOracleRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Returns a tagged timestamp above all earlier ones, once the group has committed it.
+	CreateCheckpoint(ctx context.Context, in *CreateCheckpointRequest, opts ...grpc.CallOption) (*CreateCheckpointResponse, error)
+	// Compares a timestamp with the oracle's epochs.
+	CheckTimestamp(ctx context.Context, in *CheckTimestampRequest, opts ...grpc.CallOption) (*CheckTimestampResponse, error)
 	// Raises History.start_timestamp to a timestamp that has been allocated.
 	StartHistory(ctx context.Context, in *StartHistoryRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -167,6 +173,26 @@ func (c *coordinatorClient) AdvanceOracle(ctx context.Context, in *AdvanceOracle
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Coordinator_AdvanceOracle_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CreateCheckpoint(ctx context.Context, in *CreateCheckpointRequest, opts ...grpc.CallOption) (*CreateCheckpointResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateCheckpointResponse)
+	err := c.cc.Invoke(ctx, Coordinator_CreateCheckpoint_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) CheckTimestamp(ctx context.Context, in *CheckTimestampRequest, opts ...grpc.CallOption) (*CheckTimestampResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckTimestampResponse)
+	err := c.cc.Invoke(ctx, Coordinator_CheckTimestamp_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -310,6 +336,10 @@ type CoordinatorServer interface {
 	PinSnapshot(context.Context, *PinRequest) (*Empty, error)
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error)
+	// Returns a tagged timestamp above all earlier ones, once the group has committed it.
+	CreateCheckpoint(context.Context, *CreateCheckpointRequest) (*CreateCheckpointResponse, error)
+	// Compares a timestamp with the oracle's epochs.
+	CheckTimestamp(context.Context, *CheckTimestampRequest) (*CheckTimestampResponse, error)
 	// Raises History.start_timestamp to a timestamp that has been allocated.
 	StartHistory(context.Context, *StartHistoryRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
@@ -365,6 +395,12 @@ func (UnimplementedCoordinatorServer) PinSnapshot(context.Context, *PinRequest) 
 }
 func (UnimplementedCoordinatorServer) AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdvanceOracle not implemented")
+}
+func (UnimplementedCoordinatorServer) CreateCheckpoint(context.Context, *CreateCheckpointRequest) (*CreateCheckpointResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateCheckpoint not implemented")
+}
+func (UnimplementedCoordinatorServer) CheckTimestamp(context.Context, *CheckTimestampRequest) (*CheckTimestampResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckTimestamp not implemented")
 }
 func (UnimplementedCoordinatorServer) StartHistory(context.Context, *StartHistoryRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method StartHistory not implemented")
@@ -552,6 +588,42 @@ func _Coordinator_AdvanceOracle_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).AdvanceOracle(ctx, req.(*AdvanceOracleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CreateCheckpoint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateCheckpointRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CreateCheckpoint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CreateCheckpoint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CreateCheckpoint(ctx, req.(*CreateCheckpointRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_CheckTimestamp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckTimestampRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).CheckTimestamp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_CheckTimestamp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).CheckTimestamp(ctx, req.(*CheckTimestampRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -806,6 +878,14 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AdvanceOracle",
 			Handler:    _Coordinator_AdvanceOracle_Handler,
+		},
+		{
+			MethodName: "CreateCheckpoint",
+			Handler:    _Coordinator_CreateCheckpoint_Handler,
+		},
+		{
+			MethodName: "CheckTimestamp",
+			Handler:    _Coordinator_CheckTimestamp_Handler,
 		},
 		{
 			MethodName: "StartHistory",

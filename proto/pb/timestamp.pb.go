@@ -172,8 +172,10 @@ type History struct {
 	// The timestamp of the last restore, recovery of shards or rebuild of the
 	// coordinators, or zero. Within one cluster it only increases.
 	StartTimestamp uint64 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last one, without its last_checkpoint. Unset before the first.
+	Epoch         *OracleEpoch `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -220,6 +222,288 @@ func (x *History) GetStartTimestamp() uint64 {
 	return 0
 }
 
+func (x *History) GetEpoch() *OracleEpoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+// OracleEpoch describes the timestamps that one leader allocates, from start_timestamp up to the
+// start of the next epoch. It is stored on disk.
+type OracleEpoch struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartTimestamp uint64                 `protobuf:"varint,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// No timestamp between this one and start_timestamp was allocated.
+	PreviousCeiling uint64 `protobuf:"varint,2,opt,name=previous_ceiling,json=previousCeiling,proto3" json:"previous_ceiling,omitempty"`
+	// The random range of counters that each millisecond uses. A count of zero stands for all.
+	FirstCounter uint32 `protobuf:"varint,3,opt,name=first_counter,json=firstCounter,proto3" json:"first_counter,omitempty"`
+	CounterCount uint32 `protobuf:"varint,4,opt,name=counter_count,json=counterCount,proto3" json:"counter_count,omitempty"`
+	// Random, not zero, and the same within a term. A checkpoint's tag is the caller's XOR this.
+	TagMask uint32 `protobuf:"varint,5,opt,name=tag_mask,json=tagMask,proto3" json:"tag_mask,omitempty"`
+	// The greatest checkpoint that was created in the epoch.
+	LastCheckpoint uint64 `protobuf:"varint,6,opt,name=last_checkpoint,json=lastCheckpoint,proto3" json:"last_checkpoint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OracleEpoch) Reset() {
+	*x = OracleEpoch{}
+	mi := &file_cutwater_timestamp_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OracleEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OracleEpoch) ProtoMessage() {}
+
+func (x *OracleEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_timestamp_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OracleEpoch.ProtoReflect.Descriptor instead.
+func (*OracleEpoch) Descriptor() ([]byte, []int) {
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OracleEpoch) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *OracleEpoch) GetPreviousCeiling() uint64 {
+	if x != nil {
+		return x.PreviousCeiling
+	}
+	return 0
+}
+
+func (x *OracleEpoch) GetFirstCounter() uint32 {
+	if x != nil {
+		return x.FirstCounter
+	}
+	return 0
+}
+
+func (x *OracleEpoch) GetCounterCount() uint32 {
+	if x != nil {
+		return x.CounterCount
+	}
+	return 0
+}
+
+func (x *OracleEpoch) GetTagMask() uint32 {
+	if x != nil {
+		return x.TagMask
+	}
+	return 0
+}
+
+func (x *OracleEpoch) GetLastCheckpoint() uint64 {
+	if x != nil {
+		return x.LastCheckpoint
+	}
+	return 0
+}
+
+type CreateCheckpointRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint32                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateCheckpointRequest) Reset() {
+	*x = CreateCheckpointRequest{}
+	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateCheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateCheckpointRequest) ProtoMessage() {}
+
+func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CreateCheckpointRequest) GetTag() uint32 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+type CreateCheckpointResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateCheckpointResponse) Reset() {
+	*x = CreateCheckpointResponse{}
+	mi := &file_cutwater_timestamp_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateCheckpointResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateCheckpointResponse) ProtoMessage() {}
+
+func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_timestamp_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateCheckpointResponse.ProtoReflect.Descriptor instead.
+func (*CreateCheckpointResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CreateCheckpointResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type CheckTimestampRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// As in CreateCheckpointRequest.
+	Tag           uint32 `protobuf:"varint,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTimestampRequest) Reset() {
+	*x = CheckTimestampRequest{}
+	mi := &file_cutwater_timestamp_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTimestampRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTimestampRequest) ProtoMessage() {}
+
+func (x *CheckTimestampRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_timestamp_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTimestampRequest.ProtoReflect.Descriptor instead.
+func (*CheckTimestampRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CheckTimestampRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CheckTimestampRequest) GetTag() uint32 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+type CheckTimestampResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsForeign     bool                   `protobuf:"varint,1,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckTimestampResponse) Reset() {
+	*x = CheckTimestampResponse{}
+	mi := &file_cutwater_timestamp_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckTimestampResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckTimestampResponse) ProtoMessage() {}
+
+func (x *CheckTimestampResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_timestamp_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckTimestampResponse.ProtoReflect.Descriptor instead.
+func (*CheckTimestampResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CheckTimestampResponse) GetIsForeign() bool {
+	if x != nil {
+		return x.IsForeign
+	}
+	return false
+}
+
 // RelayList names the stores through which clients should request timestamps. While
 // it is empty they ask the coordinators.
 type RelayList struct {
@@ -233,7 +517,7 @@ type RelayList struct {
 
 func (x *RelayList) Reset() {
 	*x = RelayList{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[3]
+	mi := &file_cutwater_timestamp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +529,7 @@ func (x *RelayList) String() string {
 func (*RelayList) ProtoMessage() {}
 
 func (x *RelayList) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[3]
+	mi := &file_cutwater_timestamp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +542,7 @@ func (x *RelayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
 func (*RelayList) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayList) GetVersion() uint64 {
@@ -285,7 +569,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	mi := &file_cutwater_timestamp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +581,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	mi := &file_cutwater_timestamp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +594,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -342,11 +626,29 @@ const file_cutwater_timestamp_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x122\n" +
 	"\n" +
 	"relay_list\x18\x02 \x01(\v2\x13.cutwater.RelayListR\trelayList\x12+\n" +
-	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\"Q\n" +
+	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\"~\n" +
 	"\aHistory\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\"N\n" +
+	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12+\n" +
+	"\x05epoch\x18\x03 \x01(\v2\x15.cutwater.OracleEpochR\x05epoch\"\xef\x01\n" +
+	"\vOracleEpoch\x12'\n" +
+	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
+	"\x10previous_ceiling\x18\x02 \x01(\x04R\x0fpreviousCeiling\x12#\n" +
+	"\rfirst_counter\x18\x03 \x01(\rR\ffirstCounter\x12#\n" +
+	"\rcounter_count\x18\x04 \x01(\rR\fcounterCount\x12\x19\n" +
+	"\btag_mask\x18\x05 \x01(\rR\atagMask\x12'\n" +
+	"\x0flast_checkpoint\x18\x06 \x01(\x04R\x0elastCheckpoint\"+\n" +
+	"\x17CreateCheckpointRequest\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\rR\x03tag\"8\n" +
+	"\x18CreateCheckpointResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"G\n" +
+	"\x15CheckTimestampRequest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\rR\x03tag\"7\n" +
+	"\x16CheckTimestampResponse\x12\x1d\n" +
+	"\n" +
+	"is_foreign\x18\x01 \x01(\bR\tisForeign\"N\n" +
 	"\tRelayList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12'\n" +
 	"\x06relays\x18\x02 \x03(\v2\x0f.cutwater.RelayR\x06relays\":\n" +
@@ -366,23 +668,29 @@ func file_cutwater_timestamp_proto_rawDescGZIP() []byte {
 	return file_cutwater_timestamp_proto_rawDescData
 }
 
-var file_cutwater_timestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cutwater_timestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cutwater_timestamp_proto_goTypes = []any{
-	(*TimestampRequest)(nil),  // 0: cutwater.TimestampRequest
-	(*TimestampResponse)(nil), // 1: cutwater.TimestampResponse
-	(*History)(nil),           // 2: cutwater.History
-	(*RelayList)(nil),         // 3: cutwater.RelayList
-	(*Relay)(nil),             // 4: cutwater.Relay
+	(*TimestampRequest)(nil),         // 0: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),        // 1: cutwater.TimestampResponse
+	(*History)(nil),                  // 2: cutwater.History
+	(*OracleEpoch)(nil),              // 3: cutwater.OracleEpoch
+	(*CreateCheckpointRequest)(nil),  // 4: cutwater.CreateCheckpointRequest
+	(*CreateCheckpointResponse)(nil), // 5: cutwater.CreateCheckpointResponse
+	(*CheckTimestampRequest)(nil),    // 6: cutwater.CheckTimestampRequest
+	(*CheckTimestampResponse)(nil),   // 7: cutwater.CheckTimestampResponse
+	(*RelayList)(nil),                // 8: cutwater.RelayList
+	(*Relay)(nil),                    // 9: cutwater.Relay
 }
 var file_cutwater_timestamp_proto_depIdxs = []int32{
-	3, // 0: cutwater.TimestampResponse.relay_list:type_name -> cutwater.RelayList
+	8, // 0: cutwater.TimestampResponse.relay_list:type_name -> cutwater.RelayList
 	2, // 1: cutwater.TimestampResponse.history:type_name -> cutwater.History
-	4, // 2: cutwater.RelayList.relays:type_name -> cutwater.Relay
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 2: cutwater.History.epoch:type_name -> cutwater.OracleEpoch
+	9, // 3: cutwater.RelayList.relays:type_name -> cutwater.Relay
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_timestamp_proto_init() }
@@ -396,7 +704,7 @@ func file_cutwater_timestamp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_timestamp_proto_rawDesc), len(file_cutwater_timestamp_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

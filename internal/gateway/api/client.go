@@ -106,7 +106,7 @@ func (c *Client) Ingest(ctx context.Context, body io.Reader) (*IngestResponse, e
 
 // IngestWithPriority is Ingest with a priority.
 func (c *Client) IngestWithPriority(ctx context.Context, body []byte, priority Priority) (*IngestResponse, error) {
-	return call[IngestResponse](ctx, c, http.MethodPost, "/v1/ingest", url.Values{"priority": {string(priority)}}, bytes.NewReader(body))
+	return call[IngestResponse](ctx, c, http.MethodPost, "/v1/ingest", buildIngestQuery(ctx, priority), bytes.NewReader(body))
 }
 
 // Wait returns once default queries on this gateway show every change committed

@@ -97,6 +97,8 @@ type IngestResponse struct {
 	CommitTimestamp client.Timestamp `json:"commit_timestamp"`
 	// IndexID is the ReadyResponse.IndexID of the index that has the valid records, if there are any.
 	IndexID client.Timestamp `json:"index_id,omitzero"`
+	// Checkpoint is set for ParameterCreateCheckpoint, if there are valid records.
+	Checkpoint client.Timestamp `json:"checkpoint,omitzero"`
 	// Committed counts the valid page changes.
 	Committed int64 `json:"committed"`
 	// Unchanged counts those of Committed that needed no write, because the same

@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// If all directories of a cluster return to one consistent copy, no node has evidence of the lost
+// commits, but a client that holds a timestamp of them has. The replicated state therefore lists
+// the oracle's epochs, which rolls back with the data. Each term chooses its counters and the
+// tags of its checkpoints at random, so the timestamps of a lost term or of another cluster differ
+// from this history's, whatever the clocks say. Within the term of the copy, an ordinary timestamp
+// is bounded by the ceiling, and a checkpoint exactly, since each is committed.
+
+// maxEpochCount bounds the list. Timestamps that precede a full list are not checked.
+const maxEpochCount = 4096
+
+// epochList is ordered by StartTimestamp.
+type epochList []*pb.OracleEpoch
+
+// findIndex returns the index of the epoch that has timestamp, or -1 if it precedes all.
+func (e epochList) findIndex(timestamp uint64) int {
+	return sort.Search(len(e), func(index int) bool { return e[index].StartTimestamp > timestamp }) - 1
+}
+
+// mayHaveAllocated also holds for the timestamps of releases that recorded no epochs.
+func (e epochList) mayHaveAllocated(timestamp uint64) bool {
+	index := e.findIndex(timestamp)
+	if index+1 < len(e) && timestamp > e[index+1].PreviousCeiling {
+		return false
+	}
+	return index < 0 || e[index].MayAllocate(timestamp)
+}
+
+// isForeign reports whether timestamp is evidently not of this history. tag is that of the request
+// for a checkpoint.
+func (e epochList) isForeign(timestamp uint64, tag uint16) bool {
+	index := e.findIndex(timestamp)
+	switch actualTag, isTagged := pb.GetTimestampTag(timestamp); {
+	case index < 0 && len(e) == maxEpochCount, pb.IsMillisecondBoundary(timestamp):
+		return false
+	case isTagged && index >= 0:
+		return timestamp > e[index].LastCheckpoint || actualTag != tag^uint16(e[index].TagMask)
+	case isTagged:
+		return actualTag != tag || !e.mayHaveAllocated(timestamp)
+	default:
+		// A watermark precedes an allocated timestamp, and the start of a history follows one.
+		return !slices.ContainsFunc([]uint64{timestamp - 1, timestamp, timestamp + 1}, e.mayHaveAllocated)
+	}
+}
+
+// applyOracleEpoch must precede the ceiling of the same command. epoch may be nil, or known.
+func (r *replica) applyOracleEpoch(epoch *pb.OracleEpoch) {
+	epochs := r.state.OracleEpochs
+	if epoch == nil || (len(epochs) > 0 && epoch.StartTimestamp <= epochs[len(epochs)-1].StartTimestamp) {
+		return
+	}
+	epoch.PreviousCeiling = r.state.TimestampCeiling
+	r.state.OracleEpochs = append(epochs[max(0, len(epochs)+1-maxEpochCount):], epoch)
+}
+
+// applyCheckpoint does nothing for a timestamp of zero.
+func (r *replica) applyCheckpoint(timestamp uint64) {
+	epochs := epochList(r.state.OracleEpochs)
+	if index := epochs.findIndex(timestamp); index >= 0 {
+		epochs[index].LastCheckpoint = max(epochs[index].LastCheckpoint, timestamp)
+	}
+}
+
+// CreateCheckpoint implements pb.CoordinatorServer.
+func (c *coordinator) CreateCheckpoint(ctx context.Context, request *pb.CreateCheckpointRequest) (*pb.CreateCheckpointResponse, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	now, err := l.oracle.allocate(1)
+	if err != nil {
+		return nil, err
+	}
+	// The proposal below fails if this epoch is already that of a later term.
+	timestamp := pb.GetNextTaggedTimestamp(now, uint16(request.Tag^l.getHistory().Epoch.TagMask))
+	// Without this delay, frequent calls would advance the oracle faster than its clock.
+	if err := rpc.Sleep(ctx, time.Millisecond); err != nil {
+		return nil, err
+	}
+	if err := l.oracle.allocateAbove(timestamp); err != nil {
+		return nil, err
+	}
+	return &pb.CreateCheckpointResponse{Timestamp: timestamp}, l.propose(&pb.CoordinatorCommand{Checkpoint: timestamp}, nil)
+}
+
+// CheckTimestamp implements pb.CoordinatorServer.
+func (c *coordinator) CheckTimestamp(_ context.Context, request *pb.CheckTimestampRequest) (*pb.CheckTimestampResponse, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	// That confirms the leadership, and closes the epoch of the previous term.
+	if _, err := l.oracle.allocate(1); err != nil {
+		return nil, err
+	}
+	l.replica.mutex.RLock()
+	defer l.replica.mutex.RUnlock()
+	return &pb.CheckTimestampResponse{IsForeign: epochList(l.replica.state.OracleEpochs).isForeign(request.Timestamp, uint16(request.Tag))}, nil
+}
