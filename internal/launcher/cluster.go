@@ -14,6 +14,8 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
+const rollbackWarning = "the data directory was rolled back, so later commits are lost and a new history starts; run verify --repair, and ingest the recent input again"
+
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
 type Cluster struct {
 	config      Config
@@ -55,9 +57,15 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 	cluster := &Cluster{config: config, directory: directory, ports: ports, credentials: credentials}
 	cluster.stopOnce = sync.OnceValue(cluster.stopNodes)
+	isRolledBack, err := directory.countRun()
+	if err != nil {
+		return nil, errors.Join(err, cluster.Stop())
+	} else if isRolledBack {
+		config.Logger.Warn(rollbackWarning)
+	}
 	isRebuilding := isPresent(directory.getRebuildPath())
 	if err = cluster.startNodes(ctx, isRebuilding); errors.Is(err, errRolledBack) && !isRebuilding {
-		config.Logger.Warn("the data directory was rolled back, so later commits are lost and a new history starts; run verify --repair, and ingest the recent input again")
+		config.Logger.Warn(rollbackWarning)
 		cluster.stopProcesses()
 		err = cluster.startNodes(ctx, true)
 	}

@@ -1,0 +1,71 @@
+package launcher
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/cutwater/cutwater/internal/fileio"
+	"github.com/cutwater/cutwater/internal/multiraft/restart"
+)
+
+// No node can tell a consistent copy from an earlier run from a directory that has since run on
+// another machine. So the launcher counts its runs, both in the directory and beside the restart
+// records, where no rollback reaches.
+
+const runCountFileName = "runs.json"
+
+// runCount is the content of runCountFileName.
+type runCount struct {
+	// DirectoryID is random, and tells a new cluster at the same path from an old copy.
+	DirectoryID uint64 `json:"directory_id"`
+	Count       uint64 `json:"count"`
+}
+
+// readRunCount returns a count of zero and a new ID if path does not exist.
+func readRunCount(path string) (runCount, error) {
+	stored := runCount{DirectoryID: rand.Uint64()}
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return stored, fmt.Errorf("read %s: %w", path, err)
+	}
+	return stored, nil
+}
+
+// countRun reports whether the directory has missed a run at its path since this machine booted.
+// It then marks the directory for a rebuild. Like a restart record, the count in memory is optional.
+func (d *dataDirectory) countRun() (isRolledBack bool, err error) {
+	stored, err := readRunCount(filepath.Join(d.path, runCountFileName))
+	absolutePath, pathErr := filepath.Abs(d.path)
+	if err := errors.Join(err, pathErr); err != nil {
+		return false, err
+	}
+	recordDirectory, recordErr := restart.PrepareDirectory(stored.DirectoryID^xxh3.HashString(absolutePath), d.path)
+	recordPath := filepath.Join(recordDirectory, runCountFileName)
+	if recordErr == nil {
+		recorded, err := readRunCount(recordPath)
+		if isRolledBack = err == nil && recorded.Count > stored.Count; isRolledBack {
+			if err := os.MkdirAll(d.getRebuildPath(), 0o700); err != nil {
+				return false, err
+			}
+			stored.Count = recorded.Count
+		}
+	}
+	stored.Count++
+	if err := d.writeJSON(runCountFileName, stored); err != nil || recordErr != nil {
+		return isRolledBack, err
+	}
+	if content, err := json.Marshal(stored); err == nil {
+		_ = fileio.ReplaceFile(recordPath, content)
+	}
+	return isRolledBack, nil
+}

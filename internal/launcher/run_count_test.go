@@ -1,0 +1,30 @@
+package launcher_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/launcher"
+)
+
+func TestClusterStartsNewHistoryOnCopyOfEarlierRun(t *testing.T) {
+	config, copyDirectory := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1}), filepath.Join(t.TempDir(), "copy")
+	formerPath := filepath.Join(config.DataDirectory, "former-coordinators")
+	require.NoError(t, startCluster(t, config).Stop())
+	ballastPaths, err := filepath.Glob(filepath.Join(config.DataDirectory, "*", "BALLAST"))
+	require.NoError(t, err)
+	for _, path := range ballastPaths {
+		require.NoError(t, os.Remove(path))
+	}
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(config.DataDirectory)))
+	require.NoError(t, startCluster(t, config).Stop())
+	require.NoDirExists(t, formerPath, "an ordinary restart")
+
+	require.NoError(t, os.RemoveAll(config.DataDirectory))
+	require.NoError(t, os.Rename(copyDirectory, config.DataDirectory))
+	require.NoError(t, startCluster(t, config).Stop())
+	require.DirExists(t, formerPath)
+}
