@@ -125,7 +125,7 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 			return sendIngestRequest(ctx, connection, body, options.priority)
 		},
 		CheckCommits: func(ctx context.Context, checkpoint client.Timestamp) error {
-			_, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestResponse, error) {
+			_, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestCheckResponse, error) {
 				return connection.gateway.CheckIngestCheckpoint(ctx, checkpoint)
 			})
 			return err

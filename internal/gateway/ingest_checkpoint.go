@@ -1,23 +1,30 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-// ingestWithCheckpoint calls ingestBody between the check of an earlier checkpoint and the creation
-// of a new one, if the parameters ask for those. A consistent copy of the cluster that has the new
-// checkpoint also has the commits, which precede it.
-func (s *service) ingestWithCheckpoint(ctx context.Context, incoming *request, ingestBody func(context.Context, *request) (*api.IngestResponse, error)) (*api.IngestResponse, error) {
-	earlier, earlierErr := incoming.getTimestamp(api.ParameterCheckpoint)
-	createsCheckpoint, err := incoming.getBool(api.ParameterCreateCheckpoint)
-	if err := cmp.Or(earlierErr, err); err != nil {
+func (s *service) handleIngestCheck(ctx context.Context, incoming *request) (any, error) {
+	checkpoint, err := incoming.getTimestamp(api.ParameterCheckpoint)
+	if err != nil {
+		return nil, err
+	} else if _, isTagged := checkpoint.GetTag(); !isTagged {
+		return nil, newInvalidRequestError("parameter checkpoint is %s, expected the checkpoint of an ingest response", checkpoint)
+	}
+	if err := s.checkSnapshotOrigin(ctx, "the checkpoint of the earlier records", checkpoint, "delete the checkpoint file, and ingest them again"); err != nil {
 		return nil, err
 	}
-	if err := s.checkSnapshotOrigin(ctx, "the checkpoint of the earlier records", earlier, "delete the checkpoint file, and ingest them again"); err != nil {
+	return api.IngestCheckResponse{IndexID: s.index.GetCreationTimestamp()}, nil
+}
+
+// ingestWithCheckpoint calls ingestBody, and then creates a checkpoint if the request asks for one.
+// A consistent copy of the cluster that has the checkpoint also has the commits, which precede it.
+func (s *service) ingestWithCheckpoint(ctx context.Context, incoming *request, ingestBody func(context.Context, *request) (*api.IngestResponse, error)) (*api.IngestResponse, error) {
+	createsCheckpoint, err := incoming.getBool(api.ParameterCreateCheckpoint)
+	if err != nil {
 		return nil, err
 	}
 	response, err := ingestBody(ctx, incoming)

@@ -47,10 +47,6 @@ paths:
           in: query
           description: Adds `checkpoint` to the response, at the cost of a commit by the coordinators.
           schema: {type: boolean, default: false}
-        - name: checkpoint
-          in: query
-          description: The `checkpoint` of an earlier response. The request gets 410 if the index may lack that one's records. The body may be empty.
-          schema: {$ref: "#/components/schemas/Timestamp"}
         - $ref: "#/components/parameters/timeout"
       requestBody:
         content:
@@ -62,6 +58,24 @@ paths:
         "200":
           description: Every valid record is committed.
           content: {application/json: {schema: {$ref: "#/components/schemas/IngestResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/check-ingest:
+    post:
+      operationId: checkIngestCheckpoint
+      security: [{token: [write]}]
+      tags: [ingest]
+      summary: Check that the index still has the records of an ingest request
+      description: It answers 410 in another index, and after all data directories were rolled back to an earlier copy.
+      parameters:
+        - {name: checkpoint, in: query, required: true, description: The `checkpoint` of that request's response., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The index has the records.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestCheckResponse"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -1104,12 +1118,18 @@ components:
         - required: [redirect_to]
         - {required: [deleted], properties: {deleted: {const: true}}}
         - {required: [not_modified], properties: {not_modified: {const: true}}}
+    IngestCheckResponse:
+      type: object
+      required: [index_id]
+      properties:
+        index_id: {$ref: "#/components/schemas/Timestamp", description: The index that has the records.}
+
     IngestResponse:
       type: object
       required: [commit_timestamp, committed, unchanged, skipped, rejected, dropped_links, skipped_by_reason, rejected_by_reason, rejections]
       properties:
         index_id: {$ref: "#/components/schemas/Timestamp", description: "The index that has the valid records, as in `/v1/ready`. Absent if there is none."}
-        checkpoint: {$ref: "#/components/schemas/Timestamp", description: "For `create_checkpoint`, if a record was valid: the value of parameter `checkpoint` that checks for these records."}
+        checkpoint: {$ref: "#/components/schemas/Timestamp", description: "For `create_checkpoint`, if a record was valid: the argument of `/v1/check-ingest` for these records."}
         commit_timestamp: {$ref: "#/components/schemas/Timestamp", description: "At this timestamp each valid record, or a version that wins over it, is committed. 0 if no record was valid."}
         committed: {$ref: "#/components/schemas/Count", description: Valid page changes.}
         unchanged: {$ref: "#/components/schemas/Count", description: "Those of `committed` that needed no write: replays and losing versions."}

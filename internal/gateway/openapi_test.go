@@ -34,6 +34,7 @@ var typeBySchemaName = map[string]any{
 	"BackupPlan":           api.BackupPlan{},
 	"RestoreProgress":      api.RestoreProgress{},
 	"ErrorResponse":        api.ErrorResponse{},
+	"IngestCheckResponse":  api.IngestCheckResponse{},
 	"IngestResponse":       api.IngestResponse{},
 	"InlinksResponse":      api.InlinksResponse{},
 	"LookupRequest":        api.LookupRequest{},
@@ -133,6 +134,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	var begun api.BackupResponse
 	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/backup/begin", "", "")), &begun))
 	snapshot := begun.Snapshot.String()
+	send(http.MethodPost, "/v1/check-ingest?checkpoint="+snapshot, "", "")
 	send(http.MethodPost, "/v1/backup/plan?partition=1/2&min_snapshot=1&since="+snapshot+"&snapshot="+snapshot, "", "")
 	var chunks []string
 	for _, cursor := range begun.Cursors {

@@ -11,8 +11,7 @@ import (
 const (
 	// ParameterCreateCheckpoint makes an ingest request return IngestResponse.Checkpoint.
 	ParameterCreateCheckpoint = "create_checkpoint"
-	// ParameterCheckpoint makes an ingest request fail with CodeSnapshotTooOld if the index may lack
-	// the records of the response that had this checkpoint.
+	// ParameterCheckpoint has the argument of CheckIngestCheckpoint.
 	ParameterCheckpoint = "checkpoint"
 )
 
@@ -31,7 +30,13 @@ func buildIngestQuery(ctx context.Context, priority Priority) url.Values {
 	return query
 }
 
-// CheckIngestCheckpoint sends an ingest request with ParameterCheckpoint and no record.
-func (c *Client) CheckIngestCheckpoint(ctx context.Context, checkpoint client.Timestamp) (*IngestResponse, error) {
-	return call[IngestResponse](ctx, c, http.MethodPost, "/v1/ingest", url.Values{ParameterCheckpoint: {checkpoint.String()}}, http.NoBody)
+// IngestCheckResponse names the index that has the records.
+type IngestCheckResponse struct {
+	IndexID client.Timestamp `json:"index_id"`
+}
+
+// CheckIngestCheckpoint fails with CodeSnapshotTooOld if the index may lack the records of the
+// response that had checkpoint.
+func (c *Client) CheckIngestCheckpoint(ctx context.Context, checkpoint client.Timestamp) (*IngestCheckResponse, error) {
+	return call[IngestCheckResponse](ctx, c, http.MethodPost, "/v1/check-ingest", url.Values{ParameterCheckpoint: {checkpoint.String()}}, nil)
 }
