@@ -27,4 +27,4 @@ The neighbors of a range are accepted, since a watermark is a predecessor. So ar
 
 **Cost.** Each widening waits for one commit of the coordinators, at most 11 in a term. An exact snapshot from an earlier epoch costs a call to the coordinators. Other timestamps that a program computes get 410.
 
-**Still open** as `bare-snapshot-in-overlapping-counters` (`TestBareSnapshotIsRefusedByClusterWithOverlappingCounters`). A foreign counter falls into the range with a probability of its width in 131,072: 1 in 2,000 at first. A range does not narrow again within its term. No fix can be exact: two clusters that never communicate draw from the same 64 bits, which the released manuals let a program store alone. A request with `index_id`, or with a cursor, is refused exactly.
+**Still open** as `bare-snapshot-accepted-by-another-cluster` (`TestBareSnapshotIsRefusedByClusterWithOverlappingCounters`). A foreign counter falls into the range with a probability of its width in 131,072: 1 in 2,000 at first. A range does not narrow again within its term. No fix can be exact: two clusters that never communicate draw from the same 64 bits, which the released manuals let a program store alone. A request with `index_id`, or with a cursor, is refused exactly.

@@ -61,7 +61,7 @@ func TestBareSnapshotIsRefusedByClusterWithOverlappingCounters(t *testing.T) {
 		return snapshot > startTimestamp
 	})
 	statusCode := second.sendBareSnapshot(snapshot)
-	knownbug.ExpectFailure(t, "bare-snapshot-in-overlapping-counters", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "bare-snapshot-accepted-by-another-cluster", func(t require.TestingT) {
 		require.Equal(t, http.StatusGone, statusCode)
 	})
 }
