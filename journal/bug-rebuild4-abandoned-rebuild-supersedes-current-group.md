@@ -12,4 +12,4 @@ The age of the last answer was rejected as evidence, since it is also low just a
 
 **Cost.** The description has a new field. A heartbeat that raises the generation of a repeated rebuild takes 1 to 2 s longer.
 
-**Still open** as `abandoned-rebuild-takes-over-only-reachable-store`. If none of the up to five stores that the abandoned group asks is being answered by the current one, it cannot be told from a new rebuild, and takes over a store that is started with its addresses. The current coordinators exit once they reach that store. Stop both groups and rebuild again. `TestAbandonedRebuildDoesNotTakeOverOnlyReachableStore` is marked as expected to fail.
+An abandoned group that reached no store which the current one was answering still took over. That [was fixed later](bug-abandoned-rebuild-takes-over-only-reachable-store.md).

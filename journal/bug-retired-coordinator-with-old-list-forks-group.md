@@ -20,4 +20,4 @@
 
 **Cost.** If a coordinator is replaced while a peer has rebooted and the group has no leader, that peer also waits for the stores, unless it has `--declare-lost`.
 
-**Open, as `coordinators-that-moved-unseen-fork-group`.** Stores that have had no contact with the group since the move know nothing of it. If they are a majority of every shard, every running node holds what it would hold without the move. Old copies then elect a leader, which runs until a store that knows reaches it. `TestOldCoordinatorsFormNoGroupIfNoStoreKnowsOfTheirMove` shows that, as a known bug. Only a rule that coordinators cannot be replaced while the stores are down could exclude it.
+Stores that were down during the move knew nothing of it, which [was fixed later](bug-coordinators-that-moved-unseen-fork-group.md).

@@ -56,6 +56,8 @@ type leader struct {
 	slowCauses map[uint64]string
 	// lastStoreTimestamp is the greatest that a heartbeat has reported.
 	lastStoreTimestamp uint64
+	// rebuildAttempts is the union of those in the heartbeats of this term.
+	rebuildAttempts *pb.RebuildAttempts
 }
 
 func startLeader(r *replica, term uint64) *leader {

@@ -93,35 +93,46 @@ func (c *coordinator) checkMembershipWithStores(peerMembership *pb.Membership) b
 
 // findStoreWait returns nil if no store contradicts membership, and enough stores have reported.
 func (c *coordinator) findStoreWait(r *replica, membership *pb.Membership) *pb.RecoveryWait {
-	hasReported := map[uint64]bool{}
-	for nodeID, group := range c.membershipReports.groups.Range {
-		// The members that are left need not know that the last change was committed.
-		if r.getReportedVersion(group.(*pb.CoordinatorGroup)) > membership.Version+1 {
+	hasReported, isChanging := map[uint64]bool{}, false
+	for nodeID, value := range c.membershipReports.groups.Range {
+		group := value.(*pb.CoordinatorGroup)
+		version := r.getReportedVersion(group)
+		isChanging = isChanging || (group.GetIsChanging() && version == membership.Version)
+		// The members that are left need not know that the last change was committed, unless the next has begun.
+		if version > membership.Version+1 || (version > membership.Version && group.IsChanging) {
 			return &pb.RecoveryWait{MissingNode: pb.MissingCurrentCoordinators, Remedy: errFormerMembership.Error()}
 		}
 		hasReported[nodeID.(uint64)] = true
 	}
 	peers := c.peers.listPeers()
-	hasAbsentVoter := slices.ContainsFunc(membership.Members, func(member *pb.Member) bool {
-		return !member.IsLearner && member.NodeId != c.GetID() && !hasPeer(peers, member.NodeId)
-	})
+	isAbsent := func(member *pb.Member) bool { return member.NodeId != c.GetID() && !hasPeer(peers, member.NodeId) }
+	hasAbsentVoter := slices.ContainsFunc(membership.Members, func(member *pb.Member) bool { return !member.IsLearner && isAbsent(member) })
 	// With Config.LostPeers, the operator states that this disk is no old copy.
 	if !hasAbsentVoter || len(c.config.LostPeers) > 0 {
 		return nil
 	}
-	silentNames := r.listStoresOfSilentShard(hasReported)
-	if len(silentNames) == 0 {
+	// A quorum of stores that have not reported may have followed a later membership alone.
+	missingNames := r.listStoresOfSilentShard(hasReported, func(shard *pb.Membership) bool {
+		return shard.HasMajorityOfAnySet(func(member *pb.Member) bool { return !hasReported[member.NodeId] })
+	})
+	for _, member := range membership.Members {
+		// A learner replaces a voter in two versions, of which only the first is announced.
+		if isChanging && member.IsLearner && isAbsent(member) {
+			missingNames = append(missingNames, "coordinator "+formatNodeID(member.NodeId))
+		}
+	}
+	if len(missingNames) == 0 {
 		return nil
 	}
 	return &pb.RecoveryWait{
-		MissingNode: strings.Join(silentNames, ","),
+		MissingNode: strings.Join(missingNames, ","),
 		Remedy:      fmt.Sprintf("restart the coordinator at %s with: --declare-lost %s", c.AdvertiseAddress, c.chooseAddressToDeclareLost(peers, membership)),
 	}
 }
 
-// listStoresOfSilentShard returns the names of the silent voters of a shard in which they are a
-// quorum together with the lost ones. That shard may have followed a later membership alone.
-func (r *replica) listStoresOfSilentShard(hasReported map[uint64]bool) []string {
+// listStoresOfSilentShard returns the names of the voters that have not reported and are not lost,
+// of the first shard that has any and for whose membership lacksReports holds.
+func (r *replica) listStoresOfSilentShard(hasReported map[uint64]bool, lacksReports func(*pb.Membership) bool) []string {
 	stores := r.getDirectory().GetStores()
 	for _, shard := range r.listShards(nil, math.MaxInt) {
 		var silentNames []string
@@ -133,7 +144,7 @@ func (r *replica) listStoresOfSilentShard(hasReported map[uint64]bool) []string 
 				silentNames = append(silentNames, store.Name)
 			}
 		}
-		if len(silentNames) > 0 && shard.Membership.HasMajorityOfAnySet(func(member *pb.Member) bool { return !hasReported[member.NodeId] }) {
+		if len(silentNames) > 0 && lacksReports(shard.Membership) {
 			return silentNames
 		}
 	}

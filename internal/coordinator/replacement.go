@@ -12,6 +12,7 @@ import (
 func (l *leader) replaceLostPeers() {
 	move := planPeerMove(l.replica.getMembership(), l.peers.listPeers(), l.GetClusterID(), l.IsLost)
 	if move.FromNodeID != 0 || move.ToNodeID != 0 {
+		move.PrepareChange = l.announceMembershipChange
 		if _, err := l.replica.group.AdvanceMove(l.term, move); err != nil {
 			l.Logger.Debug("coordinator was not replaced", "error", err)
 		}

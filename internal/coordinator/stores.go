@@ -39,6 +39,9 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	if err != nil {
 		return nil, c.attachGroup(err)
 	}
+	if err := l.checkRebuildIsCurrent(request); err != nil {
+		return nil, err
+	}
 	if err := l.adoptCluster(request); err != nil {
 		return nil, err
 	}
@@ -75,6 +78,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	}
 	response := &pb.HeartbeatResponse{ClusterId: clusterID, Generation: l.replica.getRebuild().GetGeneration(), Term: l.term, Directory: l.getNewerDirectory(request.DirectoryVersion)}
 	response.CoordinatorPosition = l.replica.getPosition()
+	response.RebuildAttempts = l.exchangeRebuildAttempts(request.Barriers.GetRebuildAttempts())
 	l.addSlowStores(response, nodeID)
 	response.CoordinatorGroup = l.replica.describeGroup()
 	response.LimitingDisk, response.TimestampLimit = l.limitingDisk.Load(), l.getRequestedLimit()

@@ -28,6 +28,9 @@ type Move struct {
 	MinVoterCount int
 	// OfferLeadership, if set, reports whether a leaving leader may transfer the leadership to nodeID.
 	OfferLeadership func(nodeID uint64) bool
+	// PrepareChange, if set, must succeed before each change is proposed, except for the end of a
+	// joint membership. The change has no effect if the membership has changed meanwhile.
+	PrepareChange func() error
 }
 
 // AdvanceMove takes the next step of a move, if it can: add a learner, make it a voter
@@ -54,6 +57,11 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 	}
 	if change == nil {
 		return isComplete, err
+	}
+	if move.PrepareChange != nil {
+		if err := move.PrepareChange(); err != nil {
+			return false, err
+		}
 	}
 	if err = g.submitProposal(term, &proposal{entry: change}); errors.Is(err, ErrRejected) {
 		return false, nil

@@ -147,5 +147,6 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 func (s *store) describeBarriers(description *pb.StoreDescription) error {
 	stored, err := s.readBarriers()
 	description.FencedNodeIds, description.StoreNodeIds = stored.GetFencedNodeIds(), listStoreNodeIDs(stored)
+	description.CoordinatorGroup = stored.GetCoordinatorGroup()
 	return s.checkEngineError(err)
 }

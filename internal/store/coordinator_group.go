@@ -18,7 +18,8 @@ import (
 func (s *store) learnCoordinatorGroup(group *pb.CoordinatorGroup) {
 	for group != nil && group.ClusterId == s.GetClusterID() {
 		known := s.barriers.coordinatorGroup.Load()
-		if cmp.Or(cmp.Compare(group.Generation, known.GetGeneration()), cmp.Compare(group.MembershipVersion, known.GetMembershipVersion())) <= 0 {
+		order := cmp.Or(cmp.Compare(group.Generation, known.GetGeneration()), cmp.Compare(group.MembershipVersion, known.GetMembershipVersion()))
+		if order < 0 || (order == 0 && (!group.IsChanging || known.GetIsChanging())) {
 			return
 		}
 		if s.barriers.coordinatorGroup.CompareAndSwap(known, group) {

@@ -2567,7 +2567,7 @@ func (x *FinishClaimRequest) GetRows() []*NotifiedRow {
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ListsReplicas bool                   `protobuf:"varint,1,opt,name=lists_replicas,json=listsReplicas,proto3" json:"lists_replicas,omitempty"`
-	// Set by the coordinators' leader, for a store whose heartbeats do not reach it.
+	// Set by the coordinators' leader, for a store whose heartbeats do not reach it, and before a change.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2624,8 +2624,10 @@ type CoordinatorGroup struct {
 	ClusterId         uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Generation        uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	MembershipVersion uint64 `protobuf:"varint,3,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A quorum knows that this version is committed, and its leader may have proposed the next.
+	IsChanging    bool `protobuf:"varint,4,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorGroup) Reset() {
@@ -2679,6 +2681,13 @@ func (x *CoordinatorGroup) GetMembershipVersion() uint64 {
 	return 0
 }
 
+func (x *CoordinatorGroup) GetIsChanging() bool {
+	if x != nil {
+		return x.IsChanging
+	}
+	return false
+}
+
 type StoreDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in HeartbeatRequest.
@@ -2695,7 +2704,7 @@ type StoreDescription struct {
 	IsAcceptingLoss bool `protobuf:"varint,123,opt,name=is_accepting_loss,json=isAcceptingLoss,proto3" json:"is_accepting_loss,omitempty"`
 	// The heartbeats of this process that coordinators without an unfinished rebuild have answered.
 	AnsweredHeartbeatCount uint64 `protobuf:"varint,124,opt,name=answered_heartbeat_count,json=answeredHeartbeatCount,proto3" json:"answered_heartbeat_count,omitempty"`
-	// The newest that the store knows.
+	// The newest that the store knows or, with the replicas, that it has stored.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -4430,14 +4439,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"\x82\x01\n" +
 	"\x0fDescribeRequest\x12%\n" +
 	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\x80\x01\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xa1\x01\n" +
 	"\x10CoordinatorGroup\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xf5\x03\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1f\n" +
+	"\vis_changing\x18\x04 \x01(\bR\n" +
+	"isChanging\"\xf5\x03\n" +
 	"\x10StoreDescription\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +

@@ -953,6 +953,7 @@ func (m *CoordinatorGroup) CloneVT() *CoordinatorGroup {
 	r.ClusterId = m.ClusterId
 	r.Generation = m.Generation
 	r.MembershipVersion = m.MembershipVersion
+	r.IsChanging = m.IsChanging
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3270,6 +3271,9 @@ func (this *CoordinatorGroup) EqualVT(that *CoordinatorGroup) bool {
 		return false
 	}
 	if this.MembershipVersion != that.MembershipVersion {
+		return false
+	}
+	if this.IsChanging != that.IsChanging {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6398,6 +6402,16 @@ func (m *CoordinatorGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsChanging {
+		i--
+		if m.IsChanging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MembershipVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipVersion))
 		i--
@@ -8862,6 +8876,9 @@ func (m *CoordinatorGroup) SizeVT() (n int) {
 	}
 	if m.MembershipVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipVersion))
+	}
+	if m.IsChanging {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14874,6 +14891,26 @@ func (m *CoordinatorGroup) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChanging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChanging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23661,6 +23698,26 @@ func (m *CoordinatorGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChanging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChanging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

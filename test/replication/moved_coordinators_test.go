@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // moveTwoCoordinators replaces the second and third of three coordinators at new addresses, and
@@ -100,15 +100,67 @@ func TestLeaderOfFormerMembershipExits(t *testing.T) {
 	})
 }
 
-// The store is down while the coordinators move.
-func TestOldCoordinatorsFormNoGroupIfNoStoreKnowsOfTheirMove(t *testing.T) {
+// fetchCoordinatorMembership returns the newest membership that node has stored as committed.
+func (f *fixture) fetchCoordinatorMembership(node *clustertest.Node) (membership *pb.Membership) {
+	client := pb.NewCoordinatorClient(f.dialNode(node))
+	f.retryUntilSuccess("read the membership of "+node.Name, func() error {
+		response, err := client.GetPeerMembership(f.ctx, &pb.Empty{})
+		membership = response.GetMembership()
+		return err
+	})
+	return membership
+}
+
+// Failure: the group moves while no quorum of the shard can record that.
+func TestCoordinatorsChangeMembersOnlyWithQuorumOfStores(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3})
+		f.waitForCoordinatorMembers()
+		stopNodes(f.StoreNodes[1:])
+		version := f.fetchCoordinatorMembership(f.CoordinatorNodes[0]).Version
+		restartWithDisk(f.CoordinatorNodes[2], vfs.NewCrashableMem())
+		f.advanceTime(15 * time.Second)
+		require.Equal(t, version, f.fetchCoordinatorMembership(f.CoordinatorNodes[0]).Version)
+		f.StoreNodes[1].Start()
+		f.waitForCoordinatorMembers()
+	})
+}
+
+// Failure: the store, whose heartbeats are lost, knows nothing of the move, and lets old copies elect a leader.
+func TestOldCoordinatorsFormNoGroupIfNoHeartbeatWasAnsweredSinceTheirMove(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
-		stopNodes(f.StoreNodes)
+		reconnect := f.addFilter(func(m message) bool { return m.from == f.StoreNodes[0].Name })
 		former, disks := f.moveTwoCoordinators(func() {})
+		reconnect()
 		f.CoordinatorNodes, disks[2] = former, vfs.NewCrashableMem()
-		voteCount := f.countVotesAfterRestart(former, disks, func() { startNodes(f.StoreNodes) })
-		knownbug.ExpectFailure(t, "coordinators-that-moved-unseen-fork-group", func(t require.TestingT) { require.Zero(t, voteCount) })
+		require.Zero(t, f.countVotesAfterRestart(former, disks, func() {}))
+	})
+}
+
+// Failure: the copies are from just before a learner replaced a voter, which is the last that the store knows.
+func TestOldCoordinatorsWaitForLearnerThatMayHaveReplacedVoter(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		f.waitForCoordinatorMembers()
+		reconnect := f.addFilter(func(m message) bool { return m.from == f.StoreNodes[0].Name })
+		former := slices.Clone(f.CoordinatorNodes)
+		learnerVersion := f.fetchCoordinatorMembership(former[0]).Version + 1
+		allowReplacement := f.addFilter(func(m message) bool {
+			return m.request.GetDescribe().GetCoordinatorGroup().GetMembershipVersion() == learnerVersion
+		})
+		stopNodes(former)
+		f.ReplaceCoordinator(1)
+		startNodes([]*clustertest.Node{former[0], former[2]})
+		f.waitUntil("the learner is added", func() bool { return f.fetchCoordinatorMembership(former[0]).Version == learnerVersion })
+		f.advanceTime(time.Second)
+		disks := []*vfs.MemFS{former[0].CopyDisk(), former[1].CopyDisk(), vfs.NewCrashableMem()}
+		allowReplacement()
+		f.waitForCoordinatorMembers()
+		stopNodes(f.CoordinatorNodes)
+		reconnect()
+		f.CoordinatorNodes = former
+		require.Zero(t, f.countVotesAfterRestart(former, disks, func() {}))
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: the second attempt counts the empty store, and ends with the old copy alone.
@@ -90,7 +89,7 @@ func TestAbandonedRebuildExitsWhileLaterGroupRuns(t *testing.T) {
 	}
 }
 
-// No other store can show that the later group runs.
+// Failure: no other store shows that the later group runs, so the abandoned one raises its generation.
 func TestAbandonedRebuildDoesNotTakeOverOnlyReachableStore(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{StoreCount: 1})
@@ -105,9 +104,23 @@ func TestAbandonedRebuildDoesNotTakeOverOnlyReachableStore(t *testing.T) {
 			}
 			coordinator.Stop()
 		}
-		knownbug.ExpectFailure(t, "abandoned-rebuild-takes-over-only-reachable-store", func(t require.TestingT) {
-			require.ErrorContains(t, exitError, abandoned.Address+" exited")
-		})
+		require.ErrorContains(t, exitError, abandoned.Address+" exited")
+	})
+}
+
+// Failure: the store joined after the abandoned rebuild, and so has not been answered by it.
+func TestAbandonedRebuildDoesNotTakeOverLaterStore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		abandoned, later := f.replaceUnfinishedRebuild(), f.AddStore()
+		f.getStoreID(later)
+		f.advanceTime(2 * time.Second)
+		stopNodes(f.StoreNodes)
+		f.runWithCoordinator(abandoned, func() { startNodes([]*clustertest.Node{abandoned, later}) })
+		require.ErrorContains(t, f.waitForExit(abandoned), "has replaced this one")
+		later.Stop()
+		startNodes(f.StoreNodes)
+		f.setCell(leftRow, "later")
 	})
 }
 
