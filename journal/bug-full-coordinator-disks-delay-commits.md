@@ -6,6 +6,8 @@
 
 **Cause:** a follower with less than a quarter of its reserve takes at once only appends of up to 1 KiB. The registrations of many shards exceed that, and are taken only after the quorum has stalled for a second.
 
-**Open** as `full-coordinator-disks-delay-commits`. No fix was tried, for lack of time. `hasSpaceFor` could treat the appends of the coordinators' group as control writes.
+**Fix:** every append of a coordinator counts as a control write, which is taken until 4 MiB are left. Its log is truncated at 4 MiB, and it stores no rows for which the reserve would be kept.
 
-**Test:** `TestCommitsDoNotWaitForNearlyFullCoordinatorDisks`, marked as expected to fail.
+**Test:** `TestCommitsDoNotWaitForNearlyFullCoordinatorDisks`.
+
+**Cost:** a coordinator's log may use the reserve of its disk.

@@ -6,7 +6,7 @@
 
 **Cause:** a sole voter sends no vote request, and so registers no candidacy. Its first commit was refused, and it took the higher granted term for a sign that it had been deposed. It won the next term too, and named the empty entry of its previous term as its position, which was past the registered one.
 
-**Fix:** no other replica can depose a sole voter. So one whose position is before the registered one records lost writes and exits, whatever the granted term. By argument, a process that is killed between writing that empty entry and receiving the refusal can still pass at its next start.
+**Fix:** no other replica can depose a sole voter. So one whose position is before the registered one records lost writes and exits, whatever the granted term. A process that was killed between writing that empty entry and receiving the refusal still passed at its next start, which [was fixed later](bug-resumed-store-serves-stale-reads-and-forks-log.md).
 
 **Test:** `TestRestoredFormerSoleVoterLeadsNoSecondHistory`.
 

@@ -14,6 +14,4 @@
 
 ## What stays open
 
-**The coordinators' last commits** (`restored-coordinator-forgets-last-commits`; `TestRestoredCoordinatorAllocatesNoShardIDTwice`, expected to fail). If no running store has heard of a commit, and its other holder is down or declared lost, the running nodes hold exactly what they would hold without it. They must then go on. Only a third record before each commit could tell, and the coordinators must commit while no store runs.
-
-**A resumed process and a deposed leader.** Reads are confirmed by a quorum, not by the registry. So a store that resumes from a snapshot can confirm a leader of its old term, itself included, if another replica also missed the later ones. That leader commits nothing, but can answer from its old state. If it is the resumed store and its term is still the last, it can also append entries that differ from its forgotten ones. No test can resume a process, so this is by argument.
+The coordinators can still [lose commits of which no store has heard](bug-restored-coordinator-forgets-last-commits.md). The stale reads and differing replicas of a resumed process [were fixed later](bug-resumed-store-serves-stale-reads-and-forks-log.md), but for one case.

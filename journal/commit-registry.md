@@ -22,6 +22,7 @@ Let A and B commit an entry, B return to an earlier state that it cannot recogni
 - A candidate registers the end of its log. The coordinators give it the term only if that reaches the position and no one else has the term, so a forgotten vote elects no second leader.
 - They refuse a position of an earlier term, so none can arrive behind a candidate's check.
 - A position names the replicas that acknowledged it. One whose log ends before it has [lost writes](bug-known-log-tail-loss-is-silent.md). A store checks that at its start, and accepting the loss clears its positions.
+- Changes of the membership, splits, merges and the first entry of a term are [always registered](bug-history3-restored-former-members-replace-shard.md).
 - A leader names its previous position, so one that was resumed from a snapshot is refused, and exits.
 
 An entry that all voters hold is on every replica of an electing quorum, and so survives the rollback of a minority. A registered position is on a quorum, so plain faults leave an electable replica. No model checks these rules.

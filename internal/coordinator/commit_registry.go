@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -9,9 +10,14 @@ import (
 // RegisterCommits implements pb.CoordinatorServer, and is the stores' multiraft.CommitRegistry.
 func (c *coordinator) RegisterCommits(_ context.Context, request *pb.RegisterCommitsRequest) (*pb.RegisterCommitsResponse, error) {
 	l, err := c.getLeader()
-	if err == nil {
-		// A read is proposed too, so that a deposed leader cannot answer it.
+	if err != nil {
+		return nil, err
+	}
+	if request.IsLossAccepted || slices.ContainsFunc(request.Registrations, func(r *pb.CommitRegistration) bool { return r.Term != 0 }) {
 		err = l.propose(&pb.CoordinatorCommand{Commits: request}, nil)
+	} else {
+		// A read waits for no fsync.
+		err = l.confirm()
 	}
 	if err != nil {
 		return nil, err

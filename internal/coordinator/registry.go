@@ -49,7 +49,7 @@ func (r *replica) forgetMergedShards(successor *pb.ShardDescriptor) {
 		if shard.Id != successor.Id && successor.ContainsRow(shard.Start) {
 			delete(r.state.ShardTerms, shard.Id)
 			if stored := r.state.ShardCommits[shard.Id]; stored != nil {
-				r.state.ShardCommits[shard.Id] = &pb.ShardCommit{ShardId: shard.Id, GrantedTerm: stored.GrantedTerm, Nonce: stored.Nonce, Term: stored.Term, Index: stored.Index}
+				r.state.ShardCommits[shard.Id] = &pb.ShardCommit{ShardId: shard.Id, GrantedTerm: stored.GrantedTerm, Nonce: stored.Nonce, Term: stored.Term, Index: stored.Index, Checksum: stored.Checksum}
 			}
 		}
 	}

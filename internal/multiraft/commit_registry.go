@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -16,13 +17,21 @@ import (
 // voter that lacks an entry. So an entry commits only once all of three or more voters have it, or
 // a registry outside the group has its position. The registry gives each term to one candidate,
 // whose log must reach that position, and then refuses the positions of earlier terms.
+//
+// All voters are a safeguard only while they stay the voters: a quorum of former members is no
+// part of the present group. So urgent entries are always registered. They include every change of
+// the membership, the end of a group, and a term's first entry, which may commit either.
 
 // commitRegistrationDelay is how long a leader waits for a voter that has kept up so far. It
 // exceeds the usual difference between two fsyncs, so that a healthy group registers little.
 const commitRegistrationDelay = 25 * time.Millisecond
 
+// minRedundantVoterCount is the least number of voters of which a minority may be rolled back.
+const minRedundantVoterCount = 3
+
 // A CommitRegistry durably applies each request as pb.ShardCommit.Admits decides, and returns, in
-// the same order, the records that it then holds. It fails only when the node stops.
+// the same order, the records that it then holds. A request without a term only reads. It fails
+// only when the node stops.
 type CommitRegistry func(requests []*pb.CommitRegistration) ([]*pb.ShardCommit, error)
 
 // commitRequest is one group's part in a call of the CommitRegistry.
@@ -51,15 +60,15 @@ type candidacy struct {
 	isRegistering, isAdmitted bool
 }
 
-func (h *Host) runCommitRequests() {
+func (h *Host) runCommitRequests(pending *queue.Queue[commitRequest]) {
 	for {
 		select {
-		case <-h.commitRequests.Ready():
+		case <-pending.Ready():
 		case <-h.closing:
 			return
 		}
 		var registrations []*pb.CommitRegistration
-		requests := h.commitRequests.Take()
+		requests := pending.Take()
 		for _, request := range requests {
 			registrations = append(registrations, request.registration)
 		}
@@ -77,6 +86,7 @@ func (h *Host) runCommitRequests() {
 func (g *Group) callCommitRegistry(term, index uint64, previous raftlog.Position, holders []*pb.Member, onDone func(stored *pb.ShardCommit, isAdmitted bool)) {
 	registration := &pb.CommitRegistration{
 		ShardId: g.id.Group, Nonce: rand.Uint64() | 1, Term: term, Index: index, PreviousTerm: previous.Term, PreviousIndex: previous.Index, Holders: holders,
+		Checksum: g.findChecksum(raftlog.Position{Term: term, Index: index}),
 	}
 	g.host.commitRequests.Push(commitRequest{g, registration, func(stored *pb.ShardCommit) { onDone(stored, stored.Nonce == registration.Nonce) }})
 }
@@ -96,8 +106,19 @@ func (g *Group) stepMessage(message *raftpb.Message) {
 			return
 		}
 	}
+	if g.host.config.CommitRegistry != nil && message.GetType() == raftpb.MsgVoteResp && message.GetFrom() == g.id.Replica && g.membership.CountVoters() == 1 {
+		// Raft sends no request to a sole voter, which would win without a registered candidacy.
+		last := g.getLogState().Last
+		g.send(&pb.RaftMessage{To: g.id.Replica, Type: int32(raftpb.MsgVote), Term: message.GetTerm(), LogTerm: last.Term, Index: last.Index})
+		return
+	}
 	// The only errors are for messages that Raft ignores.
 	_ = g.node.Step(message)
+}
+
+// grantOwnVote elects a sole voter, whose candidacy for term is registered.
+func (g *Group) grantOwnVote(term uint64) {
+	_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &g.id.Replica, Term: &term})
 }
 
 // advanceCommitGate releases what all voters have acknowledged, and registers what a quorum has.
@@ -109,7 +130,7 @@ func (g *Group) advanceCommitGate() {
 	gate := &l.gate
 	getAcknowledgedIndex := func(member *pb.Member) uint64 { return gate.acknowledged[member.ReplicaId] }
 	quorumIndex, redundantIndex := g.membership.GetQuorumValue(getAcknowledgedIndex), uint64(0)
-	if g.membership.GetVoterSetSize() >= 3 {
+	if g.membership.GetVoterSetSize() >= minRedundantVoterCount && !l.hasUrgentEntry() {
 		redundantIndex = g.membership.GetUnanimousValue(getAcknowledgedIndex)
 	}
 	g.releaseAcknowledgements(redundantIndex)
@@ -151,15 +172,22 @@ func (g *Group) registerCommit(index uint64) {
 		case isAdmitted:
 			l.gate.isRegistering, l.gate.registered = false, raftlog.Position{Term: l.term, Index: index}
 			g.releaseAcknowledgements(index)
-		case (stored.GrantedTerm <= l.term || g.membership.CountVoters() == 1) && !l.gate.registered.IsAtLeast(getRegisteredPosition(stored)):
-			// No other replica can have led since, so this process has been resumed from a snapshot. A sole
-			// voter would win the next term unchecked, with the empty entry of this one as its position.
-			g.reportForgottenCommit(stored)
 		default:
-			g.raiseTerm(max(stored.GrantedTerm, l.term+1))
-			g.campaignTicks = electionTicks
+			g.handleRefusedLeader(stored)
 		}
 	})
+}
+
+// handleRefusedLeader ends a leadership that stored contradicts.
+func (g *Group) handleRefusedLeader(stored *pb.ShardCommit) {
+	l := g.leadership
+	if (stored.GrantedTerm <= l.term || g.membership.CountVoters() == 1) && !l.gate.registered.IsAtLeast(getRegisteredPosition(stored)) {
+		// No other replica can have led since, so this process has been resumed from a snapshot.
+		g.reportForgottenCommit(stored)
+		return
+	}
+	g.raiseTerm(max(stored.GrantedTerm, l.term+1))
+	g.campaignTicks = electionTicks
 }
 
 // registerCandidacy reports whether the registry has given the term of request, a vote request, to
@@ -175,8 +203,8 @@ func (g *Group) registerCandidacy(request *pb.RaftMessage) (isAdmitted bool) {
 	*c = candidacy{term: request.Term, isRegistering: true}
 	last := raftlog.Position{Term: request.LogTerm, Index: request.Index}
 	g.callCommitRegistry(request.Term, 0, last, nil, func(stored *pb.ShardCommit, isAdmitted bool) {
-		c.isRegistering, c.isAdmitted = false, isAdmitted
-		if !isAdmitted {
+		c.isRegistering, c.isAdmitted = false, isAdmitted && !g.hasOtherEntry(getRegisteredPosition(stored), stored.Checksum)
+		if !c.isAdmitted {
 			g.heldVoteRequests = slices.DeleteFunc(g.heldVoteRequests, func(held *pb.RaftMessage) bool { return held.Term <= c.term })
 			g.handleRefusedCandidacy(stored)
 		}
@@ -186,10 +214,11 @@ func (g *Group) registerCandidacy(request *pb.RaftMessage) (isAdmitted bool) {
 }
 
 func (g *Group) handleRefusedCandidacy(stored *pb.ShardCommit) {
-	switch {
-	case HasForgottenCommit(g.host.config.Log, g.host.config.NodeID, stored):
+	position := getRegisteredPosition(stored)
+	switch isBehind := !g.getLogState().Last.IsAtLeast(position); {
+	case HasForgottenCommit(g.host.config.Log, g.host.config.NodeID, stored), g.hasOtherEntry(position, stored.Checksum), isBehind && g.membership.CountVoters() == 1:
 		g.reportForgottenCommit(stored)
-	case !g.getLogState().Last.IsAtLeast(getRegisteredPosition(stored)):
+	case isBehind:
 		var nodeIDs []string
 		for _, holder := range stored.Holders {
 			nodeIDs = append(nodeIDs, fmt.Sprintf("%016x at %s", holder.NodeId, g.host.config.Owner.ResolveAddress(holder.NodeId)))

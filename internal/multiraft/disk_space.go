@@ -48,7 +48,7 @@ func (h *Host) hasSpaceFor(message *pb.RaftMessage) bool {
 		return true
 	}
 	purpose, byteCount := h.config.Disk.GetReplicationPurpose(), estimateMessageBytes(message)
-	if byteCount <= maxControlAppendBytes {
+	if byteCount <= maxControlAppendBytes || h.config.HasOnlyControlEntries {
 		purpose = diskspace.Control
 	}
 	if h.config.Disk.GetSpareBytes(purpose) >= int64(byteCount) {

@@ -76,6 +76,8 @@ type Group struct {
 	probe          *probe.Replica
 	recovery       *recovery.Tracker
 	pendingQueries map[uint64]pendingQuery
+	// checksums describes the last entries of the log, without a gap. It may be empty.
+	checksums []positionChecksum
 	// checkpoints has the applied index at the recent log checkpoints.
 	checkpoints []uint64
 	// snapshotIndexes has, by replica, the last snapshot begun for it.
@@ -287,7 +289,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		g.commitRemoval(message.From, message.RecoveryReply.Membership)
 	default:
 		isAdmitted, minTerm := g.recovery.AdmitMessage(message)
-		if !isAdmitted || (message.Type == int32(raftpb.MsgPreVote) && g.isAwaitingRegistration()) {
+		if !isAdmitted || (message.Type == int32(raftpb.MsgPreVote) && g.isAwaitingRegistration()) || g.rejectConflict(message) {
 			return
 		}
 		if minTerm != 0 {
@@ -307,6 +309,11 @@ func (g *Group) send(message *pb.RaftMessage) {
 	if g.holdVoteRequest(message) {
 		return
 	}
+	if message.To == g.id.Replica && isVoteRequest(message) {
+		g.grantOwnVote(message.Term)
+		return
+	}
+	g.addChecksums(message)
 	message.GroupId, message.From = g.id.Group, g.id.Replica
 	g.host.transport.enqueue(g.probe.FindNodeID(message.To), message)
 }
@@ -317,6 +324,7 @@ func (g *Group) process() {
 	g.updateLeadership()
 	for g.node.HasReady() {
 		ready := g.node.Ready()
+		g.recordChecksums(ready.Entries)
 		isCommitSynced := g.leadership != nil && probe.IsCommitSynced(g.membership)
 		// Raft announces each new commit index with an empty append, which is answered.
 		// Unless a proposal is urgent, the next append or probe carries it instead.

@@ -85,6 +85,11 @@ type Config struct {
 	Owner             Owner
 	// Disk, if not nil, decides whether followers append.
 	Disk *diskspace.Budget
+	// HasOnlyControlEntries lets followers append until the disk has no space for control writes.
+	HasOnlyControlEntries bool
+	// HasProtobufCommands lets a leader add a checksum to each command, as an unknown field. Without
+	// it, replicas may differ after a leader has resumed from a snapshot of its memory.
+	HasProtobufCommands bool
 	// TermRegistry may be nil. A restarted replica then needs more peers to recover.
 	TermRegistry TermRegistry
 	// CommitRegistry may be nil. A rollback that a replica cannot detect may then lose commits.
@@ -114,8 +119,9 @@ type Host struct {
 	writes             *queue.Queue[logWrite]
 	registrations      *queue.Queue[registration]
 	membershipRequests *queue.Queue[membershipRequest]
-	commitRequests     *queue.Queue[commitRequest]
-	closing            chan struct{}
+	// commitReads change no record, and so do not wait behind commitRequests.
+	commitRequests, commitReads *queue.Queue[commitRequest]
+	closing                     chan struct{}
 	// tasks counts snapshot transfers and truncations; loops, the permanent goroutines.
 	tasks, loops sync.WaitGroup
 	// writeStart is nil unless the log is being written. longestDelay and longestStall
@@ -128,10 +134,11 @@ type Host struct {
 	snapshotSlots chan struct{}
 
 	// The event loop owns the remaining fields.
-	groups        map[uint64]*Group
-	changedGroups []*Group
-	pendingWrites []logWrite
-	prober        *probe.Prober
+	groups             map[uint64]*Group
+	changedGroups      []*Group
+	pendingWrites      []logWrite
+	prober             *probe.Prober
+	isProbeRoundQueued bool
 	// refusals has, by group, the last commit index at which an append found no space.
 	refusals map[uint64]spaceRefusal
 	// isTruncationDue is set while a log may be longer than the retention.
@@ -148,19 +155,21 @@ func NewHost(config Config) *Host {
 		registrations:      queue.New[registration](),
 		membershipRequests: queue.New[membershipRequest](),
 		commitRequests:     queue.New[commitRequest](),
+		commitReads:        queue.New[commitRequest](),
 		closing:            make(chan struct{}),
 		syncDurations:      newSyncDurationHistogram(),
 		groups:             map[uint64]*Group{},
 		refusals:           map[uint64]spaceRefusal{},
 		snapshotSlots:      make(chan struct{}, maxConcurrentSnapshots),
-		prober:             probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks}),
+		prober:             probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks, ProbesAllFollowers: config.CommitRegistry != nil}),
 	}
 	h.transport = newTransport(h)
 	h.loops.Go(h.runEventLoop)
 	h.loops.Go(h.runLogWriter)
 	h.loops.Go(h.runRegistrar)
 	h.loops.Go(h.runMembershipRequests)
-	h.loops.Go(h.runCommitRequests)
+	h.loops.Go(func() { h.runCommitRequests(h.commitRequests) })
+	h.loops.Go(func() { h.runCommitRequests(h.commitReads) })
 	return h
 }
 

@@ -31,6 +31,11 @@ type leadership struct {
 	readRoundID                  uint64
 	// probedReads wait for a quorum of probe replies instead.
 	probedReads []func(error)
+	// probedRoundID is the first round that began after all of probedReads were requested.
+	probedRoundID uint64
+	readGate      readGate
+	// lastChecksum is that of the last proposal that was appended.
+	lastChecksum uint64
 }
 
 type proposal struct {
@@ -41,7 +46,9 @@ type proposal struct {
 }
 
 type confirmedReads struct {
-	index     uint64
+	index uint64
+	// roundID is what the readGate must have released, and zero for Raft's ReadIndex.
+	roundID   uint64
 	callbacks []func(error)
 }
 
@@ -55,7 +62,8 @@ func (g *Group) Propose(term uint64, command []byte, attachment any) error {
 }
 
 // ProposeLazily is Propose with half the messages, for a command that followers may
-// apply a heartbeat interval later. It is just as durable.
+// apply a heartbeat interval later. It is just as durable, but bypasses the CommitRegistry if all
+// voters have it, so it must not end the group.
 func (g *Group) ProposeLazily(term uint64, command []byte, attachment any) error {
 	return g.submitProposal(term, &proposal{entry: &raftpb.Entry{Data: command}, attachment: attachment, isLazy: true})
 }
@@ -117,7 +125,8 @@ func (l *leadership) hasUrgentEntry() bool {
 }
 
 // ConfirmLeadership returns nil once a quorum has confirmed the term after the call,
-// and everything committed before the call has been applied.
+// and everything committed before the call has been applied. With a CommitRegistry, that
+// or the remaining voters confirm it too.
 func (g *Group) ConfirmLeadership(term uint64) error {
 	result := make(chan error, 1)
 	g.host.events.Push(func() {
@@ -146,7 +155,7 @@ func (g *Group) updateLeadership() {
 	}
 	if g.leadership == nil || g.leadership.term != status.GetTerm() {
 		g.endLeadership()
-		g.leadership, g.wonTerm = &leadership{term: status.GetTerm(), gate: g.newCommitGate()}, status.GetTerm()
+		g.leadership, g.wonTerm = &leadership{term: status.GetTerm(), gate: g.newCommitGate(), readGate: readGate{answeredRoundIDs: map[uint64]uint64{}}}, status.GetTerm()
 		g.probe.BecomeLeader(g.wonTerm)
 	}
 	l := g.leadership
@@ -155,7 +164,8 @@ func (g *Group) updateLeadership() {
 	if proposals := g.listAppendableProposals(); len(proposals) > 0 && status.LeadTransferee == raft.None {
 		g.appendProposals(proposals)
 	}
-	if len(l.queuedReads) > 0 && len(l.confirmingReads) == 0 {
+	g.probeQueuedReads()
+	if g.host.config.CommitRegistry == nil && len(l.queuedReads) > 0 && len(l.confirmingReads) == 0 {
 		l.confirmingReads, l.queuedReads = l.queuedReads, nil
 		l.readRoundID++
 		g.node.ReadIndex(l.getReadContext())
@@ -176,7 +186,7 @@ func (l *leadership) getReadContext() []byte {
 func (l *leadership) confirmReads(states []raft.ReadState, appliedIndex uint64) {
 	for _, state := range states {
 		if string(state.RequestCtx) == string(l.getReadContext()) {
-			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, l.confirmingReads})
+			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, 0, l.confirmingReads})
 			l.confirmingReads = nil
 		}
 	}
@@ -184,7 +194,7 @@ func (l *leadership) confirmReads(states []raft.ReadState, appliedIndex uint64) 
 }
 
 func (l *leadership) releaseReads(appliedIndex uint64) {
-	for len(l.confirmedReads) > 0 && l.confirmedReads[0].index <= appliedIndex {
+	for len(l.confirmedReads) > 0 && l.confirmedReads[0].index <= appliedIndex && l.confirmedReads[0].roundID <= l.readGate.releasedRoundID {
 		callAll(l.confirmedReads[0].callbacks, nil)
 		l.confirmedReads = l.confirmedReads[1:]
 	}

@@ -99,6 +99,7 @@ func (g *Group) appendProposals(proposals []*proposal) {
 	l, last := g.leadership, proposals[len(proposals)-1]
 	endsWithChange, entries := last.isMembershipChange(), make([]*raftpb.Entry, len(proposals))
 	for index, p := range proposals {
+		g.appendChecksum(p.entry)
 		entries[index] = p.entry
 	}
 	if g.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.id.Replica, Entries: entries}) != nil {

@@ -31,8 +31,7 @@ func (h *Host) ConfirmAll(confirmations []Confirmation) {
 				confirmation.Done(ErrNotLeader)
 				continue
 			}
-			l.probedReads = append(l.probedReads, confirmation.Done)
-			confirmation.Group.probe.RequestConfirmation()
+			confirmation.Group.requestProbedReads(confirmation.Done)
 		}
 		h.runProbeRound()
 	})
@@ -52,7 +51,7 @@ func (h *Host) answerProbe(fromNodeID uint64, request *pb.Probe) {
 	for entry := range request.ListEntries() {
 		g := h.groups[entry.GroupID]
 		if g != nil && g.probe.ReceiveEntry(fromNodeID, entry) {
-			reply.AppendEntry(entry)
+			reply.AppendEntry(g.newProbeReply(entry))
 			continue
 		}
 		h.receiveMessage(fromNodeID, &pb.RaftMessage{
@@ -61,7 +60,7 @@ func (h *Host) answerProbe(fromNodeID uint64, request *pb.Probe) {
 		if g == nil || g.id.Replica != entry.FollowerID || !g.recovery.IsRecovered() || g.node.BasicStatus().GetTerm() != entry.Term {
 			continue
 		}
-		reply.AppendEntry(entry)
+		reply.AppendEntry(g.newProbeReply(entry))
 		// A replica that has not caught up needs its ticks.
 		if g.recovery.IsCaughtUp() {
 			g.probe.FollowEntry(entry)
@@ -73,7 +72,7 @@ func (h *Host) answerProbe(fromNodeID uint64, request *pb.Probe) {
 func (h *Host) receiveProbeReply(fromNodeID uint64, reply *pb.Probe) {
 	h.prober.ReceiveReply(fromNodeID, reply.RoundId)
 	for entry := range reply.ListEntries() {
-		if g := h.groups[entry.GroupID]; g != nil {
+		if g := h.groups[entry.GroupID]; g != nil && g.admitProbeReply(reply.RoundId, entry) {
 			readIndex, hasReturned := g.probe.ReceiveReply(fromNodeID, reply.RoundId, entry)
 			if hasReturned {
 				g.markChanged()
@@ -83,12 +82,13 @@ func (h *Host) receiveProbeReply(fromNodeID uint64, reply *pb.Probe) {
 	}
 }
 
-// confirmProbedReads does nothing for a readIndex of zero.
+// confirmProbedReads passes the reads to the readGate, unless readIndex is zero, and advances that.
 func (g *Group) confirmProbedReads(readIndex uint64) {
 	if l := g.leadership; readIndex != 0 {
-		l.confirmedReads, l.probedReads = append(l.confirmedReads, confirmedReads{readIndex, l.probedReads}), nil
-		l.releaseReads(g.appliedIndex)
+		l.confirmedReads, l.probedReads = append(l.confirmedReads, confirmedReads{readIndex, l.probedRoundID, l.probedReads}), nil
+		g.probeQueuedReads()
 	}
+	g.advanceReadGate()
 }
 
 // probedGroup implements probe.Group.

@@ -216,6 +216,8 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry, m
 		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, Disk: n.Disk,
 		MembershipSource: memberships, RegistersMemberships: registry != nil, CheckLostWrites: n.CheckLostWrites,
 		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: n.CommitRegistry, FailWithLostWrites: n.FailWithLostWrites,
+		// The coordinators' log is short, and commits of the stores wait for it.
+		HasOnlyControlEntries: n.identity.Role == "coordinator", HasProtobufCommands: true,
 	})
 }
 

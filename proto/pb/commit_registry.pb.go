@@ -27,14 +27,17 @@ type CommitRegistration struct {
 	ShardId uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// Random and not zero. The request was admitted if the returned record has it.
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Zero for a read.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Zero for a candidate.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	// The sender's last registered position in this term, or else the end of its log before the term.
 	PreviousTerm  uint64 `protobuf:"varint,5,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
 	PreviousIndex uint64 `protobuf:"varint,6,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
 	// The replicas that have acknowledged the entry.
-	Holders       []*Member `protobuf:"bytes,7,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []*Member `protobuf:"bytes,7,rep,name=holders,proto3" json:"holders,omitempty"`
+	// That of the entry, or zero.
+	Checksum      uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +121,13 @@ func (x *CommitRegistration) GetHolders() []*Member {
 	return nil
 }
 
+func (x *CommitRegistration) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // ShardCommit is the result of a shard's admitted registrations.
 type ShardCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -129,6 +139,7 @@ type ShardCommit struct {
 	Term          uint64    `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64    `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	Holders       []*Member `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
+	Checksum      uint64    `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +214,13 @@ func (x *ShardCommit) GetHolders() []*Member {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *ShardCommit) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type RegisterCommitsRequest struct {
@@ -378,7 +396,7 @@ var File_cutwater_commit_registry_proto protoreflect.FileDescriptor
 
 const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecutwater/commit_registry.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\xe7\x01\n" +
+	"\x1ecutwater/commit_registry.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\x83\x02\n" +
 	"\x12CommitRegistration\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -386,14 +404,16 @@ const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12#\n" +
 	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\x12%\n" +
 	"\x0eprevious_index\x18\x06 \x01(\x04R\rpreviousIndex\x12*\n" +
-	"\aholders\x18\a \x03(\v2\x10.cutwater.MemberR\aholders\"\xb7\x01\n" +
+	"\aholders\x18\a \x03(\v2\x10.cutwater.MemberR\aholders\x12\x1a\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xd3\x01\n" +
 	"\vShardCommit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12!\n" +
 	"\fgranted_term\x18\x02 \x01(\x04R\vgrantedTerm\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12*\n" +
-	"\aholders\x18\x06 \x03(\v2\x10.cutwater.MemberR\aholders\"\xac\x01\n" +
+	"\aholders\x18\x06 \x03(\v2\x10.cutwater.MemberR\aholders\x12\x1a\n" +
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\"\xac\x01\n" +
 	"\x16RegisterCommitsRequest\x12B\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x1c.cutwater.CommitRegistrationR\rregistrations\x12$\n" +
 	"\x0eholder_node_id\x18\x02 \x01(\x06R\fholderNodeId\x12(\n" +

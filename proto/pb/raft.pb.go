@@ -451,8 +451,12 @@ type RaftMessage struct {
 	FlushId uint64 `protobuf:"varint,20,opt,name=flush_id,json=flushId,proto3" json:"flush_id,omitempty"`
 	// The sender has dropped an append of the receiver's term for lack of disk space.
 	IsSpaceRefusal bool `protobuf:"varint,160,opt,name=is_space_refusal,json=isSpaceRefusal,proto3" json:"is_space_refusal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In an append or a vote request, those of the sender's entries of log_term that end at index.
+	// In an acknowledgement, that of the entry of term at index. Zero is unknown.
+	// See internal/multiraft/entry_checksum.go.
+	Checksums     []uint64 `protobuf:"fixed64,220,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -604,13 +608,20 @@ func (x *RaftMessage) GetIsSpaceRefusal() bool {
 	return false
 }
 
+func (x *RaftMessage) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
 // Probe is a heartbeat for many groups that its sender leads. The reply repeats
 // the entries whose replicas still follow that leader in that term.
 type Probe struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RoundId uint64                 `protobuf:"varint,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
 	IsReply bool                   `protobuf:"varint,2,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
-	// Five values per group: see ProbeEntry in package pb.
+	// Seven values per group: see ProbeEntry in package pb.
 	Entries       []uint64 `protobuf:"varint,3,rep,packed,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1234,7 +1245,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x05offer\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x05offer\x12$\n" +
 	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\"A\n" +
 	"\x18DelegateSnapshotResponse\x12%\n" +
-	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\xac\x04\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\xcb\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1254,7 +1265,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x0erecovery_reply\x18\x0e \x01(\v2\x17.cutwater.RecoveryReplyR\rrecoveryReply\x12%\n" +
 	"\x05probe\x18\x0f \x01(\v2\x0f.cutwater.ProbeR\x05probe\x12\x19\n" +
 	"\bflush_id\x18\x14 \x01(\x04R\aflushId\x12)\n" +
-	"\x10is_space_refusal\x18\xa0\x01 \x01(\bR\x0eisSpaceRefusal\"W\n" +
+	"\x10is_space_refusal\x18\xa0\x01 \x01(\bR\x0eisSpaceRefusal\x12\x1d\n" +
+	"\tchecksums\x18\xdc\x01 \x03(\x06R\tchecksums\"W\n" +
 	"\x05Probe\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x19\n" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x18\n" +

@@ -2757,7 +2757,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x04R\x05bound\x12\x12\n" +
-	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xc6\x05\n" +
+	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xce\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +
@@ -2773,7 +2773,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
 	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12.\n" +
 	"\x05spill\x18\x1e \x01(\v2\x16.cutwater.SpillCommandH\x00R\x05spillB\b\n" +
-	"\x06effect\"\xdf\x01\n" +
+	"\x06effectJ\x06\b\xff\x0f\x10\x80\x10\"\xdf\x01\n" +
 	"\vLockCommand\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
 	"\breleases\x18\x02 \x03(\v2\x18.cutwater.ReleaseCommandR\breleases\x12.\n" +

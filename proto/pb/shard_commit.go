@@ -12,9 +12,9 @@ func (c *ShardCommit) Admits(request *CommitRegistration) bool {
 
 // NewSuccessor returns the record that results from request, which the record admits.
 func (c *ShardCommit) NewSuccessor(request *CommitRegistration) *ShardCommit {
-	next := &ShardCommit{ShardId: request.ShardId, GrantedTerm: request.Term, Nonce: request.Nonce, Term: c.GetTerm(), Index: c.GetIndex(), Holders: c.GetHolders()}
+	next := &ShardCommit{ShardId: request.ShardId, GrantedTerm: request.Term, Nonce: request.Nonce, Term: c.GetTerm(), Index: c.GetIndex(), Holders: c.GetHolders(), Checksum: c.GetChecksum()}
 	if request.Index != 0 {
-		next.Term, next.Index, next.Holders = request.Term, request.Index, request.Holders
+		next.Term, next.Index, next.Holders, next.Checksum = request.Term, request.Index, request.Holders, request.Checksum
 	}
 	return next
 }

@@ -10,10 +10,9 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-// The registrations of many shards exceed the size of a control entry, so the coordinators'
+// Failure: the registrations of many shards exceed the size of a control entry, so the coordinators'
 // followers take them only after the quorum has stalled for a second.
 func TestCommitsDoNotWaitForNearlyFullCoordinatorDisks(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -44,8 +43,6 @@ func TestCommitsDoNotWaitForNearlyFullCoordinatorDisks(t *testing.T) {
 		for _, result := range results {
 			require.NoError(t, <-result)
 		}
-		knownbug.ExpectFailure(t, "full-coordinator-disks-delay-commits", func(t require.TestingT) {
-			require.Less(t, time.Since(startTime), time.Second)
-		})
+		require.Less(t, time.Since(startTime), time.Second)
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -76,30 +75,24 @@ func TestRebootedCopyThatPredatesItsReplicaIsRefused(t *testing.T) {
 // that then get no votes.
 func (f *fixture) registerFailedCandidacy(shardID, termIncrement uint64) {
 	f.t.Helper()
-	register := func(registration *pb.CommitRegistration) *pb.ShardCommit {
-		request := &pb.RegisterCommitsRequest{Registrations: []*pb.CommitRegistration{registration}}
-		response, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.RegisterCommits, request)
-		require.NoError(f.t, err)
-		return response.Commits[0]
-	}
-	stored := register(&pb.CommitRegistration{ShardId: shardID, Nonce: 1})
+	stored := f.registerCommit(&pb.CommitRegistration{ShardId: shardID, Nonce: 1})
 	term := stored.GrantedTerm + termIncrement
-	require.Equal(f.t, term, register(&pb.CommitRegistration{ShardId: shardID, Nonce: 1, Term: term, PreviousTerm: stored.Term, PreviousIndex: stored.Index}).GrantedTerm)
+	require.Equal(f.t, term, f.registerCommit(&pb.CommitRegistration{ShardId: shardID, Nonce: 1, Term: term, PreviousTerm: stored.Term, PreviousIndex: stored.Index}).GrantedTerm)
+}
+
+func (f *fixture) registerCommit(registration *pb.CommitRegistration) *pb.ShardCommit {
+	f.t.Helper()
+	request := &pb.RegisterCommitsRequest{Registrations: []*pb.CommitRegistration{registration}}
+	response, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.RegisterCommits, request)
+	require.NoError(f.t, err)
+	return response.Commits[0]
 }
 
 // Failure: a sole voter wins terms without a registered candidacy. After a refusal, the empty entry
 // of its previous term takes its log past the registered position, and it leads a second history.
 func TestRestoredFormerSoleVoterLeadsNoSecondHistory(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		// A resumed process does not ask the coordinators what it has acknowledged.
-		f := startFixture(t, clustertest.Options{StoreCount: 1}, grpc.WithChainUnaryInterceptor(func(
-			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-		) error {
-			if commits, _ := request.(*pb.RegisterCommitsRequest); commits.GetHolderNodeId() != 0 {
-				return nil
-			}
-			return invoke(ctx, method, request, response, connection, options...)
-		}))
+		f := startFixture(t, clustertest.Options{StoreCount: 1}, skipHeldCommitCheck())
 		restored := f.StoreNodes[0]
 		f.setCell(leftRow, "copied")
 		synctest.Wait()

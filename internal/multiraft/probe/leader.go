@@ -63,7 +63,7 @@ func (r *Replica) AddToRound() (readIndex uint64) {
 	// A confirmation that is left from an earlier round goes to all followers.
 	if l.pending.roundID == p.roundID {
 		l.pending.readIndex = l.progress.CommitIndex
-		if !p.isHeartbeat {
+		if !p.isHeartbeat && !p.config.ProbesAllFollowers {
 			followers = r.chooseQuorum()
 		}
 	}

@@ -21,6 +21,8 @@ type Config struct {
 	HeartbeatTicks uint64
 	// ActiveTicks is how recently a replica must have been heard from to count as active.
 	ActiveTicks uint64
+	// ProbesAllFollowers extends the rounds between the heartbeats from a quorum to all followers.
+	ProbesAllFollowers bool
 }
 
 // Prober builds the probes of one node. A round is StartRound, Replica.AddToRound for
@@ -62,6 +64,9 @@ func (p *Prober) StartRound() {
 		p.heartbeatTick = p.tickCount
 	}
 }
+
+// GetRoundID returns the ID of the last round that began.
+func (p *Prober) GetRoundID() uint64 { return p.roundID }
 
 // FinishRound passes the round's probes to send, at most one for each node.
 func (p *Prober) FinishRound(send func(nodeID uint64, probe *pb.Probe)) {

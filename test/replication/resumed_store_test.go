@@ -1,0 +1,192 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+// No test can resume a process from a snapshot. These give the other nodes the state that the
+// forgotten part of its run would have left, so that the running process is the resumed one.
+
+const conflictMessage = "differs from the leader's"
+
+// registerForgottenCommit registers an entry that no running replica has, termIncrement terms after the last.
+func (f *fixture) registerForgottenCommit(termIncrement uint64) {
+	f.t.Helper()
+	stored := f.registerCommit(&pb.CommitRegistration{ShardId: firstShardID})
+	registration := &pb.CommitRegistration{
+		ShardId: firstShardID, Nonce: 1, Term: stored.GrantedTerm + termIncrement, Index: 1000, PreviousTerm: stored.Term, PreviousIndex: stored.Index,
+	}
+	require.Equal(f.t, registration.Index, f.registerCommit(registration).Index)
+}
+
+// Failure: the resumed replica and one that missed the later commit are a quorum, and confirm a read.
+func TestResumedStoreConfirmsNoStaleRead(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		storeCount    int
+		termIncrement uint64
+	}{"commit of a later term": {3, 1}, "commit of the same term": {3, 0}, "former sole voter": {1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{StoreCount: test.storeCount})
+				leader := f.StoreNodes[0]
+				f.transferLeader(leftRow, leader)
+				f.setCell(leftRow, "stale")
+				stopNodes(f.StoreNodes[min(2, test.storeCount):])
+				f.advanceTime(2 * time.Second)
+				f.registerForgottenCommit(test.termIncrement)
+				require.Error(t, f.readWithTimeout(leftRow, time.Second))
+				if test.storeCount == 1 || test.termIncrement == 0 {
+					require.ErrorContains(t, f.waitForExit(leader), "has forgotten the commit")
+				}
+			})
+		})
+	}
+}
+
+// forkLog has the first store lead and append a prewrite, of which both followers store another
+// version. It returns with the leader isolated, before any acknowledgement has reached it.
+func (f *fixture) forkLog() (reconnect func()) {
+	f.t.Helper()
+	leader := f.StoreNodes[0]
+	f.transferLeader(leftRow, leader)
+	f.workload.verifyReplicas()
+	f.advanceTime(time.Second)
+	var forkCount atomic.Int64
+	removeFilter := f.addFilter(func(m message) bool {
+		for _, entry := range m.raft.GetEntries() {
+			if m.isInGroup(firstShardID) && bytes.Contains(entry.Data, []byte("prewritten")) {
+				forgotten := bytes.ReplaceAll(entry.Data, []byte("prewritten"), []byte("forgotten!"))
+				// The checksum is the last field of an entry.
+				entry.Data = protowire.AppendFixed64(protowire.AppendTag(forgotten, 2047, protowire.Fixed64Type), 1)
+				forkCount.Add(1)
+			}
+		}
+		return m.isInGroup(firstShardID) && m.to == leader.Name && forkCount.Load() > 0
+	})
+	leaderID, prewrite := f.getStoreID(leader), newPrewrite(leftRow, leftRow, f.allocateTimestamp())
+	f.startTask(func(ctx context.Context) { _, _ = f.router.CallStore(ctx, leaderID, prewrite) })
+	f.waitUntil("both followers have the entry", func() bool { return forkCount.Load() >= 2 })
+	reconnect = f.isolateReplica(firstShardID, leader.Name)
+	synctest.Wait()
+	removeFilter()
+	return reconnect
+}
+
+// Failure: the replicas take the two entries for equal, since they have one term and index.
+func TestResumedLeaderLeavesNoReplicasThatDiffer(t *testing.T) {
+	t.Parallel()
+	for name, runIsolated := range map[string]func(*fixture){
+		"same term":  func(*fixture) {},
+		"later term": func(f *fixture) { f.setCell(rightRow, "value") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				reconnect := f.forkLog()
+				runIsolated(f)
+				reconnect()
+				f.advanceTime(electionDuration)
+				require.True(t, f.StoreNodes[0].HasExited())
+				require.ErrorContains(t, f.StoreNodes[0].WaitForExit(), conflictMessage)
+				f.setCell(leftRow, "later")
+			})
+		})
+	}
+}
+
+// Failure: the resumed leader is elected again, although the followers' entry may be committed.
+func TestReplicasWithDifferentEntriesDoNotElectEachOther(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		reconnect := f.forkLog()
+		f.StoreNodes[2].Stop()
+		f.advanceTime(electionDuration)
+		reconnect()
+		f.requireOutage()
+		require.False(t, slices.ContainsFunc(f.StoreNodes[:2], (*clustertest.Node).HasExited))
+		f.StoreNodes[2].Start()
+		require.ErrorContains(t, f.waitForExit(f.StoreNodes[0]), conflictMessage)
+		f.setCell(leftRow, "later")
+	})
+}
+
+// The next leader's log starts right after the entry, so it sends no checksum for that.
+func TestResumedLeaderKeepsNoEntryThatItsSuccessorHasTruncated(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		resumed, reconnect := f.StoreNodes[0], f.forkLog()
+		f.setCell(rightRow, "value")
+		f.addFilter(func(m message) bool {
+			if m.to == resumed.Name && m.hasType(raftpb.MsgApp) {
+				clear(m.raft.Checksums)
+			}
+			return false
+		})
+		reconnect()
+		f.advanceTime(electionDuration)
+		knownbug.ExpectFailure(t, "resumed-leader-keeps-truncated-entry", func(t require.TestingT) { require.True(t, resumed.HasExited()) })
+	})
+}
+
+// Failure: the log reaches the registered position, but with an entry that was written after the resumption.
+func TestReplicaWithOtherEntryAtRegisteredPositionDoesNotLead(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		f.setCell(leftRow, "value")
+		f.advanceTime(time.Second)
+		store.Stop()
+		stored := f.registerCommit(&pb.CommitRegistration{ShardId: firstShardID})
+		f.registerCommit(&pb.CommitRegistration{
+			ShardId: firstShardID, Nonce: 1, Term: stored.Term, Index: stored.Index, PreviousTerm: stored.Term, PreviousIndex: stored.Index,
+			Holders: stored.Holders, Checksum: stored.Checksum + 1,
+		})
+		store.Start()
+		f.requireOutage()
+		require.ErrorContains(t, f.waitForExit(store), "has forgotten the commit")
+	})
+}
+
+// Failure: the sole voter wins a term before the registry answers, and is killed. The empty entry of
+// that term takes its log past the registered position.
+func TestResumedSoleVoterThatIsKilledInItsElectionDoesNotLead(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		var isRegistryCut atomic.Bool
+		f := startFixture(t, clustertest.Options{StoreCount: 1}, grpc.WithChainUnaryInterceptor(func(
+			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			if commits, _ := request.(*pb.RegisterCommitsRequest); len(commits.GetRegistrations()) > 0 && isRegistryCut.Load() {
+				return errDropped
+			}
+			return invoke(ctx, method, request, response, connection, options...)
+		}))
+		store := f.StoreNodes[0]
+		f.setCell(leftRow, "stale")
+		store.Kill()
+		f.registerForgottenCommit(0)
+		isRegistryCut.Store(true)
+		store.Start()
+		f.advanceTime(electionDuration)
+		store.Kill()
+		isRegistryCut.Store(false)
+		store.Start()
+		f.requireOutage()
+		require.ErrorContains(t, f.waitForExit(store), "has forgotten the commit")
+	})
+}
