@@ -19,6 +19,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/loader"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // copyCluster restarts all nodes, and returns a function that reboots them on their disks of that moment.
@@ -160,5 +161,21 @@ func TestSnapshotOfLostCommitsIsRefusedAfterUndetectedRollback(t *testing.T) {
 		for _, timestamp := range keptTimestamps {
 			require.False(t, f.isRefused(timestamp))
 		}
+	})
+}
+
+// An ordinary timestamp is not committed, so only the ceiling bounds it.
+func TestSnapshotOfQueryJustAfterCopyIsRefusedAfterUndetectedRollback(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		rollBack := f.copyRunningCluster()
+		lostTimestamp, err := f.service.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
+			transaction.Set(lockedKey, []byte("lost"))
+			return nil
+		})
+		require.NoError(t, err)
+		rollBack()
+		isRefused := f.isRefused(lostTimestamp)
+		knownbug.ExpectFailure(t, "rollback-accepts-snapshot-near-copy", func(t require.TestingT) { require.True(t, isRefused) })
 	})
 }
