@@ -18,8 +18,4 @@
 
 **Cost:** a member has two more fields, and the log a new type of entry. A replacement has as many entries as before, and one round trip less. An outgoing leader whose successor refuses the offer transfers to it anyway after 2 s.
 
-## A removed voter with a forgotten vote
-
-With the joint sequence, the Spin model found two leaders in one term. The removed voter had the last entry, did not know it to be committed, and held the vote of a replica that was then rolled back. That replica recovered under the final membership, and so did not ask it. The former promotion before the removal gives the same result, and had not been modelled.
-
-Shards are safe because the coordinators give each term to one candidate, which the model now includes. The coordinators' group has no such registry. Its model holds because it asks every node, whereas the code waits only for the voters. So this is a **lead that is not reproduced**: a removed coordinator stays a candidate, as when it is paused, throughout a peer's rollback and recovery, and a third member has no entry past the removal. Waiting for the removed member would block each recovery after a replacement. Refusing its vote requests does not help at a member that has not applied the removal.
+With the joint sequence, the Spin model found [an older bug](bug-removed-coordinator-wins-with-forgotten-vote.md).

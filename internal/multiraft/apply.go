@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -164,6 +165,7 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 			g.post(func() {
 				g.membership = next
 				g.node.ApplyConfChange(change)
+				g.recovery.RecordAppliedEntry(true)
 				if g.leadership != nil {
 					g.leadership.restartReadRound()
 				}
@@ -180,7 +182,11 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 			return nil, err
 		}
 	}
+	hasCommand := slices.ContainsFunc(committed[appliedCount:], func(entry *raftpb.Entry) bool { return len(entry.Data) > 0 })
 	g.post(func() {
+		if hasCommand {
+			g.recovery.RecordAppliedEntry(false)
+		}
 		g.deliver(task.message.Responses)
 		g.advanceApplied(committed[len(committed)-1].GetIndex())
 	})

@@ -131,6 +131,7 @@ func (g *Group) answerRecoveryQueries() {
 		}
 		delete(g.pendingQueries, replicaID)
 		reply := &pb.RecoveryReply{Nonce: query.nonce, IsRecovered: g.recovery.IsCaughtUp(), Membership: g.membership, WonTerm: g.wonTerm}
+		reply.HasCommandAfterMembership = g.recovery.HasCommandAfterMembership()
 		reply.HasLostWrites = !reply.IsRecovered && g.host.hasLostWrites()
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == replicaID && g.leadership != nil {

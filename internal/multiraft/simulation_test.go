@@ -117,6 +117,8 @@ type simulation struct {
 	listeners  map[string]*bufconn.Listener
 	membership *pb.Membership
 	nodes      []*simulatedNode
+	// lacksTermRegistry makes the group like that of the coordinators.
+	lacksTermRegistry bool
 	// registryDelay, requestInterval and minSyncDelay are values of time.Duration.
 	registryDelay, requestInterval, minSyncDelay atomic.Int64
 
@@ -319,9 +321,13 @@ func (n *simulatedNode) start() {
 		return n.witnessedIncarnation, nil
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
+	var termRegistry TermRegistry
+	if !s.lacksTermRegistry {
+		termRegistry = func(terms map[uint64]uint64) (map[uint64]uint64, error) { return s.registerTerms(ctx, terms) }
+	}
 	host := NewHost(Config{
 		ClusterID: 1, NodeID: n.id, Log: log, RestartRecord: record, LogRetentionBytes: 4 << 10, Owner: n, DialOptions: s.getDialOptions(s.listeners), Logger: slog.New(slog.DiscardHandler),
-		TermRegistry: func(terms map[uint64]uint64) (map[uint64]uint64, error) { return s.registerTerms(ctx, terms) },
+		TermRegistry: termRegistry,
 		// A node that has lost writes runs on, and so tries to lead again.
 		CommitRegistry: s.getCommitRegistry(ctx), FailWithLostWrites: func(error) {},
 	})

@@ -810,8 +810,10 @@ type RecoveryReply struct {
 	WonTerm uint64 `protobuf:"varint,40,opt,name=won_term,json=wonTerm,proto3" json:"won_term,omitempty"`
 	// The peer's disk is known to lack synced writes, and its replica has not caught up.
 	HasLostWrites bool `protobuf:"varint,41,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The peer has applied a command after the entry of its membership, so it votes for no removed voter.
+	HasCommandAfterMembership bool `protobuf:"varint,42,opt,name=has_command_after_membership,json=hasCommandAfterMembership,proto3" json:"has_command_after_membership,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -917,6 +919,13 @@ func (x *RecoveryReply) GetWonTerm() uint64 {
 func (x *RecoveryReply) GetHasLostWrites() bool {
 	if x != nil {
 		return x.HasLostWrites
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetHasCommandAfterMembership() bool {
+	if x != nil {
+		return x.HasCommandAfterMembership
 	}
 	return false
 }
@@ -1277,7 +1286,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"%\n" +
 	"\rRecoveryQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xee\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xaf\x03\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tis_absent\x18\x02 \x01(\bR\bisAbsent\x12!\n" +
@@ -1294,7 +1303,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\vmatch_index\x18\t \x01(\x04R\n" +
 	"matchIndex\x12\x19\n" +
 	"\bwon_term\x18( \x01(\x04R\awonTerm\x12&\n" +
-	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\"\xf5\x02\n" +
+	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\x12?\n" +
+	"\x1chas_command_after_membership\x18* \x01(\bR\x19hasCommandAfterMembership\"\xf5\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +

@@ -287,6 +287,7 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.MatchIndex = m.MatchIndex
 	r.WonTerm = m.WonTerm
 	r.HasLostWrites = m.HasLostWrites
+	r.HasCommandAfterMembership = m.HasCommandAfterMembership
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -773,6 +774,9 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 		return false
 	}
 	if this.HasLostWrites != that.HasLostWrites {
+		return false
+	}
+	if this.HasCommandAfterMembership != that.HasCommandAfterMembership {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1621,6 +1625,18 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasCommandAfterMembership {
+		i--
+		if m.HasCommandAfterMembership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.HasLostWrites {
 		i--
 		if m.HasLostWrites {
@@ -2239,6 +2255,9 @@ func (m *RecoveryReply) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WonTerm))
 	}
 	if m.HasLostWrites {
+		n += 3
+	}
+	if m.HasCommandAfterMembership {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4221,6 +4240,26 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostWrites = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCommandAfterMembership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCommandAfterMembership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6670,6 +6709,26 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostWrites = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCommandAfterMembership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCommandAfterMembership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3787,8 +3787,6 @@ type MoveRequest struct {
 	ToNodeId   uint64                 `protobuf:"fixed64,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// The removal of a voter is refused if fewer voters would remain.
 	MinVoterCount uint32 `protobuf:"varint,4,opt,name=min_voter_count,json=minVoterCount,proto3" json:"min_voter_count,omitempty"`
-	// The store from_node_id is not expected to return, so its voter goes before the promotion.
-	IsFromDead    bool `protobuf:"varint,120,opt,name=is_from_dead,json=isFromDead,proto3" json:"is_from_dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3849,13 +3847,6 @@ func (x *MoveRequest) GetMinVoterCount() uint32 {
 		return x.MinVoterCount
 	}
 	return 0
-}
-
-func (x *MoveRequest) GetIsFromDead() bool {
-	if x != nil {
-		return x.IsFromDead
-	}
-	return false
 }
 
 // AwaitMovesRequest is answered with a membership that reflects every move that the
@@ -4541,16 +4532,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fSplitRequest\x12\x1b\n" +
 	"\tis_pinned\x18\x01 \x01(\bR\bisPinned\"?\n" +
 	"\fMergeRequest\x12/\n" +
-	"\x05right\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05right\"\xb2\x01\n" +
+	"\x05right\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05right\"\x96\x01\n" +
 	"\vMoveRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\ffrom_node_id\x18\x02 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x03 \x01(\x06R\btoNodeId\x12&\n" +
-	"\x0fmin_voter_count\x18\x04 \x01(\rR\rminVoterCount\x12 \n" +
-	"\fis_from_dead\x18x \x01(\bR\n" +
-	"isFromDead\"\x13\n" +
+	"\x0fmin_voter_count\x18\x04 \x01(\rR\rminVoterCountJ\x04\bx\x10y\"\x13\n" +
 	"\x11AwaitMovesRequest\"5\n" +
 	"\x15TransferLeaderRequest\x12\x1c\n" +
 	"\n" +

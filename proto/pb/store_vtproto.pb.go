@@ -1383,7 +1383,6 @@ func (m *MoveRequest) CloneVT() *MoveRequest {
 	r.FromNodeId = m.FromNodeId
 	r.ToNodeId = m.ToNodeId
 	r.MinVoterCount = m.MinVoterCount
-	r.IsFromDead = m.IsFromDead
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3881,9 +3880,6 @@ func (this *MoveRequest) EqualVT(that *MoveRequest) bool {
 		return false
 	}
 	if this.MinVoterCount != that.MinVoterCount {
-		return false
-	}
-	if this.IsFromDead != that.IsFromDead {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7461,18 +7457,6 @@ func (m *MoveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsFromDead {
-		i--
-		if m.IsFromDead {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.MinVoterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinVoterCount))
 		i--
@@ -9292,9 +9276,6 @@ func (m *MoveRequest) SizeVT() (n int) {
 	}
 	if m.MinVoterCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinVoterCount))
-	}
-	if m.IsFromDead {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17486,26 +17467,6 @@ func (m *MoveRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 120:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFromDead", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsFromDead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26290,26 +26251,6 @@ func (m *MoveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 120:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFromDead", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsFromDead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

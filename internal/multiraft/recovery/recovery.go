@@ -103,6 +103,8 @@ type Tracker struct {
 	isCaughtUp bool
 	// round is nil once the replica has caught up, and until the tick after a round.
 	round *round
+	// hasCommandAfterMembership is set if this run has applied a command since its last membership change.
+	hasCommandAfterMembership bool
 }
 
 // NewTracker returns the tracker of a replica that is starting. If config has bounds,
@@ -142,7 +144,11 @@ func (t *Tracker) AdmitMessage(message *pb.RaftMessage) (isAdmitted bool, minTer
 		// A pre-vote promises nothing. If it got no answer, the only replica that may campaign
 		// could stay below the bound's term for ever.
 		isTermAllowed := message.Term > t.bounds.Term || message.Type == int32(raftpb.MsgPreVote)
-		return isTermAllowed && (t.isCaughtUp || candidate.IsAtLeast(t.bounds.Position)), 0
+		if !t.config.HasRegistry && message.Type == int32(raftpb.MsgPreVote) {
+			// See removed_voter.go. A pre-vote names the term after that of its sender.
+			minTerm = max(message.Term, 1) - 1
+		}
+		return isTermAllowed && (t.isCaughtUp || candidate.IsAtLeast(t.bounds.Position)), minTerm
 	case raftpb.MsgTimeoutNow:
 		return t.IsCaughtUp(), 0
 	case raftpb.MsgHeartbeat:
@@ -268,6 +274,9 @@ func (t *Tracker) finishRound() Output {
 		}
 	}
 	replies, bounds := t.round.replies, t.round.getBounds()
+	if !t.config.HasRegistry && t.round.mayElectRemovedVoter(t.config.ReplicaID) {
+		bounds.Term++
+	}
 	t.round = nil
 	if t.IsRecovered() {
 		t.bounds = &Bounds{Term: t.bounds.Term, Position: bounds.Position, LastIndex: t.bounds.LastIndex}
