@@ -29,6 +29,7 @@ func (s *slowState) publishTo(m *monitor.Monitor) {
 // applySlowStores takes over the shards of the slow stores, unless this is one. The
 // coordinator would transfer a few at a time, with messages that cross the slow link.
 func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
+	h.staged.setSlowNodes(response.SlowNodeIds)
 	if cause := response.SlowCause; cause != "" {
 		if h.slow.cause.Swap(&cause) == nil {
 			h.Logger.Warn("store is slow; other stores take over its shards", "cause", cause)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ var errTransferReplaced = errors.New("another snapshot of the shard is being rec
 type stagingTable struct {
 	mutex   sync.Mutex
 	byShard map[uint64]*staging
+	// slowNodeIDs are the stores that the coordinator counts as slow.
+	slowNodeIDs []uint64
 }
 
 // staging is one transfer's use of a receiver. It is valid while it is in the table.
@@ -47,6 +50,11 @@ type staging struct {
 	// missingBytes is about what the transfer has yet to write.
 	missingBytes int64
 	progress     sourceProgress
+	// chunkBytes is the byteCount of the last useReceiver.
+	chunkBytes int64
+	// preemptedNodeIDs are the sources that have lost the shard's transfer for their rate. Each does
+	// so only once, so that a transfer ends even if every source is slow.
+	preemptedNodeIDs []uint64
 }
 
 // sourceProgress describes the transfers of a shard from one source.
@@ -60,6 +68,7 @@ type sourceProgress struct {
 	// isSlow is set if the last chunk took senderIdleTimeout. A source that was only interrupted
 	// clears it with its next one.
 	isSlow bool
+	rate   transferRate
 }
 
 // isAwaited reports whether the source may still resume a transfer of which heldBytes have arrived.
@@ -82,6 +91,22 @@ func (t *stagingTable) addSuspended(receivers []*lsm.Receiver) {
 	}
 }
 
+func (t *stagingTable) setSlowNodes(nodeIDs []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.slowNodeIDs = nodeIDs
+}
+
+// yieldsTo reports whether the source of s is so slow that nodeID, which offers bulkBytes, replaces
+// it even while it sends. The mutex of the table must be held.
+func (s *staging) yieldsTo(nodeID uint64, bulkBytes int64) bool {
+	sourceID, slowNodeIDs := s.progress.nodeID, s.table.slowNodeIDs
+	if nodeID == sourceID || s.idleTime.IsZero() || slices.Contains(slowNodeIDs, nodeID) || slices.Contains(s.preemptedNodeIDs, sourceID) {
+		return false
+	}
+	return s.progress.rate.isRestartFaster(bulkBytes-s.receiver.GetDiskBytes(), bulkBytes, slices.Contains(slowNodeIDs, sourceID))
+}
+
 // begin takes over the files of the shard's last transfer, or else uses emptyReceiver. It also
 // returns how many bytes all transfers have yet to write, if this one has bulkBytes. It fails with a
 // *multiraft.SourceRedirect while it waits for another source, for which canResume must hold.
@@ -91,10 +116,12 @@ func (t *stagingTable) begin(origin lsm.Origin, bulkBytes int64, emptyReceiver *
 	s = &staging{table: t, shardID: origin.TreeID, receiver: emptyReceiver, idleTime: time.Now(), progress: sourceProgress{nodeID: origin.NodeID}}
 	if last := t.byShard[s.shardID]; last != nil {
 		isActive, sourceID := last.idleTime.IsZero() || time.Since(last.idleTime) < senderIdleTimeout, last.progress.nodeID
-		if sourceID != origin.NodeID && canResume(sourceID) && (isActive || last.progress.isAwaited(last.receiver.GetDiskBytes())) {
+		switch s.preemptedNodeIDs = last.preemptedNodeIDs; {
+		case last.yieldsTo(origin.NodeID, bulkBytes):
+			s.preemptedNodeIDs = append(s.preemptedNodeIDs, sourceID)
+		case sourceID != origin.NodeID && canResume(sourceID) && (isActive || last.progress.isAwaited(last.receiver.GetDiskBytes())):
 			return nil, 0, &multiraft.SourceRedirect{NodeID: sourceID}
-		}
-		if isActive {
+		case isActive:
 			return nil, 0, errTransferReplaced
 		}
 		if s.receiver = last.receiver; sourceID == origin.NodeID {
@@ -110,7 +137,9 @@ func (t *stagingTable) begin(origin lsm.Origin, bulkBytes int64, emptyReceiver *
 
 // useReceiver calls use, which writes about byteCount, unless another transfer has taken over.
 func (s *staging) useReceiver(byteCount int, use func(*lsm.Receiver) error) error {
-	if !s.update(func() { s.idleTime, s.missingBytes = time.Time{}, s.missingBytes-int64(byteCount) }) {
+	if !s.update(func() {
+		s.idleTime, s.missingBytes, s.chunkBytes = time.Time{}, s.missingBytes-int64(byteCount), int64(byteCount)
+	}) {
 		return errTransferReplaced
 	}
 	defer s.update(func() { s.idleTime = time.Now() })
@@ -121,7 +150,11 @@ func (s *staging) useReceiver(byteCount int, use func(*lsm.Receiver) error) erro
 func (s *staging) recordProgress() {
 	s.update(func() {
 		elapsed := time.Since(s.progress.lastTime)
-		s.progress = sourceProgress{nodeID: s.progress.nodeID, duration: s.progress.duration + elapsed, lastTime: time.Now(), isSlow: elapsed >= senderIdleTimeout}
+		s.progress = sourceProgress{nodeID: s.progress.nodeID, duration: s.progress.duration + elapsed, lastTime: time.Now(), isSlow: elapsed >= senderIdleTimeout, rate: s.progress.rate}
+		// An empty chunk reports work that does not use the link.
+		if s.chunkBytes > 0 {
+			s.progress.rate.recordChunk(s.chunkBytes, elapsed)
+		}
 	})
 }
 

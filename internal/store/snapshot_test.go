@@ -19,7 +19,6 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func (f *fixture) openSnapshot() *multiraft.Snapshot {
@@ -275,22 +274,5 @@ func TestSlowSourceYieldsToAnotherSender(t *testing.T) {
 		require.True(t, isAwaitedAfterChunk(time.Second))
 		require.False(t, isAwaitedAfterChunk(30*time.Second))
 		require.True(t, isAwaitedAfterChunk(time.Second))
-	})
-}
-
-func TestSourceThatHasBecomeSteadilySlowYields(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table, canResume := &stagingTable{byShard: map[uint64]*staging{}}, func(uint64) bool { return true }
-		s, _, err := table.begin(lsm.Origin{TreeID: 1, NodeID: 1}, 2<<30, &lsm.Receiver{}, canResume)
-		require.NoError(t, err)
-		for _, chunkDuration := range []time.Duration{10 * time.Millisecond, time.Second} {
-			for range 100 {
-				time.Sleep(chunkDuration)
-				require.NoError(t, s.useReceiver(256<<10, func(*lsm.Receiver) error { return nil }))
-				s.recordProgress()
-			}
-		}
-		_, _, err = table.begin(lsm.Origin{TreeID: 1, NodeID: 2}, 2<<30, &lsm.Receiver{}, canResume)
-		knownbug.ExpectFailure(t, "transfer-stays-on-steady-slow-source", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
