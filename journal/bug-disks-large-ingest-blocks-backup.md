@@ -15,4 +15,4 @@
 
 **Tests:** `TestEntryThatNoQuorumCanStoreIsWithdrawn` and `TestFullFollowersCommitAdmittedEntriesBeyondHalfTheBallast`. In the original case, 20 uploads now got 200 and 40 got 429, and the backup took under a second.
 
-**Cost:** one more Raft message, and a shard stalls for 3 s and an election. With one follower full and the other down, no quorum can store or replace the entries, and the shard [commits nothing](bug-full-follower-stalls-shard-while-other-is-down.md) until either changes.
+**Cost:** one more Raft message, and a shard stalls for 3 s and an election. With one follower full and the other down, the election also needs [the vote of the leader](bug-full-follower-stalls-shard-while-other-is-down.md).

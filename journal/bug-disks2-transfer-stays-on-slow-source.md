@@ -10,4 +10,4 @@
 
 **Test:** `TestSlowSourceYieldsToAnotherSender`.
 
-**Cost:** a transfer at under about 128 KiB/s starts again if its leader changes. A faster source [still keeps it](bug-observers2-transfer-stays-on-2mbit-source.md).
+**Cost:** a transfer at under about 128 KiB/s starts again if its leader changes. A faster source needed [a further fix](bug-observers2-transfer-stays-on-2mbit-source.md).

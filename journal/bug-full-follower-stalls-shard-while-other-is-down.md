@@ -1,19 +1,23 @@
-# A shard commits nothing while one follower is full and the other is down
-
-**Status:** open.
+# A shard committed nothing while one follower was full and the other was down
 
 **Who found it:** the model that wrote the fix in [bug-disks-large-ingest-blocks-backup.md](bug-disks-large-ingest-blocks-backup.md), as a limit of that fix.
 
-**How it shows:** a leader admits an entry, and another program then fills one follower's disk so that the entry does not fit even in half its ballast. The other follower is down. No later entry commits, not even the safe point that a backup needs. The shard continues once that follower has space, or the other returns. No commit is lost.
+**How it showed:** a leader admitted an entry, and another program then filled one follower's disk so that the entry did not fit even in half its ballast. The other follower was down. No later entry committed, not even the safe point that a backup needs. No commit was lost.
 
-**Cause:** entries are withdrawn by an election among the followers that refuse them, and one follower of two is no majority. The leader cannot vote for it, since its own log is longer.
+**Cause:** entries were withdrawn by an election among the followers that refuse them, and one follower of two is no majority. The leader did not vote for it, since its own log was longer.
 
-**Weighed, and not built:**
+**Fix:** the leader votes for that follower, if the replicas that answer have no quorum without the full ones. It compares the candidate's log with its commit index instead of its last entry.
 
-| Option | Why not |
+**Why that is safe:** this was first rejected, since the follower that is down may have the entries, which are then on a majority. But an entry is committed only when a leader counts it. Let a voter have led term T, have committed an entry of T, and have a log that ends in T. A commit whose quorum includes it is of term T, and so at most its commit index; or of an earlier term, and so before that entry. One of a later term would have put an entry of that term into its log. So a candidate whose log ends in T, at or above the commit index, has all of them. The commit index is read at the vote, so an entry that commits after the withdrawal is kept. A registration that is still under way either precedes the candidacy and refuses it, or is refused itself.
+
+| Rejected | Why |
 |---|---|
-| The leader truncates its log, or votes for the shorter one | The follower that is down may have the entries, so they may be on a majority. Dropping them departs from Raft's election rule, and needs a proof of its own. |
+| The leader truncates its log | The vote is enough, and changes nothing on disk. |
 | The follower acknowledges entries that it has not stored | A commit would be on one disk. |
 | A bound on each leader's uncommitted bytes | A follower has any number of leaders, and one entry can exceed the bound. |
 
-**Test:** `TestEntryIsWithdrawnIfOneFollowerIsFullAndTheOtherIsDown`, marked as expected to fail. It also checks that the shard continues once the follower has space. With an entry of 8 KiB instead of 512 KiB, the stall does not show.
+**What no fix can do:** an entry that is committed cannot be withdrawn. Nor can one that a leader found in its log at its election, as after a restart, since it may have been committed with the follower that is down. The shard then needs a majority that can store it.
+
+**Tests:** `TestEntryIsWithdrawnIfOneFollowerIsFullAndTheOtherIsDown`, `TestLeaderVotesForFollowerThatLacksOnlyUncommittedEntries`, `TestLeaderKeepsEntriesWhileAnotherFollowerAnswers` and `TestLeaderRefusesVoteIfWithdrawnEntryCommitsAfterAll`.
+
+**Cost:** the shard stalls for 3 s and an election.

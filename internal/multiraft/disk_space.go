@@ -86,7 +86,8 @@ const withdrawalTimeout = 3 * quorumStallTimeout
 
 // receiveSpaceRefusal withdraws the uncommitted entries for which no quorum has space. A leader
 // cannot remove entries. But the followers that refuse them can elect one of themselves if they
-// are a majority, and its log then replaces them. That is as safe as any election.
+// are a majority, and its log then replaces them. That is as safe as any election. If
+// they are a majority only with the leader, that votes for the shorter log too.
 func (h *Host) receiveSpaceRefusal(message *pb.RaftMessage) {
 	g := h.groups[message.GroupId]
 	if g == nil || g.id.Replica != message.To || g.leadership == nil || g.leadership.term != message.Term {
@@ -113,7 +114,7 @@ func (h *Host) receiveSpaceRefusal(message *pb.RaftMessage) {
 			successorID, successorIndex = replicaID, progress.Match
 		}
 	})
-	if g.membership.HasMemberQuorum(isRefusing) {
+	if g.membership.HasMemberQuorum(isRefusing) || (successorIndex >= commitIndex && g.withdrawOwnEntries(isRefusing)) {
 		g.logger.Warn("a majority has no disk space for the uncommitted entries; a follower is asked to replace them", "commit_index", commitIndex, "to_replica", successorID)
 		delete(h.refusals, g.id.Group)
 		g.send(&pb.RaftMessage{To: successorID, Term: message.Term, Type: int32(raftpb.MsgTimeoutNow)})

@@ -98,6 +98,8 @@ type Group struct {
 	heldBatchCount int
 	// wonTerm is the last term that the replica has led since it started.
 	wonTerm uint64
+	// withdrawnTerm is the last term for which withdrawOwnEntries has succeeded.
+	withdrawnTerm uint64
 	// heldVoteRequests wait until registeredTerm has reached their term, registeredVersion that of
 	// the membership, and candidacy is admitted.
 	registeredTerm, registeredVersion          uint64
@@ -301,7 +303,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		}
 		g.postponeCampaign(message)
 		g.leaderCommitIndex = max(g.leaderCommitIndex, message.Commit)
-		g.stepMessage(decodeMessage(message))
+		g.stepMessage(g.ignoreWithdrawnEntries(decodeMessage(message)))
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // commitMutations commits what mutate writes, in one attempt.
@@ -103,13 +102,13 @@ func TestEntryIsWithdrawnIfOneFollowerIsFullAndTheOtherIsDown(t *testing.T) {
 			_, err := f.router.CallRow(ctx, encodeRow(leftRow), &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.allocateTimestamp()}}})
 			return err
 		}
-		errorWhileFull := commitSafePoint()
+		require.NoError(t, commitSafePoint())
 		f.StoreNodes[1].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
 		f.retryUntilSuccess("commit a safe point once the follower has space", commitSafePoint)
 		require.Equal(t, "before", f.getCell(leftRow))
-		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) {
-			require.NoError(t, errorWhileFull)
-		})
+		stopped.Start()
+		f.setCell(leftRow, "after")
+		f.workload.verifyReplicas()
 	})
 }
 
