@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// An ingest that precedes the unblock skips pages, and an expire that precedes the ingest misses them.
+// An ingest that precedes the unblock skips pages, and an expire that follows every ingest deletes too many.
 func TestReplayProcedureRepeatsBlocksBeforeIngest(t *testing.T) {
 	runbook, err := os.ReadFile(moduleRoot + "/docs/runbook.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(runbook), "\n## Replaying lost commits\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	require.Regexp(t, `\n\d\. .*verify --repair.*\n\d\. .*unblock.*\n\d\. .*cutwater ingest.*\n\d\. .*expire`, section)
+	require.Regexp(t, `\n\d\. .*verify --repair.*\n\d\. .*unblock.*\n\d\. .*cutwater ingest.*expire.*original order`, section)
 }
