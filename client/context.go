@@ -12,6 +12,7 @@ type (
 	diskReserveKey      struct{}
 	drainedObserversKey struct{}
 	pinPurposeKey       struct{}
+	batchReadLimitKey   struct{}
 )
 
 // WithDiskReserve returns a context whose commits may use the stores' disk reserve, and so
@@ -33,6 +34,19 @@ func WithDrainedObservers(ctx context.Context, names ...string) context.Context 
 func getDrainedObservers(ctx context.Context) []string {
 	names, _ := ctx.Value(drainedObserversKey{}).([]string)
 	return names
+}
+
+// WithBatchReadLimit returns a context in which a BatchGet fails with ErrTooLarge once it has
+// received more than maxBytes of values. It cannot raise MaxBatchReadBytes.
+func WithBatchReadLimit(ctx context.Context, maxBytes int64) context.Context {
+	return context.WithValue(ctx, batchReadLimitKey{}, maxBytes)
+}
+
+func getMaxBatchReadBytes(ctx context.Context) int64 {
+	if maxBytes, exists := ctx.Value(batchReadLimitKey{}).(int64); exists {
+		return min(maxBytes, MaxBatchReadBytes)
+	}
+	return MaxBatchReadBytes
 }
 
 // WithPinPurpose returns a context whose pins appear in Status.Pins under purpose.

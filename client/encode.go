@@ -60,6 +60,11 @@ func (b *writeBuffer) encode() (_ *encodedRows, err error) {
 	})
 	e.appendRow(row, writesCell)
 	e.choosePrimary()
+	// The commit needs neither the values that were read nor a second copy of its largest row.
+	b.readVersions, b.copiedValues = nil, nil
+	if cap(e.mutations) >= minLargeArenaBytes {
+		e.mutations = nil
+	}
 	b.encoded = *e
 	return e, err
 }

@@ -31,7 +31,7 @@ var (
 	// open a new client, or use RunWithClient.
 	ErrClusterReplaced = routing.ErrClusterReplaced
 	// ErrTooLarge reports a transaction past MaxTransactionBytes or MaxRowWriteBytes,
-	// or a BatchGet past MaxBatchReadBytes.
+	// or a BatchGet past MaxBatchReadBytes or the limit of WithBatchReadLimit.
 	ErrTooLarge = errors.New("request is too large")
 	// ErrInvalidKey reports a malformed table, row or column.
 	ErrInvalidKey = errors.New("invalid key")

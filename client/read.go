@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -17,8 +16,6 @@ const (
 	// A scan without a limit starts with small pages, in case the caller stops early.
 	firstScanPageSize = 256
 	maxScanPageSize   = 8192
-	// maxKeysPerRequest bounds the time that one get occupies a store.
-	maxKeysPerRequest = 4096
 )
 
 // reader implements Reader for snapshots, views and transactions.
@@ -153,33 +150,8 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Famil
 		}
 	}
 	slices.SortFunc(order, func(first, second int) int { return addresses[first].CompareAddress(&addresses[second]) })
-	sorted := make([]*pb.Cell, len(order))
-	call := routing.RowsCall{Rows: make([][]byte, len(order))}
-	for position, index := range order {
-		sorted[position], call.Rows[position] = &addresses[index], addresses[index].Row
-		if position > 0 && position%maxKeysPerRequest == 0 {
-			call.Cuts = append(call.Cuts, position)
-		}
-	}
-	call.Build = func(low, high int) *pb.Request {
-		request := r.clock.newRequest(family == mvcc.FamilyCounter)
-		request.Keys, request.MaxValueBytes = sorted[low:high], maxValueBytes
-		return &pb.Request{Body: &pb.Request_Read{Read: request}}
-	}
-	var byteCount atomic.Int64
-	call.Handle = func(low, _ int, response *pb.Response) (int, error) {
-		if isAccepted, err := r.clock.acceptResponse(response.Read); !isAccepted {
-			return 0, err
-		}
-		for offset, cell := range response.Read.Cells {
-			if byteCount.Add(int64(len(cell.Value))) > MaxBatchReadBytes {
-				return 0, fmt.Errorf("%w: the values of %d keys exceed the limit of %d bytes", ErrTooLarge, len(keys), MaxBatchReadBytes)
-			}
-			stored[order[low+offset]] = cell
-		}
-		return len(response.Read.Cells), nil
-	}
-	if err := r.router.CallRows(ctx, call); err != nil {
+	get := cellGet{reader: r, family: family, addresses: addresses, stored: stored, maxBytes: getMaxBatchReadBytes(ctx)}
+	if err := get.readAll(ctx, order, maxValueBytes); err != nil {
 		return nil, convertError(err)
 	}
 	results := make([]T, len(keys))

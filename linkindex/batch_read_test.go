@@ -3,48 +3,70 @@
 package linkindex
 
 import (
-	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/test/knownbug"
+	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// readByteCounter counts the bytes of the values that BatchGet returns.
-type readByteCounter struct {
-	client.ReadWriter
-	byteCount int
-}
-
-func (c *readByteCounter) BatchGet(ctx context.Context, keys []client.Key) ([]client.Cell, error) {
-	cells, err := c.ReadWriter.BatchGet(ctx, keys)
-	for _, cell := range cells {
-		c.byteCount += len(cell.Value)
-	}
-	return cells, err
-}
 
 // Failure: maxBatchVersionBytes is checked only after the worker holds all versions.
 func TestOversizedBatchIsRejectedBeforeAllVersionsAreRead(t *testing.T) {
-	runBlockTest(t, func(t *testing.T, f *fixture) {
-		links := buildLinks(15_000, "a", 800, 200)
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		nodes := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		f, links := openFixture(t, nodes), buildLinks(15_000, "a", 800, 200)
 		var rows []string
-		for index := range 7 {
-			url := fmt.Sprintf("http://s.com/%d", index)
+		// The pages are in all three shards.
+		for _, host := range []string{"a.com", "b.com", "s.com", "t.com", "a.org"} {
+			url := fmt.Sprintf("http://%s/", host)
 			f.writeChanges(&crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: links})
 			rows = append(rows, encodeURLKey(url))
 		}
+		var receivedBytes atomic.Int64
+		index := openHookedIndex(t, nodes, func(message any) {
+			if batch, isBatch := message.(*pb.ResponseBatch); isBatch {
+				receivedBytes.Add(int64(batch.SizeVT()))
+			}
+		})
+		transaction, err := index.cluster.Begin(t.Context())
+		require.NoError(t, err)
+		require.ErrorIs(t, index.indexPages(t.Context(), transaction, rows), client.ErrTooLarge)
+		require.Less(t, receivedBytes.Load(), int64(maxBatchReadBytes+crawl.MaxLinkBytesPerPage))
+	})
+}
+
+// writeByteCounter counts the values of Copy, by which blocks rewrite a version, and drops all writes.
+type writeByteCounter struct {
+	discardingWriter
+	byteCount int
+}
+
+func (c *writeByteCounter) Copy(source client.Cell, _ string) { c.byteCount += len(source.Value) }
+
+// Failure: the versions that a block rewrites do not count toward maxBatchWriteBytes.
+func TestRewrittenVersionsCountTowardWritesOfBatch(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		links := buildLinks(15_000, "a", 800, 200)
+		require.NoError(t, f.index.beginBlockChange(t.Context(), Block{BlockURL, links[0].URL}, BlockApplying))
+		var rows []string
+		var cells []client.Cell
+		for _, url := range []string{"http://a.com/", "http://b.com/"} {
+			version := client.Cell{Key: client.Key{Table: pageTable, Row: encodeURLKey(url), Column: sourceColumn}, Exists: true}
+			version.Value = encodePage(&crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: links})
+			rows, cells = append(rows, version.Row), append(cells, version, version)
+		}
 		transaction, err := f.cluster.Begin(t.Context())
 		require.NoError(t, err)
-		counter := &readByteCounter{ReadWriter: transaction}
-		require.ErrorIs(t, f.index.indexPages(t.Context(), counter, rows), client.ErrTooLarge)
-		knownbug.ExpectFailure(t, "worker-exceeds-memory-under-block", func(t require.TestingT) {
-			require.LessOrEqual(t, counter.byteCount, maxBatchVersionBytes+crawl.MaxLinkBytesPerPage)
-		})
+		counter := &writeByteCounter{discardingWriter: discardingWriter{transaction}}
+		require.ErrorIs(t, f.index.indexVersions(t.Context(), counter, rows, cells), client.ErrTooLarge)
+		require.LessOrEqual(t, counter.byteCount, maxBatchWriteBytes/2)
+		require.NoError(t, f.index.indexVersions(t.Context(), counter, rows[1:], cells[2:]))
 	})
 }

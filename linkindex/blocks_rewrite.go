@@ -29,15 +29,16 @@ func buildHiddenLinkKey(url string) client.Key {
 }
 
 // applyBlocks rewrites the source versions among cells, a result of readVersions, both
-// there and in transaction.
-func (x *Index) applyBlocks(ctx context.Context, transaction client.ReadWriter, cells []client.Cell) error {
+// there and in transaction. writtenBytes counts each rewritten version twice, since the indexed
+// cell cannot refer to an uncommitted one.
+func (x *Index) applyBlocks(ctx context.Context, transaction client.ReadWriter, cells []client.Cell) (writtenBytes int, _ error) {
 	firstRow := ""
 	if len(cells) > 0 {
 		firstRow = cells[0].Row
 	}
 	list, err := x.lockBlockList(ctx, transaction, firstRow)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	rewriter := pageRewriter{blockMatcher: x.newBlockMatcher(list.enforced)}
 	for pair := range slices.Chunk(cells, 2) {
@@ -47,14 +48,18 @@ func (x *Index) applyBlocks(ctx context.Context, transaction client.ReadWriter, 
 		}
 		value, err := rewriter.rewritePage(source)
 		if err != nil {
-			return fmt.Errorf("index page %s: %w", GetRowURL(source.Row), err)
+			return 0, fmt.Errorf("index page %s: %w", GetRowURL(source.Row), err)
 		}
 		if !bytes.Equal(value, source.Value) {
+			writtenBytes += 2 * len(value)
+			if err := checkBatchWriteBytes(len(cells)/2, writtenBytes); err != nil {
+				return 0, err
+			}
 			pair[0] = client.Cell{Key: source.Key, Value: value, Exists: true}
 			transaction.Set(source.Key, value)
 		}
 	}
-	return nil
+	return writtenBytes, nil
 }
 
 type pageRewriter struct {

@@ -22,6 +22,9 @@ const ObserverName = "links"
 const (
 	maxBatchVersionBytes = 64 << 20
 	maxBatchWriteBytes   = 32 << 20
+	// maxBatchReadBytes bounds the versions that did not come with the claim. Each level of a
+	// bisection reads and discards that much, and two more values.
+	maxBatchReadBytes = 24 << 20
 )
 
 // maxBatchPages makes a full batch of average pages write about a quarter of that.
@@ -41,6 +44,9 @@ func (x *Index) Observer() observer.Observer {
 // its source version. It reads those rows and the blocks, and writes only rows that belong
 // to one of the pages and counter deltas, so runs on different pages never conflict.
 func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, rows []string) error {
+	if len(rows) > 1 {
+		ctx = client.WithBatchReadLimit(ctx, maxBatchReadBytes)
+	}
 	cells, err := readVersions(ctx, transaction, rows)
 	if err != nil {
 		return err
@@ -60,7 +66,8 @@ func (x *Index) indexVersions(ctx context.Context, transaction client.ReadWriter
 	if err := x.Refresh(ctx); err != nil {
 		return err
 	}
-	if err := x.applyBlocks(ctx, replacementWriter{transaction}, cells); err != nil {
+	rewrittenBytes, err := x.applyBlocks(ctx, replacementWriter{transaction}, cells)
+	if err != nil {
 		return err
 	}
 	differ := newPageDiffer(transaction, x.metadata.Load().domains)
@@ -68,12 +75,19 @@ func (x *Index) indexVersions(ctx context.Context, transaction client.ReadWriter
 		if err := differ.indexPage(row, cells[2*index], cells[2*index+1]); err != nil {
 			return fmt.Errorf("index page %s: %w", GetRowURL(row), err)
 		}
-		if len(rows) > 1 && differ.writtenBytes > maxBatchWriteBytes {
-			return fmt.Errorf("%w: the first %d of %d pages write more than %d bytes",
-				client.ErrTooLarge, index+1, len(rows), maxBatchWriteBytes)
+		if err := checkBatchWriteBytes(len(rows), rewrittenBytes+differ.writtenBytes); err != nil {
+			return err
 		}
 	}
 	differ.flushDomainDeltas()
+	return nil
+}
+
+// checkBatchWriteBytes fails once a batch of several pages has written more than maxBatchWriteBytes.
+func checkBatchWriteBytes(pageCount, writtenBytes int) error {
+	if pageCount > 1 && writtenBytes > maxBatchWriteBytes {
+		return fmt.Errorf("%w: a batch of %d pages writes more than %d bytes", client.ErrTooLarge, pageCount, maxBatchWriteBytes)
+	}
 	return nil
 }
 

@@ -280,7 +280,7 @@ func (d *pageDecoder) readPage(url string, value []byte) (*crawl.Change, error) 
 	var text strings.Builder
 	if d.linkCount > 0 {
 		change.Links = make([]crawl.Link, 0, d.linkCount)
-		text.Grow(2 * len(value))
+		text.Grow(min(2*len(value), crawl.MaxLinkBytesPerPage))
 	}
 	for d.readLink() {
 		start := text.Len()

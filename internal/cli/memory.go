@@ -65,14 +65,18 @@ func tuneCollector(role string) (ballast *strings.Builder) {
 	return ballast
 }
 
+// workerSlackBytes covers the allocations that a transaction of one of the largest pages makes
+// during one collection: its write buffer, the encoding of that, and the requests.
+const workerSlackBytes = 3 * client.MaxTransactionBytes / 2
+
 // limitRuntimeMemory makes Go's collector keep the process within budget, unless
 // GOMEMLIMIT is set. The runtime counts the ballast, which is never resident. Its limit is
 // soft, so 15% of the budget is left for what is allocated during a collection. A worker
-// leaves at least the buffer of a transaction, which is one allocation.
+// leaves at least workerSlackBytes.
 func limitRuntimeMemory(role string, budget memory.Budget, ballastBytes int) {
 	limit := budget.GetBytes() / 100 * 85
 	if role == "worker" && budget >= minBudgets[role] {
-		limit = min(limit, budget.GetBytes()-client.MaxTransactionBytes)
+		limit = min(limit, budget.GetBytes()-workerSlackBytes)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit - executableBytes + int64(ballastBytes))

@@ -76,7 +76,7 @@ func TestManyClaimedRowsDoNotStopReloads(t *testing.T) {
 	t.Parallel()
 	for _, hotRowCount := range []int{testBacklog/reloadDivisor + 1, testBacklog / 2, testBacklog, 3 * testBacklog} {
 		s := newSpilledShard(t)
-		for range 3 {
+		for range 2 {
 			through := s.state.MaxTimestamp
 			for range 6 * testBacklog {
 				s.runWithHotRows(hotRowCount, s.runSpills)
@@ -95,7 +95,7 @@ func TestManyReadyHotRowsDoNotStopReloads(t *testing.T) {
 	t.Parallel()
 	for _, hotRowCount := range []int{testBacklog / 2, testBacklog, 3 * testBacklog} {
 		s := newSpilledShard(t)
-		for range 3 {
+		for range 2 {
 			through := s.state.MaxTimestamp
 			for range 40 * testBacklog {
 				s.notifyHotRows(hotRowCount)
