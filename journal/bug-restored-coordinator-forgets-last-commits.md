@@ -6,7 +6,7 @@
 
 **Cause:** only the stores can tell that the coordinators lack a commit, and they kept its position in memory alone. So a restore while the whole cluster was stopped was never noticed, however old the copy.
 
-**Fixed in part:** a store writes the position to `BARRIERS` whenever it writes that file, which is at least every 5 s, and when it stops. A leader that lacks it exits, and names `--rebuild-from`.
+**Fixed in part:** a store writes the position to `BARRIERS` whenever it writes that file, which is at least every 5 s, and when it stops. A leader that lacks it exits, and names `--rebuild-from`. At first `up` did not recognize that exit, and restarted such coordinators until its timeout. It now rebuilds them.
 
 **Tests:** `TestCoordinatorsExitIfStoreKnowsForgottenCommit`, with a store that was killed and one that was shut down. `TestCoordinatorsAllocateNoReportedShardID` relied on the restart hiding the rollback, and now deletes `BARRIERS` for that.
 

@@ -12,6 +12,13 @@
 
 **Cost:** each confirmation probes all followers. While one is down or over 25 ms late, and always with one or two replicas, it takes a call to the coordinators. Reads at or below the stable timestamp take none.
 
+`bench small-transactions --duration 4s` on a tmpfs, alternately on a 32-core machine with a load average of 170 to 300, before and after all fixes of this file. The runs are very noisy, but five of six pairs show a cost.
+
+| Stores | Transactions per CPU-second before | After |
+|---|---|---|
+| 1 | 7,174, 4,896, 4,215 | 6,014, 4,273, 6,564 |
+| 3 | 6,992, 3,452, 4,669 | 2,966, 2,484, 4,106 |
+
 ## Replicas that differ
 
 **Cause:** a resumed leader appends at indexes that it has already used in the same term. Raft takes such entries for equal. That needed no second fault: the next leader accepted the resumed one's entry in place of its own.

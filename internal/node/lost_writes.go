@@ -141,7 +141,7 @@ func (n *Node) RecordForgottenCommit(cause error) error {
 // the background.
 func (n *Node) FailWithLostWrites(cause error) {
 	go n.lostWritesFailure.Do(func() {
-		n.Fail(errors.Join(fmt.Errorf("the node lacks writes that it had synced: %w", cause), n.RecordForgottenCommit(cause)))
+		n.Fail(errors.Join(fmt.Errorf("the log %s: %w", LostWritesMessage, cause), n.RecordForgottenCommit(cause)))
 	})
 }
 

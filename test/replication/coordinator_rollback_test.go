@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
+	storednode "github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/knownbug"
@@ -71,7 +72,9 @@ func TestCoordinatorsExitIfStoreKnowsForgottenCommit(t *testing.T) {
 				f.advanceTime(electionDuration)
 				index := slices.IndexFunc(f.CoordinatorNodes, (*clustertest.Node).HasExited)
 				require.GreaterOrEqual(t, index, 0)
-				require.ErrorContains(t, f.CoordinatorNodes[index].WaitForExit(), "--rebuild-from")
+				exitError := f.CoordinatorNodes[index].WaitForExit()
+				require.ErrorContains(t, exitError, "--rebuild-from")
+				require.ErrorContains(t, exitError, storednode.LostWritesMessage, "the command up rebuilds its coordinators on this text")
 				f.RebuildCoordinators()
 				require.Equal(t, "value", f.getCell(leftRow))
 			})
