@@ -55,4 +55,6 @@
 
 **Cost:** one more write of the coordinators for each election of a sole voter.
 
-If all voters of a shard resume together, with their leader, they still confirm each other. That is the rollback of a majority, which no promise covers.
+## All voters at once
+
+**Open** as `resumed-voters-confirm-each-other` (`TestResumedFormerVotersConfirmNoStaleRead`). If all voters of a membership resume together, with their leader, they hold what they held before the shard went on, and exchange the same messages. Only a call to the coordinators for every commit and read could tell. That was rejected: no shard would work without their leader, for a rollback of a whole group, where the promise covers a minority.

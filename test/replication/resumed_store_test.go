@@ -59,6 +59,19 @@ func TestResumedStoreConfirmsNoStaleRead(t *testing.T) {
 	}
 }
 
+// The shard has since moved to other stores, but all three former voters resume with their leader.
+func TestResumedFormerVotersConfirmNoStaleRead(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.setCell(leftRow, "stale")
+		f.workload.verifyReplicas()
+		f.advanceTime(2 * time.Second)
+		f.registerForgottenCommit(1)
+		err := f.readWithTimeout(leftRow, time.Second)
+		knownbug.ExpectFailure(t, "resumed-voters-confirm-each-other", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
+
 // forkLog has the first store lead and append a prewrite, of which both followers store another
 // version. It returns with the leader isolated, before any acknowledgement has reached it.
 func (f *fixture) forkLog() (reconnect func()) {
