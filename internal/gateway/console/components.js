@@ -9,7 +9,7 @@ export const PAGE_SIZE = 50;
 const SEVERITY_BY_STATE = new Map(Object.entries({
   good: ["live", "healthy", "leader", "active"],
   info: ["draining", "moving", "learner", "redirect", "canonical"],
-  warning: ["suspect", "degraded", "retrying", "pending", "truncated"],
+  warning: ["suspect", "stalled", "degraded", "retrying", "pending", "truncated"],
   critical: ["dead", "lost", "down", "unavailable", "quarantined", "deleted"],
 }).flatMap(([severity, states]) => states.map((state) => [state, severity])));
 

@@ -9,6 +9,7 @@ export function listProblems(overview) {
   const { unavailable = 0, degraded = 0 } = overview.shards.count_by_state;
   const silentStoreCount = overview.stores.filter(isStoreSilent).length;
   const downCoordinatorCount = overview.coordinators.filter((coordinator) => coordinator.state === "down").length;
+  const stalledCoordinators = overview.coordinators.filter((coordinator) => coordinator.stall_cause);
   const quarantinedCount = overview.index?.quarantined_count;
   const storeAdvice = degraded > 0 ? `${formatCount(degraded, "shard")} serving with a replica missing.` : "Restart a store, or run cutwater declare-lost if its disk is gone.";
   return [
@@ -18,6 +19,8 @@ export function listProblems(overview) {
     quarantinedCount && ["warning", `${formatCount(quarantinedCount, "page")} quarantined`, "They hold the watermark back. Other pages are still indexed.", formatRoute("quarantine")],
     silentStoreCount && ["warning", `${formatCount(silentStoreCount, "store")} not responding`, storeAdvice, formatRoute("nodes", { order: "state" })],
     downCoordinatorCount && ["warning", `${formatCount(downCoordinatorCount, "coordinator")} down`, "The others have a quorum.", formatRoute("nodes", { role: "coordinators" })],
+    stalledCoordinators.length && ["warning", `${formatCount(stalledCoordinators.length, "coordinator")} stalled`,
+      stalledCoordinators.map(({ address, stall_cause }) => `${address}: ${stall_cause}.`).join(" "), formatRoute("nodes", { role: "coordinators" })],
     !quarantinedCount && overview.index?.lag_ms > MAX_HEALTHY_LAG_MS && ["warning", "Indexing is behind", `${formatCount(overview.index.backlog, "page")} in the backlog.`, formatRoute("nodes", { role: "workers" })],
     ...(overview.observers ?? []).map((observer) => findObserverProblem(observer, overview.leader_is_new)),
     overview.leader_is_new && ["warning", "New coordinator leader", "Stores and workers are reporting to it.", formatRoute("nodes", { role: "coordinators" })],

@@ -55,7 +55,8 @@ const COLUMNS_BY_ROLE = new Map(Object.entries({
   ],
   coordinators: [
     ADDRESS_COLUMN,
-    createTextColumn("State", "state", (coordinator) => coordinator.state, renderBadge),
+    createTextColumn("State", "state", (coordinator) => coordinator.state + (coordinator.stall_cause ? ", stalled" : ""),
+      (text) => renderBadge(text.split(", ").at(-1), text)),
     createTextColumn("Node ID", "id", (coordinator) => coordinator.id, (id) => createElement("code", id)),
     MEMORY_COLUMN,
   ],
