@@ -25,6 +25,10 @@ const (
 	maxErrorBodyBytes  = 1 << 20
 	// waitResponseMargin is the time left for the error of a Wait to arrive.
 	waitResponseMargin = 100 * time.Millisecond
+	// statusResponseMargin also lets the gateway ask the coordinators what they wait for.
+	statusResponseMargin = time.Second
+	// maxStatusTimeout is the gateway's default, which a later deadline does not extend.
+	maxStatusTimeout = 30 * time.Second
 )
 
 // Client calls one gateway. It is safe for concurrent use and never retries:
@@ -170,7 +174,15 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResp
 
 // GetStatus describes the cluster, the index and the gateway.
 func (c *Client) GetStatus(ctx context.Context) (*StatusResponse, error) {
-	return call[StatusResponse](ctx, c, http.MethodGet, "/v1/status", nil, nil)
+	// The gateway must give up before ctx ends, since its error names the cause.
+	query := url.Values{}
+	if deadline, ok := ctx.Deadline(); ok {
+		remaining := time.Until(deadline)
+		if timeout := max(remaining-statusResponseMargin, remaining/2).Round(time.Millisecond); timeout > 0 && timeout < maxStatusTimeout {
+			query.Set("timeout", timeout.String())
+		}
+	}
+	return call[StatusResponse](ctx, c, http.MethodGet, "/v1/status", query, nil)
 }
 
 // Drain returns once the store storeName holds no replica.
