@@ -6,13 +6,13 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// LinkFault describes a running node that a process does not reach directly.
+// LinkFault describes a running node that a process does not reach directly and in time.
 type LinkFault struct {
 	// From is the name of the process. To and Through are each the name of a store or the
 	// address of a coordinator.
 	From string `json:"from"`
 	To   string `json:"to"`
-	// State is rerouted, if Through forwards the connections, or unreachable.
+	// State is rerouted, if Through forwards the connections, delayed or unreachable.
 	State   string `json:"state"`
 	Through string `json:"through,omitempty"`
 }

@@ -1581,7 +1581,7 @@ components:
       properties:
         from: {type: string, description: The name of the process.}
         to: {type: string, description: The name of a store or the address of a coordinator.}
-        state: {type: string, enum: [rerouted, unreachable]}
+        state: {type: string, enum: [rerouted, delayed, unreachable]}
         through: {type: string, description: The node that forwards the connections of a rerouted link.}
     WorkerStatus:
       type: object

@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"github.com/cutwater/cutwater/internal/queue"
+)
 
 const (
 	// minDelay is the least duration of a probe that extends timeouts. They allow for less.
@@ -30,12 +34,14 @@ func (t *Table) GetTimeoutExtension(address string) time.Duration {
 // ListDelayedAddresses returns the nodes that answer, but later than a search would accept a path.
 func (t *Table) ListDelayedAddresses() (addresses []string) {
 	for address, l := range t.links.Range {
-		if time.Duration(l.(*link).delay.Load()) >= probeTimeout {
+		if l.(*link).isDelayed() {
 			addresses = append(addresses, address.(string))
 		}
 	}
 	return addresses
 }
+
+func (l *link) isDelayed() bool { return time.Duration(l.delay.Load()) >= probeTimeout }
 
 // startDelayMeasurement probes the link until a probe is fast or fails. Each probe follows the
 // last at once, which corrects the duration of one that has waited for a paused node.
@@ -53,6 +59,7 @@ func (l *link) startDelayMeasurement() {
 				return
 			}
 			l.delay.Store(int64(time.Since(startTime)))
+			queue.Signal(l.table.faultSignal)
 		}
 	}()
 }

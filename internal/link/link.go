@@ -168,7 +168,7 @@ func (l *link) replacePath() {
 	l.silence.Store(0)
 	queue.Signal(l.table.faultSignal)
 	switch logger := l.table.logger.With("address", l.address); {
-	case err != nil && !wasUnreachable && l.table.ctx.Err() == nil:
+	case err != nil && !wasUnreachable && !l.isDelayed() && l.table.ctx.Err() == nil:
 		logger.Info("node answers neither directly nor through peers", "error", err)
 	case err != nil || peerAddress == previousAddress:
 	case peerAddress == directPath:
@@ -191,10 +191,10 @@ func (l *link) setPath(peerAddress string) {
 	}
 }
 
-// getFault returns nil for a link that is direct and not known to have failed.
+// getFault returns nil for a link that is direct and not known to have failed or to be delayed.
 func (l *link) getFault() *pb.LinkFault {
-	if peerAddress := l.path.Load().peerAddress; peerAddress != directPath || l.isUnreachable.Load() {
-		return &pb.LinkFault{SourceName: l.table.name, Address: l.address, PeerAddress: peerAddress}
+	if peerAddress, isDelayed := l.path.Load().peerAddress, l.isDelayed(); peerAddress != directPath || isDelayed || l.isUnreachable.Load() {
+		return &pb.LinkFault{SourceName: l.table.name, Address: l.address, PeerAddress: peerAddress, IsDelayed: isDelayed}
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func WithReporting(name string, logger *slog.Logger, m *monitor.Monitor) grpc.Di
 
 func (t *Table) readMetrics(scrape monitor.Scrape) {
 	faults := t.ListFaults()
-	scrape.AddGauge("link_faults", "Nodes that this process reaches only through a peer, or not at all.", float64(len(faults)))
+	scrape.AddGauge("link_faults", "Nodes that this process reaches only through a peer, late, or not at all.", float64(len(faults)))
 	for _, fault := range faults {
 		scrape.AddGauge("link_fault", "1 for each of those nodes.", 1, "address", fault.Address, "state", fault.GetState())
 	}
@@ -48,10 +48,13 @@ func (t *Table) readMetrics(scrape monitor.Scrape) {
 
 func (t *Table) describeFaults() (warnings []string) {
 	for _, fault := range t.ListFaults() {
-		if fault.PeerAddress == directPath {
-			warnings = append(warnings, "the node at "+fault.Address+" is unreachable")
-		} else {
+		switch {
+		case fault.PeerAddress != directPath:
 			warnings = append(warnings, "the link to "+fault.Address+" is cut, and rerouted through "+fault.PeerAddress)
+		case fault.IsDelayed:
+			warnings = append(warnings, "the link to "+fault.Address+" is delayed: a probe takes "+probeTimeout.String()+" or more")
+		default:
+			warnings = append(warnings, "the node at "+fault.Address+" is unreachable")
 		}
 	}
 	return warnings

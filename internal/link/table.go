@@ -87,7 +87,7 @@ func (t *Table) ReportStall(address string) {
 	t.findLink(address).repairStall()
 }
 
-// ListFaults returns the links that are rerouted or unreachable, by address.
+// ListFaults returns the links that are rerouted, delayed or unreachable, by address.
 func (t *Table) ListFaults() (faults []*pb.LinkFault) {
 	for _, l := range t.links.Range {
 		if fault := l.(*link).getFault(); fault != nil {

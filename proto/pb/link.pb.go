@@ -79,8 +79,10 @@ type LinkFault struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SourceName string                 `protobuf:"bytes,1,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
 	Address    string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// The node that forwards the connections. Empty if no path answers.
-	PeerAddress   string `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// The node that forwards the connections. Empty if no path answers in time.
+	PeerAddress string `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// The node answers, but later than a search would accept a path.
+	IsDelayed     bool `protobuf:"varint,4,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *LinkFault) GetPeerAddress() string {
 	return ""
 }
 
+func (x *LinkFault) GetIsDelayed() bool {
+	if x != nil {
+		return x.IsDelayed
+	}
+	return false
+}
+
 type LinkReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Faults        []*LinkFault           `protobuf:"bytes,1,rep,name=faults,proto3" json:"faults,omitempty"`
@@ -187,12 +196,14 @@ const file_cutwater_link_proto_rawDesc = "" +
 	"\x13cutwater/link.proto\x12\bcutwater\";\n" +
 	"\vTunnelChunk\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"i\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x88\x01\n" +
 	"\tLinkFault\x12\x1f\n" +
 	"\vsource_name\x18\x01 \x01(\tR\n" +
 	"sourceName\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\"9\n" +
+	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x1d\n" +
+	"\n" +
+	"is_delayed\x18\x04 \x01(\bR\tisDelayed\"9\n" +
 	"\n" +
 	"LinkReport\x12+\n" +
 	"\x06faults\x18\x01 \x03(\v2\x13.cutwater.LinkFaultR\x06faults2C\n" +

@@ -50,6 +50,7 @@ func (m *LinkFault) CloneVT() *LinkFault {
 	r.SourceName = m.SourceName
 	r.Address = m.Address
 	r.PeerAddress = m.PeerAddress
+	r.IsDelayed = m.IsDelayed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -119,6 +120,9 @@ func (this *LinkFault) EqualVT(that *LinkFault) bool {
 		return false
 	}
 	if this.PeerAddress != that.PeerAddress {
+		return false
+	}
+	if this.IsDelayed != that.IsDelayed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -241,6 +245,16 @@ func (m *LinkFault) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDelayed {
+		i--
+		if m.IsDelayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.PeerAddress) > 0 {
 		i -= len(m.PeerAddress)
 		copy(dAtA[i:], m.PeerAddress)
@@ -345,6 +359,9 @@ func (m *LinkFault) SizeVT() (n int) {
 	l = len(m.PeerAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDelayed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -608,6 +625,26 @@ func (m *LinkFault) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PeerAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDelayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -970,6 +1007,26 @@ func (m *LinkFault) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PeerAddress = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDelayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
