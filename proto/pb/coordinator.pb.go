@@ -133,6 +133,8 @@ type IdentifyResponse struct {
 	StallCause string `protobuf:"bytes,170,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	// The node's --rebuild-store-count.
 	RebuildStoreCount uint32 `protobuf:"varint,171,opt,name=rebuild_store_count,json=rebuildStoreCount,proto3" json:"rebuild_store_count,omitempty"`
+	// The time in which the node reaches a quorum of coordinators, by its slowest recent polls.
+	QuorumRoundTripMs uint32 `protobuf:"varint,190,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -240,6 +242,13 @@ func (x *IdentifyResponse) GetStallCause() string {
 func (x *IdentifyResponse) GetRebuildStoreCount() uint32 {
 	if x != nil {
 		return x.RebuildStoreCount
+	}
+	return 0
+}
+
+func (x *IdentifyResponse) GetQuorumRoundTripMs() uint32 {
+	if x != nil {
+		return x.QuorumRoundTripMs
 	}
 	return 0
 }
@@ -1420,8 +1429,10 @@ type AssignmentRequest struct {
 	RepeatedRowCount uint64 `protobuf:"varint,8,opt,name=repeated_row_count,json=repeatedRowCount,proto3" json:"repeated_row_count,omitempty"`
 	// The nodes that the worker reaches on no path.
 	UnreachableAddresses []string `protobuf:"bytes,70,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Those of unreachable_addresses that answer, but late. The worker probes them until that ends.
+	DelayedAddresses []string `protobuf:"bytes,190,rep,name=delayed_addresses,json=delayedAddresses,proto3" json:"delayed_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AssignmentRequest) Reset() {
@@ -1513,6 +1524,13 @@ func (x *AssignmentRequest) GetRepeatedRowCount() uint64 {
 func (x *AssignmentRequest) GetUnreachableAddresses() []string {
 	if x != nil {
 		return x.UnreachableAddresses
+	}
+	return nil
+}
+
+func (x *AssignmentRequest) GetDelayedAddresses() []string {
+	if x != nil {
+		return x.DelayedAddresses
 	}
 	return nil
 }
@@ -3341,7 +3359,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xc0\x03\n" +
+	"\x05Empty\"\xf2\x03\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -3357,7 +3375,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18\x82\x01 \x03(\tR\rpeerAddresses\x12 \n" +
 	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
 	"stallCause\x12/\n" +
-	"\x13rebuild_store_count\x18\xab\x01 \x01(\rR\x11rebuildStoreCount\"\xd3\x02\n" +
+	"\x13rebuild_store_count\x18\xab\x01 \x01(\rR\x11rebuildStoreCount\x120\n" +
+	"\x14quorum_round_trip_ms\x18\xbe\x01 \x01(\rR\x11quorumRoundTripMs\"\xd3\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -3482,7 +3501,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xf7\x02\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xa5\x03\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -3494,7 +3513,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x05usage\x18\a \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
 	"\x12repeated_row_count\x18\b \x01(\x04R\x10repeatedRowCount\x123\n" +
-	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddresses\"W\n" +
+	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddresses\x12,\n" +
+	"\x11delayed_addresses\x18\xbe\x01 \x03(\tR\x10delayedAddresses\"W\n" +
 	"\tStoreLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +

@@ -51,6 +51,7 @@ func (m *IdentifyResponse) CloneVT() *IdentifyResponse {
 	r.StoreClusterId = m.StoreClusterId
 	r.StallCause = m.StallCause
 	r.RebuildStoreCount = m.RebuildStoreCount
+	r.QuorumRoundTripMs = m.QuorumRoundTripMs
 	if rhs := m.FounderNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -458,6 +459,11 @@ func (m *AssignmentRequest) CloneVT() *AssignmentRequest {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.UnreachableAddresses = tmpContainer
+	}
+	if rhs := m.DelayedAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DelayedAddresses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1209,6 +1215,9 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 	if this.RebuildStoreCount != that.RebuildStoreCount {
 		return false
 	}
+	if this.QuorumRoundTripMs != that.QuorumRoundTripMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1850,6 +1859,15 @@ func (this *AssignmentRequest) EqualVT(that *AssignmentRequest) bool {
 	}
 	for i, vx := range this.UnreachableAddresses {
 		vy := that.UnreachableAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.DelayedAddresses) != len(that.DelayedAddresses) {
+		return false
+	}
+	for i, vx := range this.DelayedAddresses {
+		vy := that.DelayedAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -2939,6 +2957,13 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuorumRoundTripMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumRoundTripMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RebuildStoreCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildStoreCount))
@@ -4191,6 +4216,17 @@ func (m *AssignmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DelayedAddresses) > 0 {
+		for iNdEx := len(m.DelayedAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DelayedAddresses[iNdEx])
+			copy(dAtA[i:], m.DelayedAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DelayedAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.UnreachableAddresses) > 0 {
 		for iNdEx := len(m.UnreachableAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -6114,6 +6150,9 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	if m.RebuildStoreCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RebuildStoreCount))
 	}
+	if m.QuorumRoundTripMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuorumRoundTripMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6583,6 +6622,12 @@ func (m *AssignmentRequest) SizeVT() (n int) {
 	}
 	if len(m.UnreachableAddresses) > 0 {
 		for _, s := range m.UnreachableAddresses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DelayedAddresses) > 0 {
+		for _, s := range m.DelayedAddresses {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -7629,6 +7674,25 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RebuildStoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumRoundTripMs", wireType)
+			}
+			m.QuorumRoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuorumRoundTripMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10909,6 +10973,38 @@ func (m *AssignmentRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnreachableAddresses = append(m.UnreachableAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayedAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DelayedAddresses = append(m.DelayedAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15900,6 +15996,25 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumRoundTripMs", wireType)
+			}
+			m.QuorumRoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuorumRoundTripMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19208,6 +19323,42 @@ func (m *AssignmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.UnreachableAddresses = append(m.UnreachableAddresses, stringValue)
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayedAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.DelayedAddresses = append(m.DelayedAddresses, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
