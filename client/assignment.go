@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -46,9 +47,10 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, IsFailing: store.IsFailing})
 	}
 	// Another worker is likely to serve such a store much sooner.
-	request.UnreachableAddresses = c.router.GetLinks().ListDelayedAddresses()
+	request.DelayedAddresses = c.router.GetLinks().ListDelayedAddresses()
+	request.UnreachableAddresses = slices.Clone(request.DelayedAddresses)
 	for _, fault := range c.router.GetLinks().ListFaults() {
-		if fault.PeerAddress == "" {
+		if fault.PeerAddress == "" && !slices.Contains(request.DelayedAddresses, fault.Address) {
 			request.UnreachableAddresses = append(request.UnreachableAddresses, fault.Address)
 		}
 	}

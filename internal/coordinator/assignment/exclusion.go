@@ -16,6 +16,10 @@ import (
 // store, so only another try shows whether the fault has ended.
 const exclusionDuration = 5 * time.Minute
 
+// delayExclusionDuration applies instead if the stores answered, but late. The worker then goes
+// on probing them, and each of its reports renews the exclusion until the delay has ended.
+const delayExclusionDuration = 3 * maxStandbyDelay
+
 // includesLeader reports whether a live store that leads a shard is at one of addresses.
 func (s Stores) includesLeader(addresses []string) bool {
 	return len(addresses) > 0 && slices.ContainsFunc(s.Directory.GetStores(), func(store *pb.StoreRecord) bool {
@@ -23,15 +27,22 @@ func (s Stores) includesLeader(addresses []string) bool {
 	})
 }
 
-func (w *worker) isExcluded(now time.Time) bool { return now.Before(w.exclusionEnd) }
+func (w *worker) isExcluded(now time.Time) bool {
+	return now.Before(cmp.Or(w.delayExclusionEnd, w.exclusionEnd))
+}
 
 // updateExclusion reports whether caller is to have no store. It waits for leaseTimeout,
 // since a store that has just died still counts as live.
-func (p *pool) updateExclusion(caller *worker, isCutOff bool, now time.Time) bool {
+func (p *pool) updateExclusion(caller *worker, request *pb.AssignmentRequest, stores Stores, now time.Time) bool {
+	isCutOff := stores.includesLeader(request.UnreachableAddresses)
 	if !isCutOff {
 		caller.cutOffTime = time.Time{}
 	} else if caller.cutOffTime = cmp.Or(caller.cutOffTime, now); now.Sub(caller.cutOffTime) >= leaseTimeout {
-		caller.exclusionEnd = now.Add(exclusionDuration)
+		caller.exclusionEnd, caller.delayExclusionEnd = now.Add(exclusionDuration), time.Time{}
+		isDelayed := func(address string) bool { return slices.Contains(request.DelayedAddresses, address) }
+		if !stores.includesLeader(slices.DeleteFunc(slices.Clone(request.UnreachableAddresses), isDelayed)) {
+			caller.delayExclusionEnd = now.Add(delayExclusionDuration)
+		}
 	}
 	if caller.isExcluded(now) {
 		for _, other := range p.workers {
@@ -58,7 +69,7 @@ func (p *pool) saveExclusion(expired *worker, now time.Time) {
 // restoreExclusion gives caller the state that saveExclusion kept under its ID, if any.
 func (p *pool) restoreExclusion(caller *worker) {
 	if expired := p.expiredCutOff[caller.id]; expired != nil {
-		caller.cutOffTime, caller.exclusionEnd = expired.cutOffTime, expired.exclusionEnd
+		caller.cutOffTime, caller.exclusionEnd, caller.delayExclusionEnd = expired.cutOffTime, expired.exclusionEnd, expired.delayExclusionEnd
 		delete(p.expiredCutOff, caller.id)
 	}
 }

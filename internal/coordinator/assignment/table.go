@@ -74,6 +74,8 @@ type worker struct {
 	// cutOffTime is zero unless the worker has been cut off since then. It is given no
 	// store before exclusionEnd, if another worker can serve.
 	cutOffTime, exclusionEnd time.Time
+	// delayExclusionEnd ends the exclusion earlier. It is zero unless delays were its only cause.
+	delayExclusionEnd time.Time
 }
 
 // Assign records a worker's report, and returns its stores and the delay until its next call.
@@ -89,7 +91,7 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 		return nil, 0
 	}
 	caller.expiry = now.Add(leaseTimeout)
-	if p.updateExclusion(caller, stores.includesLeader(request.UnreachableAddresses), now) {
+	if p.updateExclusion(caller, request, stores, now) {
 		maps.Copy(p.orphanLoads, caller.loads)
 		clear(caller.loads)
 	} else {
