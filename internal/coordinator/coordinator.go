@@ -148,6 +148,7 @@ func (c *coordinator) run() (err error) {
 	c.AttachHost(c.host)
 	c.SetHandover(c.handOverLeadership)
 	c.tasks.Go(c.handOverWhileStalled)
+	c.tasks.Go(c.handOverWhileDelayed)
 	c.tasks.Go(func() { c.AwaitReadiness(c.ctx, c.checkCaughtUp) })
 	c.tasks.Go(func() { c.ReportRecoveryWaits(c.ctx, c.host, c.describeMissingPeer) })
 	c.publishMetrics()

@@ -33,6 +33,8 @@ type peer struct {
 	// identity is the last answer, and isUp says whether it is current.
 	identity *pb.IdentifyResponse
 	isUp     bool
+	// roundTrips has peerPollTimeout for a poll that failed.
+	roundTrips roundTripSamples
 }
 
 func newPeerTracker(addresses []string, options []grpc.DialOption) (*peerTracker, error) {
@@ -57,11 +59,15 @@ func (t *peerTracker) poll(ctx context.Context, connection *grpc.ClientConn, p *
 	defer func() { _ = connection.Close() }()
 	for {
 		callContext, cancel := context.WithTimeout(ctx, peerPollTimeout)
+		startTime := time.Now()
 		identity, err := p.client.Identify(callContext, &pb.Empty{})
 		cancel()
 		t.mutex.Lock()
 		if p.isUp = err == nil; p.isUp {
 			p.identity = identity
+			p.roundTrips.addSample(time.Since(startTime))
+		} else {
+			p.roundTrips.addSample(peerPollTimeout)
 		}
 		t.mutex.Unlock()
 		interval := peerPollInterval
@@ -106,7 +112,8 @@ func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse
 	identity.StoreClusterId = c.getKnownStoreClusterID()
 	identity.PeerAddresses, identity.RebuildStoreCount = c.config.Peers, uint32(c.config.RebuildStoreCount)
 	// The host exists before the replica.
-	if c.replica.Load() != nil {
+	if r := c.replica.Load(); r != nil {
+		identity.QuorumRoundTripMs = uint32(c.measureQuorumRoundTrip(r.getMembership(), slices.Max).Milliseconds())
 		if err := c.host.CheckProgress(); err != nil {
 			identity.StallCause = err.Error()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: the delayed coordinator keeps the oracle, and each of a write's timestamps waits
@@ -63,8 +63,73 @@ func TestConcurrentWritesPassDelayedLeadingCoordinator(t *testing.T) {
 			time.Sleep(700 * time.Millisecond)
 		}
 		writers.Wait()
-		knownbug.ExpectFailure(t, "slow-leading-coordinator-fails-concurrent-ingest", func(t require.TestingT) {
-			require.NoError(t, errors.Join(writeErrors...))
-		})
+		require.NoError(t, errors.Join(writeErrors...))
 	})
+}
+
+// delayLinks adds roundTrip to each link between one of nodes and one of peers.
+func delayLinks(t *testing.T, network *memnet.Network, nodes, peers []*clustertest.Node, roundTrip time.Duration) {
+	for _, node := range nodes {
+		for _, peer := range peers {
+			network.AddDelay([]string{node.Name}, []string{peer.Name}, roundTrip/2)
+			network.AddDelay([]string{peer.Name}, []string{node.Name}, roundTrip/2)
+		}
+	}
+	// The last packets of the closed connections must arrive before the virtual time ends.
+	t.Cleanup(func() { time.Sleep(2 * roundTrip) })
+}
+
+// Failure: the leader stays, also because a transfer ends before its appends are acknowledged.
+func TestDelayedCoordinatorHandsOverUnderLoad(t *testing.T) {
+	for _, coordinatorCount := range []int{3, 5} {
+		for _, roundTrip := range []time.Duration{600 * time.Millisecond, 1400 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%d coordinators at %s", coordinatorCount, roundTrip), func(t *testing.T) {
+				clustertest.RunInVirtualTime(t, func(t *testing.T) {
+					network := new(memnet.Network)
+					f := startFixture(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: 1, Network: network})
+					leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+					followers := slices.DeleteFunc(slices.Clone(f.CoordinatorNodes), func(node *clustertest.Node) bool { return node == leader })
+					delayLinks(t, network, []*clustertest.Node{leader}, followers, roundTrip)
+					var previous client.Timestamp
+					for startTime := time.Now(); time.Since(startTime) < 40*time.Second; time.Sleep(200 * time.Millisecond) {
+						requestTime := time.Now()
+						timestamp, err := f.client.AllocateTimestamp(f.ctx)
+						require.NoError(t, err)
+						require.Greater(t, timestamp, previous)
+						if previous = timestamp; requestTime.Sub(startTime) > 30*time.Second {
+							require.Less(t, time.Since(requestTime), roundTrip/2)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+// Failure: the leadership moves on and on, although no coordinator is a better leader.
+func TestCoordinatorKeepsLeadingIfNoPeerIsFaster(t *testing.T) {
+	for _, isOneFollowerDown := range []bool{false, true} {
+		t.Run(fmt.Sprintf("one follower is down: %t", isOneFollowerDown), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				const roundTrip = 600 * time.Millisecond
+				network := new(memnet.Network)
+				f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1, Network: network})
+				leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+				followers := slices.DeleteFunc(slices.Clone(f.CoordinatorNodes), func(node *clustertest.Node) bool { return node == leader })
+				delayLinks(t, network, []*clustertest.Node{leader}, followers, roundTrip)
+				if isOneFollowerDown {
+					followers[1].Stop()
+				} else {
+					delayLinks(t, network, followers[:1], followers[1:], roundTrip)
+				}
+				for range 30 {
+					time.Sleep(time.Second)
+					status, err := f.client.GetStatus(f.ctx)
+					require.NoError(t, err)
+					index := slices.IndexFunc(status.Coordinators, func(coordinator client.CoordinatorStatus) bool { return coordinator.State == "leader" })
+					require.Equal(t, leader.Address, status.Coordinators[index].Address)
+				}
+			})
+		})
+	}
 }
