@@ -98,6 +98,13 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// GetTimeoutExtension returns what the timeout of a write should be extended by, since the
+// coordinators' leader answers late. It is otherwise zero, and sends no request.
+func (c *Client) GetTimeoutExtension() time.Duration {
+	// A write needs two timestamps in sequence.
+	return 2 * c.router.GetTimestampTimeoutExtension()
+}
+
 // AllocateTimestamp returns a timestamp above that of every transaction that
 // committed before the call.
 func (c *Client) AllocateTimestamp(ctx context.Context) (Timestamp, error) {

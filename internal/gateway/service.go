@@ -70,7 +70,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 	newConfig := func() ingest.Config {
 		return ingest.Config{
 			Limits: limits.Limits, SubmitPages: index.SubmitPages, Expansion: ingest.NewExpansionWindow(ctx, getProcessed, getRowProgress),
-			GetSchedule: cluster.GetSchedule,
+			GetSchedule: cluster.GetSchedule, GetTimeoutExtension: cluster.GetTimeoutExtension,
 		}
 	}
 	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, newConfig()), newBulkBatcher(ctx, newConfig())

@@ -17,6 +17,18 @@ func (r *Router) getTimeoutExtension(connection *grpc.ClientConn) time.Duration 
 	return r.links.GetTimeoutExtension(rpc.GetAddress(connection))
 }
 
+// getOracleTimeoutExtension is that of a timestamp, for which a delayed coordinator also
+// confirms its leadership twice: for the batch in flight, and for the timestamp's own.
+func (r *Router) getOracleTimeoutExtension(connection *grpc.ClientConn) time.Duration {
+	return 2 * r.getTimeoutExtension(connection)
+}
+
+// GetTimestampTimeoutExtension returns what a timeout that covers AllocateTimestamp must be
+// extended by. It is zero unless the coordinators' leader answers late.
+func (r *Router) GetTimestampTimeoutExtension() time.Duration {
+	return r.getOracleTimeoutExtension(r.coordinators.connections[r.coordinators.leaderIndex.Load()])
+}
+
 // getStoreTimeoutExtension is zero unless the coordinators' leader answers late too, which
 // shows that the slow link is this process's. A store whose own link is slow loses its
 // leaders, so its requests are answered sooner if they time out and go to its peers.

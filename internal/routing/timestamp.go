@@ -165,7 +165,7 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 // requestFromOracle tries each coordinator once.
 func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, timeout time.Duration) (response *pb.TimestampResponse, err error) {
 	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		if response, err = stream.exchange(r.ctx, connection, request, timeout+r.getTimeoutExtension(connection)); err != nil {
+		if response, err = stream.exchange(r.ctx, connection, request, timeout+r.getOracleTimeoutExtension(connection)); err != nil {
 			if status.Code(err) == codes.Canceled {
 				r.links.ReportTimeout(rpc.GetAddress(connection))
 			}

@@ -60,7 +60,7 @@ func (l *leader) readAndAllocate(c call, step concurrency.Step) error {
 	if err := checkNotRestoring(l.replica.state.Load()); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, allocationTimeout)
+	ctx, cancel := context.WithTimeout(l.ctx, allocationTimeout+l.store.router.GetTimestampTimeoutExtension())
 	defer cancel()
 	allocated := make(chan error, 1)
 	go func() {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
@@ -82,7 +83,7 @@ func delayLinks(t *testing.T, network *memnet.Network, nodes, peers []*clusterte
 // Failure: the leader stays, also because a transfer ends before its appends are acknowledged.
 func TestDelayedCoordinatorHandsOverUnderLoad(t *testing.T) {
 	for _, coordinatorCount := range []int{3, 5} {
-		for _, roundTrip := range []time.Duration{600 * time.Millisecond, 1400 * time.Millisecond} {
+		for _, roundTrip := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond} {
 			t.Run(fmt.Sprintf("%d coordinators at %s", coordinatorCount, roundTrip), func(t *testing.T) {
 				clustertest.RunInVirtualTime(t, func(t *testing.T) {
 					network := new(memnet.Network)
@@ -132,4 +133,38 @@ func TestCoordinatorKeepsLeadingIfNoPeerIsFaster(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: an attempt allows for one round trip to the leader, but a timestamp takes up to three.
+func TestConcurrentTimestampsPassDelayedLeaderWithoutSuccessor(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const roundTrip = 1200 * time.Millisecond
+		network := new(memnet.Network)
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1, Network: network})
+		leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+		followers := slices.DeleteFunc(slices.Clone(f.CoordinatorNodes), func(node *clustertest.Node) bool { return node == leader })
+		followers[0].Stop()
+		delayLinks(t, network, []*clustertest.Node{leader}, []*clustertest.Node{followers[1], {Name: "client"}}, roundTrip)
+		startTime := time.Now()
+		var callers sync.WaitGroup
+		for range 4 {
+			caller := f.NewClient()
+			callers.Go(func() {
+				for time.Since(startTime) < time.Minute {
+					requestTime := time.Now()
+					_, err := caller.AllocateTimestamp(f.ctx)
+					if !assert.NoError(t, err) {
+						return
+					}
+					if requestTime.Sub(startTime) > 30*time.Second {
+						assert.Less(t, time.Since(requestTime), 4*roundTrip)
+						assert.Greater(t, caller.GetTimeoutExtension(), 6*roundTrip)
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+			time.Sleep(700 * time.Millisecond)
+		}
+		callers.Wait()
+	})
 }

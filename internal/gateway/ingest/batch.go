@@ -47,6 +47,11 @@ func (b *batch) writePages(isPaced bool) {
 		timeout = max(timeout, config.WriteTimeout+time.Duration(page.byteCount/minUploadBytesPerSecond)*time.Second)
 	}
 	defer time.AfterFunc(timeout, func() {
+		if config.GetTimeoutExtension != nil {
+			extension := min(config.GetTimeoutExtension(), config.WriteTimeout).Round(time.Second)
+			timeout += extension
+			_ = rpc.Sleep(ctx, extension)
+		}
 		b.waitWhileBacklogDrains(ctx)
 		cancel(fmt.Errorf("%w: no answer within %s", client.ErrUnavailable, timeout))
 	}).Stop()

@@ -50,6 +50,9 @@ type Config struct {
 	SubmitPages func(context.Context, []linkindex.Version, func([]linkindex.PageResult))
 	// GetSchedule returns the cluster's present schedule.
 	GetSchedule func() pacing.Schedule
+	// GetTimeoutExtension, if not nil, returns what a delayed coordinator adds to WriteTimeout,
+	// which at most doubles.
+	GetTimeoutExtension func() time.Duration
 	// Expansion admits pages with very many links. Each batcher needs its own, or the
 	// pages that stores refuse to one delay those of the other.
 	Expansion *ExpansionWindow
