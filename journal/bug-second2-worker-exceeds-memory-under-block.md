@@ -14,7 +14,7 @@
 | Each level of a bisection read and discarded 64 MiB. | It reads 24 MiB. | 538 |
 | One page's write buffer, its encoding and its requests are allocated faster than a collection ends. | A worker's slack is 192 MiB instead of 128. | 473 |
 
-The first guess, the read, gained nothing by itself; a heap profile showed the rest. With all fixes, 14 pages on one store peaked at 455 MiB. The collector's limit is still soft, and the first responses of a get still grow with the number of shards, by up to 3 MiB each.
+The first guess, the read, gained nothing by itself; a heap profile showed the rest. With all fixes, 14 pages on one store peaked at 455 MiB, and 40 on eight at 492. The collector's limit is still soft, and the first responses of a get still grow with the number of shards, by up to 3 MiB each.
 
 **Not tried:** stores could return the length of a large value in its place, which would reject a batch without reading any of it.
 
